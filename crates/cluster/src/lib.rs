@@ -1,0 +1,1 @@
+//! What the log carries, and the state that it adds up to.

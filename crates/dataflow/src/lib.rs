@@ -1,0 +1,1 @@
+//! Incremental operators with partial state.

@@ -1,0 +1,1 @@
+//! One-off queries and writes over a snapshot.

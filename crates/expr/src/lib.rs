@@ -1,0 +1,1 @@
+//! Scalar expressions and aggregates, with PostgreSQL's meaning.

@@ -1,0 +1,1 @@
+//! Shards of tables and indexes on disk.

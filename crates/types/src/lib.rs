@@ -1,0 +1,1 @@
+//! Values, rows, keys, positions and errors.

@@ -1,0 +1,1 @@
+//! Runs the graphs and serves reads of views.

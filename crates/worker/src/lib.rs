@@ -1,0 +1,1 @@
+//! Joins the stream, the store and the views, and runs statements.
