@@ -1,1 +1,22 @@
-//! Calls between nodes, real or simulated.
+//! A node's way to the outside world, real or simulated.
+//!
+//! [`Host`] stands for the machine: sockets, the wall clock, randomness and blocking work. Node code
+//! that takes these from its `Host`, and its monotonic time from `tokio::time`, runs unchanged in the
+//! simulator. [`Endpoint`] makes and answers typed calls between nodes on top of it.
+//!
+//! This crate knows no message of any protocol: each crate defines its own [`Request`]s.
+
+mod address;
+mod caller;
+mod endpoint;
+mod frame;
+mod host;
+mod outbox;
+mod server;
+#[cfg(feature = "sim")]
+pub mod sim;
+
+pub use address::Address;
+pub use endpoint::{CallError, Endpoint, Request};
+pub use frame::MAX_FRAME_BYTES;
+pub use host::{Host, Listener, Machine, Socket};

@@ -1,0 +1,162 @@
+//! The calling side of one connection.
+//!
+//! Every call ends: with its reply, or with an error once the connection fails. A peer that owes
+//! replies and says nothing is pinged and then hung up on, because TCP can take minutes to notice
+//! a lost peer or a healed partition. An idle connection sends nothing.
+
+use std::{collections::BTreeMap, io, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::io::AsyncRead;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
+use crate::{Address, CallError, Host, outbox::Outbox};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Silent intervals before a ping, and before hanging up. Counting intervals rather than time means
+/// that a pause of this process is not blamed on the peer.
+const PING_AFTER: u32 = 2;
+const HANG_UP_AFTER: u32 = 6;
+
+type Outcome = Result<Bytes, CallError>;
+
+pub struct Caller {
+    outbox: Outbox,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
+    next: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Outcome>>,
+    /// Whether a request has gone out since the peer was last heard.
+    unanswered: bool,
+    silent_intervals: u32,
+    closed: bool,
+}
+
+/// Forgets a call whose caller has stopped waiting.
+struct Abandon<'a>(&'a Caller, u64);
+
+impl Drop for Abandon<'_> {
+    fn drop(&mut self) {
+        self.0.calls.lock().waiting.remove(&self.1);
+    }
+}
+
+impl Caller {
+    /// A connection that takes calls at once. They leave when [`Caller::run`] has connected.
+    pub fn new() -> Self {
+        let outbox = Outbox::default();
+        outbox.push(GREETING.to_vec());
+        Self { outbox, calls: Mutex::default() }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.calls.lock().closed
+    }
+
+    pub async fn call(&self, method: u32, cluster: u64, request: impl Serialize) -> Outcome {
+        if self.outbox.is_full() {
+            return Err(CallError::Unsent("too much is queued for it".into()));
+        }
+        let (sender, reply) = oneshot::channel();
+        let call = self.calls.lock().open(sender)?;
+        let _abandon = Abandon(self, call);
+        let frame = frame::encode(&Header::Request { call, method, cluster }, &request);
+        drop(request);
+        if frame.len() > MAX_FRAME_BYTES {
+            return Err(CallError::Unsent("the request is too large".into()));
+        }
+        self.outbox.push(frame);
+        reply.await.unwrap_or_else(|_| Err(CallError::Lost("the node is stopping".into())))
+    }
+
+    /// Connects and carries calls until the connection fails, then fails those still waiting.
+    pub async fn run(&self, host: &Host, peer: &Address) {
+        let error = match timeout(CONNECT_TIMEOUT, host.connect(peer)).await {
+            Err(_) => CallError::Unsent("connecting timed out".into()),
+            Ok(Err(error)) => CallError::Unsent(error.to_string()),
+            Ok(Ok(socket)) => {
+                let (reader, writer) = tokio::io::split(socket);
+                tokio::select! {
+                    biased;
+                    ended = self.receive(reader) => match ended {
+                        Ok(reason) => CallError::Refused(reason),
+                        Err(error) => CallError::Lost(error.to_string()),
+                    },
+                    error = self.outbox.drain(writer) => CallError::Lost(error.to_string()),
+                    () = self.silence() => CallError::Lost("the peer fell silent".into()),
+                }
+            }
+        };
+        tracing::debug!(%peer, %error, "connection ended");
+        let mut calls = self.calls.lock();
+        calls.closed = true;
+        for sender in std::mem::take(&mut calls.waiting).into_values() {
+            let _ = sender.send(Err(error.clone()));
+        }
+    }
+
+    /// Hands out replies. Returns the peer's reason if it turns us away.
+    async fn receive(&self, mut socket: impl AsyncRead + Unpin) -> io::Result<String> {
+        let reason = |body: &[u8]| postcard::from_bytes::<String>(body).unwrap_or_default();
+        let mut frames = Frames::default();
+        loop {
+            frames.fill(&mut socket).await?;
+            self.calls.lock().heard();
+            while let Some((header, body)) = frames.next()? {
+                let (call, outcome) = match header {
+                    Header::Reply { call } => (call, Ok(body)),
+                    Header::Refused { call } => (call, Err(CallError::Refused(reason(&body)))),
+                    Header::Unwelcome => return Ok(reason(&body)),
+                    Header::Pong => continue,
+                    Header::Request { .. } | Header::Ping => {
+                        return Err(frame::damaged("a server sent a request"));
+                    }
+                };
+                if let Some(sender) = self.calls.lock().waiting.remove(&call) {
+                    let _ = sender.send(outcome);
+                }
+            }
+        }
+    }
+
+    /// Returns once the peer has ignored a ping.
+    async fn silence(&self) {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let mut calls = self.calls.lock();
+            if calls.unanswered || !calls.waiting.is_empty() {
+                calls.silent_intervals += 1;
+                match calls.silent_intervals {
+                    PING_AFTER => self.outbox.push(frame::encode(&Header::Ping, &())),
+                    HANG_UP_AFTER => return,
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+impl Calls {
+    fn open(&mut self, sender: oneshot::Sender<Outcome>) -> Result<u64, CallError> {
+        if self.closed {
+            return Err(CallError::Unsent("the connection has just ended".into()));
+        }
+        self.next += 1;
+        self.unanswered = true;
+        self.waiting.insert(self.next, sender);
+        Ok(self.next)
+    }
+
+    fn heard(&mut self) {
+        self.unanswered = false;
+        self.silent_intervals = 0;
+    }
+}

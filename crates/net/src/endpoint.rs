@@ -1,0 +1,124 @@
+//! Typed calls between nodes, over one connection per peer.
+//!
+//! A request is delivered at most once: nothing here retries. A connection is opened by the first
+//! call that needs it, so a node is connected only to the peers that it has business with.
+
+use std::sync::{Arc, atomic::Ordering};
+use std::{collections::BTreeMap, io, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Address, Host, caller::Caller, server::Server};
+
+/// A message that one node sends to another, and the reply that it gets.
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    /// Names the request on the wire, such as `"store.lookup"`.
+    const METHOD: &'static str;
+    /// What comes back.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+pub fn method_id<R: Request>() -> u32 {
+    crc32fast::hash(R::METHOD.as_bytes())
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request never left this node.
+    #[error("could not reach the node: {0}")]
+    Unsent(String),
+    /// The peer did not act on the request.
+    #[error("the node refused: {0}")]
+    Refused(String),
+    /// The connection failed after the request may have left.
+    #[error("lost the connection: {0}")]
+    Lost(String),
+    /// The reply did not come in time.
+    #[error("the node did not answer in time")]
+    TimedOut,
+}
+
+impl CallError {
+    /// Whether the peer may have acted on the request, or may yet.
+    pub fn may_have_arrived(&self) -> bool {
+        matches!(self, Self::Lost(_) | Self::TimedOut)
+    }
+}
+
+/// A node's side of all its calls. Clones share the connections.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    address: Address,
+    server: Arc<Server>,
+    callers: Mutex<BTreeMap<Address, Arc<Caller>>>,
+}
+
+impl Endpoint {
+    /// Listens on `listen`, as the node that others know by `advertise`.
+    pub async fn bind(host: Host, listen: &Address, advertise: Address) -> io::Result<Self> {
+        let listener = host.listen(listen).await?;
+        let endpoint = Self::new(host, advertise);
+        tokio::spawn(endpoint.0.server.clone().listen(listener));
+        Ok(endpoint)
+    }
+
+    /// An endpoint that only makes calls, as the command line does.
+    pub fn client(host: Host) -> Self {
+        Self::new(host, Address::default())
+    }
+
+    fn new(host: Host, address: Address) -> Self {
+        Self(Arc::new(Shared { host, address, server: Arc::default(), callers: Mutex::default() }))
+    }
+
+    /// The address by which others know this node.
+    pub fn address(&self) -> &Address {
+        &self.0.address
+    }
+
+    /// From now on, calls to and from members of any other cluster are refused.
+    pub fn join_cluster(&self, id: u64) {
+        self.0.server.cluster.store(id, Ordering::Relaxed);
+    }
+
+    /// Answers every request of type `R` with `handle`. Until its first wait, a handler runs on the
+    /// task that reads its connection, so it should do nothing slow before then.
+    pub fn serve<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.0.server.add(handle);
+    }
+
+    /// Sends `request` to `peer` and waits for the reply. Dropping the future abandons the call.
+    pub async fn call<R: Request>(
+        &self,
+        peer: &Address,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let caller = self.caller(peer);
+        let cluster = self.0.server.cluster.load(Ordering::Relaxed);
+        let reply = tokio::time::timeout(timeout, caller.call(method_id::<R>(), cluster, request));
+        let body = reply.await.map_err(|_| CallError::TimedOut)??;
+        postcard::from_bytes(&body)
+            .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
+    }
+
+    fn caller(&self, peer: &Address) -> Arc<Caller> {
+        let mut callers = self.0.callers.lock();
+        if let Some(caller) = callers.get(peer).filter(|caller| !caller.is_closed()) {
+            return caller.clone();
+        }
+        let caller = Arc::new(Caller::new());
+        callers.insert(peer.clone(), caller.clone());
+        let (running, host, peer) = (caller.clone(), self.0.host.clone(), peer.clone());
+        tokio::spawn(async move { running.run(&host, &peer).await });
+        caller
+    }
+}

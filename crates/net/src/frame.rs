@@ -1,0 +1,131 @@
+//! The bytes between two nodes. Nothing that fails its checksum is ever acted on.
+//!
+//! A caller opens with [`GREETING`]. After that each side sends frames:
+//!
+//! ```text
+//! length: u32 | crc32 of the rest: u32 | Header | body        (header and body in postcard)
+//! ```
+
+use std::io;
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+/// The protocol's name and version. The version changes with any message's encoding.
+pub const GREETING: &[u8; 8] = b"weir/001";
+
+/// No request or reply may be longer than this.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+const PREFIX_BYTES: usize = 8;
+const READ_BYTES: usize = 16 << 10;
+
+/// What a frame is. `call` pairs a reply with its request.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Header {
+    /// The caller is not served at all, and the body says why. This variant stays first, so that
+    /// nodes of every version can read it.
+    Unwelcome,
+    /// The body is a request. `cluster` is zero until the caller has joined one.
+    Request { call: u64, method: u32, cluster: u64 },
+    /// The body is the reply.
+    Reply { call: u64 },
+    /// The request was not acted on, and the body says why.
+    Refused { call: u64 },
+    /// Asks for a sign of life.
+    Ping,
+    /// A sign of life.
+    Pong,
+}
+
+/// Encodes one frame.
+pub fn encode(header: &Header, body: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(128);
+    frame.resize(PREFIX_BYTES, 0);
+    let mut frame =
+        postcard::to_extend(&(header, body), frame).expect("every message can be encoded");
+    let (prefix, content) = frame.split_at_mut(PREFIX_BYTES);
+    prefix[..4].copy_from_slice(&u32::try_from(content.len()).unwrap_or(u32::MAX).to_le_bytes());
+    prefix[4..].copy_from_slice(&crc32fast::hash(content).to_le_bytes());
+    frame
+}
+
+/// Cuts a byte stream into frames. Its buffer grows with what has arrived, never with what a
+/// length field claims.
+#[derive(Default)]
+pub struct Frames(BytesMut);
+
+impl Frames {
+    /// Waits for more bytes. Safe to cancel.
+    pub async fn fill(&mut self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        self.0.reserve(READ_BYTES);
+        match socket.read_buf(&mut self.0).await? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
+            _ => Ok(()),
+        }
+    }
+
+    /// The next frame, if all of it has arrived.
+    pub fn next(&mut self) -> io::Result<Option<(Header, Bytes)>> {
+        let Some(mut prefix) = self.0.get(..PREFIX_BYTES) else { return Ok(None) };
+        let (length, checksum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
+        if length > MAX_FRAME_BYTES {
+            return Err(damaged("a frame is too long"));
+        }
+        if self.0.len() < PREFIX_BYTES + length {
+            return Ok(None);
+        }
+        self.0.advance(PREFIX_BYTES);
+        let content = self.0.split_to(length).freeze();
+        if length > READ_BYTES {
+            // Let the large allocation go with the frame.
+            self.0 = BytesMut::from(&self.0[..]);
+        }
+        if crc32fast::hash(&content) != checksum {
+            return Err(damaged("a frame failed its checksum"));
+        }
+        let (header, body) =
+            postcard::take_from_bytes(&content).map_err(|_| damaged("a frame has no header"))?;
+        Ok(Some((header, content.slice_ref(body))))
+    }
+
+    /// Whether part of a frame has arrived.
+    pub fn is_mid_frame(&self) -> bool {
+        !self.0.is_empty()
+    }
+}
+
+/// The error that ends a connection whose bytes make no sense.
+pub fn damaged(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_appears_once_its_last_byte_has_arrived() {
+        let mut frames = Frames::default();
+        for byte in encode(&Header::Reply { call: 7 }, &"answer") {
+            assert!(frames.next().unwrap().is_none());
+            frames.0.extend([byte]);
+        }
+        let (header, body) = frames.next().unwrap().unwrap();
+        assert_eq!(
+            (header, postcard::from_bytes(&body)),
+            (Header::Reply { call: 7 }, Ok("answer"))
+        );
+    }
+
+    #[test]
+    fn no_flipped_bit_yields_a_frame() {
+        let frame = encode(&Header::Reply { call: 7 }, &"answer");
+        for bit in 0..frame.len() * 8 {
+            let mut frames = Frames(BytesMut::from(&frame[..]));
+            frames.0[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(frames.next(), Ok(Some(_))), "bit {bit}");
+        }
+    }
+}

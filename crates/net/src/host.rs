@@ -1,0 +1,161 @@
+//! The machine under a node. Everything that would stop a simulator seed from replaying comes from here.
+
+use std::{io, sync::Arc, time::SystemTime};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use prometheus_client::registry::{Metric, Registry};
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::Address;
+
+/// Enough for every client of a dead worker to reconnect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// A connected, reliable byte stream.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// A bound port.
+#[async_trait]
+pub trait Listener: Send + Sync {
+    /// Waits for the next connection.
+    async fn accept(&self) -> io::Result<Box<dyn Socket>>;
+}
+
+/// What differs between a real machine and a simulated one.
+#[async_trait]
+pub trait Machine: Send + Sync {
+    /// Binds a port.
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
+    /// Opens a connection.
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>>;
+    /// Microseconds since 1970, by a clock that may be wrong and may jump.
+    fn wall_clock_micros(&self) -> i64;
+    /// Whether blocking work may go to another thread.
+    fn has_threads(&self) -> bool;
+}
+
+/// One life of one node on its machine. Clones share everything.
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    machine: Box<dyn Machine>,
+    random: Mutex<StdRng>,
+    metrics: Mutex<Registry>,
+}
+
+impl Host {
+    /// The machine that this process runs on.
+    pub fn real() -> Self {
+        Self::new(RealMachine, StdRng::from_os_rng())
+    }
+
+    /// A host whose random numbers follow from `seed`. Each life of a node needs a seed of its own.
+    pub fn seeded(machine: impl Machine + 'static, seed: u64) -> Self {
+        Self::new(machine, StdRng::seed_from_u64(seed))
+    }
+
+    fn new(machine: impl Machine + 'static, random: StdRng) -> Self {
+        let metrics = Mutex::new(Registry::with_prefix("weir"));
+        Self(Arc::new(Shared { machine: Box::new(machine), random: Mutex::new(random), metrics }))
+    }
+
+    /// Binds a port.
+    pub async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        self.0.machine.listen(address).await
+    }
+
+    /// Opens a connection.
+    pub async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
+        self.0.machine.connect(address).await
+    }
+
+    /// Microseconds since 1970. No promise may depend on this clock being right.
+    pub fn wall_clock_micros(&self) -> i64 {
+        self.0.machine.wall_clock_micros()
+    }
+
+    /// A random number.
+    pub fn random(&self) -> u64 {
+        self.0.random.lock().next_u64()
+    }
+
+    /// Runs `work` where it holds up no other task.
+    pub async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if !self.0.machine.has_threads() {
+            return work();
+        }
+        match tokio::task::spawn_blocking(work).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Registers a new metric as `weir_{name}`; a counter also gets `_total`.
+    pub fn metric<M: Metric + Clone + Default>(&self, name: &str, help: &str) -> M {
+        self.register(name, help, M::default())
+    }
+
+    /// Like [`Host::metric`], for one that has no default, such as a histogram.
+    pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
+        self.0.metrics.lock().register(name, help, metric.clone());
+        metric
+    }
+
+    /// Every metric, in Prometheus's text format.
+    pub fn metrics_text(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.0.metrics.lock())
+            .expect("writing to a string cannot fail");
+        text
+    }
+}
+
+struct RealMachine;
+
+#[async_trait]
+impl Machine for RealMachine {
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let resolved = tokio::net::lookup_host(address.as_str()).await?.next();
+        let resolved = resolved.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
+        without_delay(TcpStream::connect(address.as_str()).await?)
+    }
+
+    fn wall_clock_micros(&self) -> i64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+    }
+
+    fn has_threads(&self) -> bool {
+        true
+    }
+}
+
+#[async_trait]
+impl Listener for TcpListener {
+    async fn accept(&self) -> io::Result<Box<dyn Socket>> {
+        without_delay(TcpListener::accept(self).await?.0)
+    }
+}
+
+/// Our writes are batched already, so Nagle's algorithm would only add latency.
+fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}

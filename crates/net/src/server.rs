@@ -1,0 +1,167 @@
+//! The answering side of a node's connections.
+//!
+//! Requests start in the order they arrive and finish in any order. A handler runs to its end even
+//! if its caller has gone, so it need not be safe to cancel. A caller with too many requests in
+//! progress, or too many replies unread, is not read from until that changes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{collections::BTreeMap, io, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::RwLock;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
+use crate::{Listener, Request, Socket, endpoint::method_id, outbox::Outbox};
+
+const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
+/// How often to reassure a caller whose ping may be stuck behind a long frame.
+const PONG_INTERVAL: Duration = Duration::from_millis(500);
+/// Accepting fails when the process is out of file descriptors; trying again at once would spin.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Takes a call's number and its encoded request, and gives the frame that answers it.
+type Handler =
+    Arc<dyn Fn(u64, &[u8]) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
+
+#[derive(Default)]
+pub struct Server {
+    handlers: RwLock<BTreeMap<u32, Handler>>,
+    /// Zero until this node has joined a cluster.
+    pub cluster: AtomicU64,
+}
+
+/// Handlers usually hold the endpoint that holds them. Breaking that cycle when the runtime ends
+/// lets a simulated crash free the node.
+struct DropHandlers(Arc<Server>);
+
+impl Drop for DropHandlers {
+    fn drop(&mut self) {
+        let handlers = std::mem::take(&mut *self.0.handlers.write());
+        drop(handlers);
+    }
+}
+
+impl Server {
+    pub fn add<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let handler: Handler = Arc::new(move |call, body| {
+            let reply = handle(postcard::from_bytes(body)?);
+            Ok(reply.map(move |reply| reply_frame(call, &reply)).boxed())
+        });
+        let earlier = self.handlers.write().insert(method_id::<R>(), handler);
+        assert!(earlier.is_none(), "{} is served twice", R::METHOD);
+    }
+
+    pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>) {
+        let _handlers = DropHandlers(self.clone());
+        loop {
+            match listener.accept().await {
+                Ok(socket) => {
+                    let server = self.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = server.converse(socket).await {
+                            tracing::debug!(%error, "a caller's connection ended");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a connection");
+                    sleep(ACCEPT_BACKOFF).await;
+                }
+            }
+        }
+    }
+
+    async fn converse(&self, mut socket: Box<dyn Socket>) -> io::Result<()> {
+        let mut greeting = [0; GREETING.len()];
+        socket.read_exact(&mut greeting).await?;
+        if greeting != *GREETING {
+            let (ours, theirs) = (GREETING.escape_ascii(), greeting.escape_ascii());
+            let reason = format!("this port speaks {ours} between nodes, not \"{theirs}\"");
+            tracing::warn!("refused a connection: {reason}");
+            return socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await;
+        }
+        let (reader, writer) = tokio::io::split(socket);
+        let outbox = Arc::new(Outbox::default());
+        tokio::select! {
+            biased;
+            ended = self.receive(reader, &outbox) => ended,
+            error = outbox.drain(writer) => Err(error),
+        }
+    }
+
+    async fn receive(
+        &self,
+        mut socket: impl AsyncRead + Unpin,
+        outbox: &Arc<Outbox>,
+    ) -> io::Result<()> {
+        let slots = Arc::new(Semaphore::new(MAX_REQUESTS_IN_PROGRESS));
+        let mut frames = Frames::default();
+        let mut last_pong = Instant::now();
+        loop {
+            frames.fill(&mut socket).await?;
+            while let Some((header, body)) = frames.next()? {
+                outbox.room().await;
+                let mut reply = match header {
+                    Header::Request { call, method, cluster } => {
+                        self.start(call, method, cluster, &body)
+                    }
+                    Header::Ping => std::future::ready(frame::encode(&Header::Pong, &())).boxed(),
+                    _ => return Err(frame::damaged("a caller sent a reply")),
+                };
+                // Most requests never wait, and then need no task.
+                if let Some(frame) = (&mut reply).now_or_never() {
+                    outbox.push(frame);
+                    continue;
+                }
+                let slot = slots.clone().acquire_owned().await;
+                let outbox = outbox.clone();
+                tokio::spawn(async move {
+                    outbox.push(reply.await);
+                    drop(slot);
+                });
+            }
+            if frames.is_mid_frame() && last_pong.elapsed() > PONG_INTERVAL {
+                outbox.push(frame::encode(&Header::Pong, &()));
+                last_pong = Instant::now();
+            }
+        }
+    }
+
+    fn start(
+        &self,
+        call: u64,
+        method: u32,
+        cluster: u64,
+        body: &[u8],
+    ) -> BoxFuture<'static, Vec<u8>> {
+        let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
+        let ours = self.cluster.load(Ordering::Relaxed);
+        if ours != 0 && cluster != 0 && ours != cluster {
+            return refuse(&format!(
+                "it belongs to cluster {ours:016x}, and the caller to cluster {cluster:016x}"
+            ));
+        }
+        let Some(handler) = self.handlers.read().get(&method).cloned() else {
+            return refuse("it does not serve that request yet");
+        };
+        handler(call, body)
+            .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")))
+    }
+}
+
+fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Vec<u8> {
+    let frame = frame::encode(&Header::Reply { call }, reply);
+    // An empty body fails to decode, so the caller learns that the request may have had its effect.
+    if frame.len() > MAX_FRAME_BYTES { frame::encode(&Header::Reply { call }, &()) } else { frame }
+}
+
+fn refusal_frame(call: u64, reason: &str) -> Vec<u8> {
+    frame::encode(&Header::Refused { call }, &reason)
+}

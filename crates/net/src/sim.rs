@@ -1,0 +1,59 @@
+//! A [`Host`] inside a turmoil simulation. Addresses are `name:port`, with turmoil's host names.
+
+use std::{io, net::Ipv4Addr};
+
+use async_trait::async_trait;
+use turmoil::net::{TcpListener, TcpStream};
+
+use crate::{Address, Host, Listener, Machine, Socket};
+
+/// The simulated wall clock starts on 2027-01-01.
+const START_MICROS: i64 = 1_798_761_600_000_000;
+
+/// A host for the turmoil node that calls this. Its random numbers follow from `seed` and the
+/// simulated time, so a restarted node does not repeat those of its earlier life.
+pub fn host(seed: u64) -> Host {
+    skewed_host(seed, 0)
+}
+
+/// Like [`host`], with a wall clock that is wrong by `skew_micros`.
+pub fn skewed_host(seed: u64, skew_micros: i64) -> Host {
+    let life = elapsed_micros() as u64;
+    Host::seeded(SimulatedMachine { skew_micros }, seed ^ life.rotate_left(32))
+}
+
+fn elapsed_micros() -> i64 {
+    turmoil::sim_elapsed().expect("called inside a simulation").as_micros() as i64
+}
+
+struct SimulatedMachine {
+    skew_micros: i64,
+}
+
+#[async_trait]
+impl Machine for SimulatedMachine {
+    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let port = address.as_str().rsplit(':').next().and_then(|port| port.parse::<u16>().ok());
+        let port = port.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(Box::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).await?))
+    }
+
+    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
+        Ok(Box::new(TcpStream::connect(address.as_str()).await?))
+    }
+
+    fn wall_clock_micros(&self) -> i64 {
+        START_MICROS + elapsed_micros() + self.skew_micros
+    }
+
+    fn has_threads(&self) -> bool {
+        false
+    }
+}
+
+#[async_trait]
+impl Listener for TcpListener {
+    async fn accept(&self) -> io::Result<Box<dyn Socket>> {
+        Ok(Box::new(TcpListener::accept(self).await?.0))
+    }
+}

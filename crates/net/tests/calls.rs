@@ -1,0 +1,97 @@
+//! Calls between two simulated nodes, through crashes and partitions.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use weir_net::{Address, CallError, Endpoint, Request, sim};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Returns `payload` after `delay_ms`.
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    delay_ms: u64,
+    payload: Vec<u8>,
+}
+
+impl Request for Echo {
+    const METHOD: &'static str = "test.echo";
+    type Reply = Vec<u8>;
+}
+
+fn server() -> Address {
+    "server:1".into()
+}
+
+async fn echo(endpoint: &Endpoint, delay_ms: u64, payload: &[u8]) -> Result<Vec<u8>, CallError> {
+    endpoint.call(&server(), Echo { delay_ms, payload: payload.to_vec() }, PATIENCE).await
+}
+
+/// Runs `client` against an echo server of cluster 1.
+fn simulate(client: impl AsyncFnOnce(Endpoint) + 'static) {
+    let mut simulation = turmoil::Builder::new().simulation_duration(PATIENCE * 4).build();
+    simulation.host("server", || async {
+        let endpoint = Endpoint::bind(sim::host(1), &server(), server()).await?;
+        endpoint.join_cluster(1);
+        endpoint.serve(|echo: Echo| async move {
+            tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
+            echo.payload
+        });
+        std::future::pending().await
+    });
+    simulation.client("client", async {
+        client(Endpoint::client(sim::host(2))).await;
+        Ok(())
+    });
+    simulation.run().unwrap();
+}
+
+#[test]
+fn replies_find_their_callers_in_any_order() {
+    simulate(async |endpoint| {
+        let calls = (0..100u8)
+            .map(async |n| echo(&endpoint, 100 - u64::from(n), &vec![n; 1000 * n as usize]).await);
+        for (n, reply) in futures::future::join_all(calls).await.into_iter().enumerate() {
+            assert_eq!(reply, Ok(vec![n as u8; 1000 * n]));
+        }
+    });
+}
+
+#[test]
+fn a_slow_peer_that_answers_pings_is_waited_for() {
+    simulate(async |endpoint| assert_eq!(echo(&endpoint, 20_000, b"late").await.unwrap(), b"late"));
+}
+
+#[test]
+fn a_silent_peer_is_hung_up_on_and_reached_again_later() {
+    simulate(async |endpoint| {
+        echo(&endpoint, 0, b"").await.unwrap();
+        turmoil::partition("client", "server");
+        assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::Lost(_))));
+        assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::Unsent(_))));
+        turmoil::repair("client", "server");
+        assert_eq!(echo(&endpoint, 0, b"back").await.unwrap(), b"back");
+    });
+}
+
+#[test]
+fn a_node_of_another_cluster_is_refused() {
+    simulate(async |endpoint| {
+        endpoint.join_cluster(2);
+        let error = echo(&endpoint, 0, b"").await.unwrap_err();
+        assert!(!error.may_have_arrived());
+        assert!(error.to_string().contains("belongs to cluster 0000000000000001"), "{error}");
+    });
+}
+
+#[test]
+fn another_version_is_told_which_one_is_spoken() {
+    simulate(async |_| {
+        let mut socket = sim::host(3).connect(&server()).await.unwrap();
+        socket.write_all(b"weir/999").await.unwrap();
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).await.unwrap();
+        assert!(String::from_utf8_lossy(&answer).contains("speaks weir/001"));
+    });
+}
