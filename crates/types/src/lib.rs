@@ -1,1 +1,36 @@
-//! Values, rows, keys, positions and errors.
+//! The vocabulary that every layer shares: SQL values and types, rows, keys, positions and errors.
+//!
+//! A [`Value`] does not know its [`Type`]. Types are settled when a statement is bound, and are
+//! needed again only where values meet a client.
+
+mod datetime;
+mod error;
+mod format;
+mod ids;
+mod json;
+mod key;
+mod numeric;
+mod packed;
+mod row;
+mod ty;
+mod value;
+
+pub use datetime::Interval;
+pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
+pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
+pub use json::Json;
+pub use key::Key;
+pub use numeric::Numeric;
+pub use packed::{Change, PackedRow};
+pub use row::Row;
+pub use ty::{Precision, Type};
+pub use value::{Text, Value};
+
+/// A hasher with a fixed seed, so that iteration order is the same in every run.
+pub type FixedState = foldhash::fast::FixedState;
+
+/// A hash map whose iteration order is the same in every run. Make one with `default()`.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
+
+/// A hash set whose iteration order is the same in every run. Make one with `default()`.
+pub type HashSet<T> = std::collections::HashSet<T, FixedState>;

@@ -1,0 +1,303 @@
+//! Keys of indexes, groups and joins, as bytes.
+//!
+//! Keys compare as their values do under [`Value::sql_cmp`], column by column, so values that are
+//! equal in SQL give equal bytes. No column's encoding is a prefix of another's, so a prefix of the
+//! columns is a prefix of the bytes, and nothing else is. The encoding and [`Key::shard`] decide
+//! where rows are stored, and must never change.
+
+use std::borrow::Borrow;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::value::canonical;
+use crate::{Interval, Json, Numeric, ShardId, Text, Value};
+
+/// Ends a string or an array, and so sorts below anything that could continue one.
+const END: u8 = 0;
+/// Stands before the bytes `END` and `ESCAPE` in a string.
+const ESCAPE: u8 = 1;
+
+const FALSE: u8 = 0x02;
+const TRUE: u8 = 0x03;
+/// Integers take the eight tags on either side, by sign and length.
+const ZERO: u8 = 0x20;
+const FLOAT: u8 = 0x30;
+const NUMERIC: u8 = 0x31;
+const TEXT: u8 = 0x32;
+const BYTES: u8 = 0x33;
+const UUID: u8 = 0x34;
+const DATE: u8 = 0x35;
+const TIMESTAMP: u8 = 0x36;
+const INTERVAL: u8 = 0x37;
+const JSON: u8 = 0x38;
+const ARRAY: u8 = 0x39;
+const NULL: u8 = 0xfe;
+
+type Buffer = SmallVec<[u8; 24]>;
+
+/// The canonical, order-preserving encoding of some values. NULL equals NULL, and sorts last.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key(Buffer);
+
+impl Key {
+    /// The key of no columns.
+    pub const EMPTY: Self = Self(Buffer::new_const());
+
+    /// The key of these values, which may be borrowed or owned.
+    pub fn of<V: Borrow<Value>>(values: impl IntoIterator<Item = V>) -> Self {
+        let mut key = Self::EMPTY;
+        values.into_iter().for_each(|value| key.push(value.borrow()));
+        key
+    }
+
+    /// Takes back what [`as_bytes`](Self::as_bytes) gave.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(Buffer::from_slice(bytes))
+    }
+
+    /// The encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Whether there are no columns.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Appends the columns of another key.
+    pub fn extend(&mut self, other: &Key) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    /// The encoding of each column.
+    pub fn columns(&self) -> impl Iterator<Item = &[u8]> {
+        let mut reader = Reader(&self.0);
+        std::iter::from_fn(move || (!reader.0.is_empty()).then(|| reader.column()))
+    }
+
+    /// Whether any column is NULL.
+    pub fn has_null(&self) -> bool {
+        self.0.contains(&NULL) && self.columns().any(|column| column == [NULL])
+    }
+
+    /// Values equal in SQL to those encoded, but not always identical: `1.50` comes back as `1.5`.
+    pub fn values(&self) -> Vec<Value> {
+        self.columns().map(|column| Reader(column).value()).collect()
+    }
+
+    /// The key of the first `count` columns.
+    #[must_use]
+    pub fn prefix(&self, count: usize) -> Self {
+        Self::from_bytes(&self.0[..self.columns().take(count).map(<[u8]>::len).sum()])
+    }
+
+    /// The shard, of `count`, that the first column belongs to.
+    pub fn shard(&self, count: u16) -> ShardId {
+        let hash = xxhash_rust::xxh3::xxh3_64(self.columns().next().unwrap_or_default());
+        ShardId((hash % u64::from(count)) as u16)
+    }
+
+    /// The bytes that this key holds beyond its own size.
+    pub fn heap_size(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() } else { 0 }
+    }
+
+    /// Appends a column.
+    pub fn push(&mut self, value: &Value) {
+        match value {
+            Value::Null => self.0.push(NULL),
+            Value::Bool(bool) => self.0.push(if *bool { TRUE } else { FALSE }),
+            Value::Int(int) => self.push_int(*int),
+            Value::Float(float) => {
+                let bits = canonical(*float).to_bits() as i64;
+                self.push_fixed(FLOAT, &(bits ^ (bits >> 63 | i64::MIN)).to_be_bytes());
+            }
+            Value::Numeric(numeric) => self.push_string(NUMERIC, &numeric.to_ordered()),
+            Value::Text(text) => self.push_string(TEXT, text.as_bytes()),
+            Value::Bytes(bytes) => self.push_string(BYTES, bytes),
+            Value::Uuid(uuid) => self.push_fixed(UUID, uuid),
+            Value::Date(date) => self.push_fixed(DATE, &(date ^ i32::MIN).to_be_bytes()),
+            Value::Timestamp(micros) => {
+                self.push_fixed(TIMESTAMP, &(micros ^ i64::MIN).to_be_bytes())
+            }
+            Value::Interval(interval) => {
+                self.push_fixed(INTERVAL, &(interval.span() ^ i128::MIN).to_be_bytes())
+            }
+            Value::Json(json) => {
+                self.0.push(JSON);
+                self.push_json(json);
+            }
+            Value::Array(elements) => {
+                self.0.push(ARRAY);
+                elements.iter().for_each(|element| self.push(element));
+                self.0.push(END);
+            }
+        }
+    }
+
+    fn push_fixed(&mut self, tag: u8, bytes: &[u8]) {
+        self.0.push(tag);
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn push_int(&mut self, int: i64) {
+        let length = 8 - (int.unsigned_abs().leading_zeros() / 8) as u8;
+        let tag = if int < 0 { ZERO - length } else { ZERO + length };
+        // Ones' complement, so that every negative number of a length fits in that length.
+        let bits = if int < 0 { !int.unsigned_abs() } else { int.unsigned_abs() };
+        self.push_fixed(tag, &bits.to_be_bytes()[usize::from(8 - length)..]);
+    }
+
+    fn push_string(&mut self, tag: u8, mut bytes: &[u8]) {
+        self.0.push(tag);
+        while let Some(at) = bytes.iter().position(|&byte| byte <= ESCAPE) {
+            self.0.extend_from_slice(&bytes[..at]);
+            self.0.extend_from_slice(&[ESCAPE, bytes[at] + 1]);
+            bytes = &bytes[at + 1..];
+        }
+        self.0.extend_from_slice(bytes);
+        self.0.push(END);
+    }
+
+    fn push_json(&mut self, json: &Json) {
+        self.0.push(json.rank());
+        match json {
+            Json::Null => {}
+            Json::String(text) => self.push_string(TEXT, text.as_bytes()),
+            Json::Number(number) => self.push_string(NUMERIC, &number.to_ordered()),
+            Json::Bool(bool) => self.push(&Value::Bool(*bool)),
+            Json::Array(elements) => {
+                self.push_int(elements.len() as i64);
+                elements.iter().for_each(|element| self.push_json(element));
+            }
+            Json::Object(members) => {
+                self.push_int(members.len() as i64);
+                for (name, member) in members {
+                    self.push_string(TEXT, name.as_bytes());
+                    self.push_json(member);
+                }
+            }
+        }
+    }
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn take(&mut self, count: usize) -> &'a [u8] {
+        self.0.split_off(..count).expect("a whole key")
+    }
+
+    fn fixed<const N: usize>(&mut self) -> [u8; N] {
+        self.take(N).try_into().expect("N bytes were taken")
+    }
+
+    fn until_end(&mut self) -> &'a [u8] {
+        let length = self.0.iter().position(|&byte| byte == END).expect("a terminated string");
+        &self.take(length + 1)[..length]
+    }
+
+    fn string(&mut self) -> Vec<u8> {
+        let mut escaped = self.until_end().iter().copied();
+        std::iter::from_fn(|| match escaped.next()? {
+            ESCAPE => Some(escaped.next()? - 1),
+            byte => Some(byte),
+        })
+        .collect()
+    }
+
+    fn column(&mut self) -> &'a [u8] {
+        let start = self.0;
+        if let NUMERIC | TEXT | BYTES = start[0] {
+            self.until_end();
+        } else {
+            self.value();
+        }
+        &start[..start.len() - self.0.len()]
+    }
+
+    fn int(&mut self, tag: u8) -> i64 {
+        let fill = if tag < ZERO { -1 } else { 0 };
+        let bytes = self.take(tag.abs_diff(ZERO).into());
+        let bits = bytes.iter().fold(fill, |bits: i64, &byte| bits << 8 | i64::from(byte));
+        bits.wrapping_sub(fill)
+    }
+
+    fn value(&mut self) -> Value {
+        match self.take(1)[0] {
+            NULL => Value::Null,
+            FALSE => Value::Bool(false),
+            TRUE => Value::Bool(true),
+            FLOAT => {
+                let bits = i64::from_be_bytes(self.fixed());
+                Value::Float(f64::from_bits((bits ^ (!bits >> 63 | i64::MIN)) as u64))
+            }
+            NUMERIC => Numeric::from_ordered(&self.string()).into(),
+            TEXT => String::from_utf8(self.string()).expect("text was encoded as UTF-8").into(),
+            BYTES => self.string().into(),
+            UUID => Value::Uuid(self.fixed()),
+            DATE => Value::Date(i32::from_be_bytes(self.fixed()) ^ i32::MIN),
+            TIMESTAMP => Value::Timestamp(i64::from_be_bytes(self.fixed()) ^ i64::MIN),
+            INTERVAL => Interval::from_span(i128::from_be_bytes(self.fixed()) ^ i128::MIN).into(),
+            JSON => self.json().into(),
+            ARRAY => {
+                let elements =
+                    std::iter::from_fn(|| (self.0[0] != END).then(|| self.value())).collect();
+                self.take(1);
+                Value::Array(elements)
+            }
+            tag => Value::Int(self.int(tag)),
+        }
+    }
+
+    fn json(&mut self) -> Json {
+        let rank = self.take(1)[0];
+        if rank == Json::Null.rank() {
+            return Json::Null;
+        }
+        match self.value() {
+            Value::Text(text) => Json::String(text),
+            Value::Numeric(number) => Json::Number(number),
+            Value::Bool(bool) => Json::Bool(bool),
+            Value::Int(count) if rank == Json::Array(Vec::new()).rank() => {
+                Json::Array((0..count).map(|_| self.json()).collect())
+            }
+            Value::Int(count) => {
+                Json::Object((0..count).map(|_| (self.name(), self.json())).collect())
+            }
+            other => unreachable!("{other:?} in the key of a document"),
+        }
+    }
+
+    fn name(&mut self) -> Text {
+        self.value().as_str().expect("members are named by text").into()
+    }
+}
+
+impl Clone for Key {
+    fn clone(&self) -> Self {
+        // The derived clone would copy a byte at a time.
+        Self::from_bytes(&self.0)
+    }
+}
+
+impl std::hash::Hash for Key {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
+    }
+}
+
+impl Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Key{:?}", self.values())
+    }
+}

@@ -1,0 +1,190 @@
+//! Rows as they travel and rest. Unpacking gives back identical values, and any column can be
+//! reached without decoding the others.
+//!
+//! A row is its width and then its columns. A column is a tag, and then nothing, a varint, or a
+//! length and that many bytes. Bytes come only from our own checksummed frames and files, so
+//! malformed ones are a broken invariant.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Row, TableId, Value};
+
+const NULL: u8 = 0;
+const FALSE: u8 = 1;
+const TRUE: u8 = 2;
+const INT: u8 = 3;
+const DATE: u8 = 4;
+const TIMESTAMP: u8 = 5;
+const TEXT: u8 = 6;
+/// Any other value, in its serde form.
+const OTHER: u8 = 7;
+
+/// A [`Row`] for the wire and the disk.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackedRow(Bytes);
+
+/// What a transaction did to one row: an insert has no `before`, and a delete no `after`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The row's table.
+    pub table: TableId,
+    /// The row as it was.
+    pub before: Option<PackedRow>,
+    /// The row as it is now.
+    pub after: Option<PackedRow>,
+}
+
+impl PackedRow {
+    /// Packs a row.
+    pub fn pack(values: &[Value]) -> Self {
+        let text: usize = values.iter().filter_map(Value::as_str).map(str::len).sum();
+        let mut out = Vec::with_capacity(text + 8 * values.len());
+        put_varint(&mut out, values.len() as u64);
+        for value in values {
+            match value {
+                Value::Null => out.push(NULL),
+                Value::Bool(bool) => out.push(if *bool { TRUE } else { FALSE }),
+                Value::Int(int) => put_signed(&mut out, INT, *int),
+                Value::Date(date) => put_signed(&mut out, DATE, i64::from(*date)),
+                Value::Timestamp(micros) => put_signed(&mut out, TIMESTAMP, *micros),
+                Value::Text(text) => put_bytes(&mut out, TEXT, text.as_bytes()),
+                _ => put_bytes(
+                    &mut out,
+                    OTHER,
+                    &postcard::to_stdvec(value).expect("values serialize"),
+                ),
+            }
+        }
+        Self(out.into())
+    }
+
+    /// Takes back what [`as_bytes`](Self::as_bytes) gave.
+    pub fn from_bytes(bytes: impl Into<Bytes>) -> Self {
+        Self(bytes.into())
+    }
+
+    /// The encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// How many columns were packed.
+    pub fn width(&self) -> usize {
+        Columns::of(&self.0).len()
+    }
+
+    /// The row that was packed.
+    pub fn unpack(&self) -> Row {
+        Self::values_of(&self.0).collect()
+    }
+
+    /// The values of an encoding that is borrowed, as from a storage engine.
+    pub fn values_of(bytes: &[u8]) -> impl ExactSizeIterator<Item = Value> {
+        // A mapped range has a length that `collect` trusts, so a `Row` takes one allocation.
+        let mut columns = Columns::of(bytes);
+        (0..columns.len()).map(move |_| columns.next().expect("the width was counted").decode())
+    }
+
+    /// One column, or `None` if the row is older than it.
+    pub fn get(&self, column: usize) -> Option<Value> {
+        Columns::of(&self.0).nth(column).map(Column::decode)
+    }
+
+    /// The key made of these columns, with NULL for those past the end.
+    pub fn key(&self, columns: &[usize]) -> Key {
+        self.key_or(columns, |_| Value::Null)
+    }
+
+    /// The key made of these columns, asking `missing` for those past the end.
+    pub fn key_or(&self, columns: &[usize], missing: impl Fn(usize) -> Value) -> Key {
+        Key::of(columns.iter().map(|&column| self.get(column).unwrap_or_else(|| missing(column))))
+    }
+}
+
+impl std::fmt::Debug for PackedRow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_list().entries(Self::values_of(&self.0)).finish()
+    }
+}
+
+fn put_varint(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn put_signed(out: &mut Vec<u8>, tag: u8, number: i64) {
+    out.push(tag);
+    put_varint(out, (number << 1 ^ number >> 63) as u64);
+}
+
+fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
+    out.push(tag);
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+fn take_varint(bytes: &mut &[u8]) -> u64 {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *bytes.split_off_first().expect("a whole varint");
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            break;
+        }
+    }
+    number
+}
+
+/// A column that has been found but not decoded.
+struct Column<'a> {
+    tag: u8,
+    number: u64,
+    bytes: &'a [u8],
+}
+
+impl Column<'_> {
+    fn decode(self) -> Value {
+        let signed = (self.number >> 1) as i64 ^ -((self.number & 1) as i64);
+        match self.tag {
+            NULL => Value::Null,
+            FALSE | TRUE => Value::Bool(self.tag == TRUE),
+            INT => Value::Int(signed),
+            DATE => Value::Date(signed as i32),
+            TIMESTAMP => Value::Timestamp(signed),
+            TEXT => Value::text(std::str::from_utf8(self.bytes).expect("text was packed as UTF-8")),
+            _ => postcard::from_bytes(self.bytes).expect("a value was packed"),
+        }
+    }
+}
+
+struct Columns<'a> {
+    left: usize,
+    rest: &'a [u8],
+}
+
+impl<'a> Columns<'a> {
+    fn of(mut rest: &'a [u8]) -> Self {
+        Self { left: take_varint(&mut rest) as usize, rest }
+    }
+
+    fn len(&self) -> usize {
+        self.left
+    }
+}
+
+impl<'a> Iterator for Columns<'a> {
+    type Item = Column<'a>;
+
+    fn next(&mut self) -> Option<Column<'a>> {
+        self.left = self.left.checked_sub(1)?;
+        let tag = *self.rest.split_off_first().expect("a tag for each column");
+        let number = if tag >= INT { take_varint(&mut self.rest) } else { 0 };
+        let length = if tag >= TEXT { number as usize } else { 0 };
+        let bytes = self.rest.split_off(..length).expect("a whole column");
+        Some(Column { tag, number, bytes })
+    }
+}

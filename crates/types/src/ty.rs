@@ -1,0 +1,215 @@
+//! SQL types, with the oids, names and modifiers that PostgreSQL gives them.
+
+use std::fmt;
+use std::mem::discriminant;
+
+use serde::{Deserialize, Serialize};
+
+/// A SQL type, including its modifier.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    /// A string literal, NULL or parameter whose type is still open.
+    Unknown,
+    /// `boolean`.
+    Bool,
+    /// `smallint`.
+    Int2,
+    /// `integer`.
+    Int4,
+    /// `bigint`.
+    Int8,
+    /// `real`.
+    Float4,
+    /// `double precision`.
+    Float8,
+    /// `numeric`.
+    Numeric(Option<Precision>),
+    /// `text`.
+    Text,
+    /// `character varying`.
+    Varchar(Option<u32>),
+    /// `character(n)`. Values are held without trailing spaces, and padded on output.
+    Bpchar(Option<u32>),
+    /// `bytea`.
+    Bytea,
+    /// `uuid`.
+    Uuid,
+    /// `date`.
+    Date,
+    /// `time`, held as a [`Value::Int`](crate::Value::Int) of microseconds since midnight.
+    Time,
+    /// `timestamp without time zone`.
+    Timestamp,
+    /// `timestamp with time zone`.
+    TimestampTz,
+    /// `interval`.
+    Interval,
+    /// `json`, held as its text.
+    Json,
+    /// `jsonb`.
+    Jsonb,
+    /// `oid`.
+    Oid,
+    /// `name`.
+    Name,
+    /// `"char"`, the one-byte type of the system catalogs, held as text.
+    Char,
+    /// `regclass`, held and shown as an oid.
+    RegClass,
+    /// `regtype`, held as an oid.
+    RegType,
+    /// The result of a function that returns nothing, held as empty text.
+    Void,
+    /// A one-dimensional array, indexed from one.
+    Array(Box<Type>),
+}
+
+/// The modifier of `numeric(precision, scale)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Precision {
+    /// Significant digits.
+    pub precision: u16,
+    /// Digits after the point.
+    pub scale: i16,
+}
+
+/// A type, its oid, its array's oid, its length, its catalog name and its SQL name.
+struct Entry(Type, u32, u32, i16, &'static str, &'static str);
+
+#[rustfmt::skip]
+static SCALARS: [Entry; 26] = [
+    Entry(Type::Unknown, 705, 0, -2, "unknown", "unknown"),
+    Entry(Type::Bool, 16, 1000, 1, "bool", "boolean"),
+    Entry(Type::Int2, 21, 1005, 2, "int2", "smallint"),
+    Entry(Type::Int4, 23, 1007, 4, "int4", "integer"),
+    Entry(Type::Int8, 20, 1016, 8, "int8", "bigint"),
+    Entry(Type::Float4, 700, 1021, 4, "float4", "real"),
+    Entry(Type::Float8, 701, 1022, 8, "float8", "double precision"),
+    Entry(Type::Numeric(None), 1700, 1231, -1, "numeric", "numeric"),
+    Entry(Type::Text, 25, 1009, -1, "text", "text"),
+    Entry(Type::Varchar(None), 1043, 1015, -1, "varchar", "character varying"),
+    Entry(Type::Bpchar(None), 1042, 1014, -1, "bpchar", "character"),
+    Entry(Type::Bytea, 17, 1001, -1, "bytea", "bytea"),
+    Entry(Type::Uuid, 2950, 2951, 16, "uuid", "uuid"),
+    Entry(Type::Date, 1082, 1182, 4, "date", "date"),
+    Entry(Type::Time, 1083, 1183, 8, "time", "time without time zone"),
+    Entry(Type::Timestamp, 1114, 1115, 8, "timestamp", "timestamp without time zone"),
+    Entry(Type::TimestampTz, 1184, 1185, 8, "timestamptz", "timestamp with time zone"),
+    Entry(Type::Interval, 1186, 1187, 16, "interval", "interval"),
+    Entry(Type::Json, 114, 199, -1, "json", "json"),
+    Entry(Type::Jsonb, 3802, 3807, -1, "jsonb", "jsonb"),
+    Entry(Type::Oid, 26, 1028, 4, "oid", "oid"),
+    Entry(Type::Name, 19, 1003, 64, "name", "name"),
+    Entry(Type::Char, 18, 1002, 1, "char", "\"char\""),
+    Entry(Type::RegClass, 2205, 2210, 4, "regclass", "regclass"),
+    Entry(Type::RegType, 2206, 2211, 4, "regtype", "regtype"),
+    Entry(Type::Void, 2278, 0, 4, "void", "void"),
+];
+
+/// PostgreSQL counts the header of a variable-length value into most modifiers.
+const HEADER: i32 = 4;
+
+impl Type {
+    /// An array of `element`.
+    pub fn array(element: Type) -> Self {
+        Self::Array(Box::new(element))
+    }
+
+    /// The element type, if this is an array.
+    pub fn element(&self) -> Option<&Type> {
+        match self {
+            Self::Array(element) => Some(element),
+            _ => None,
+        }
+    }
+
+    /// The type with this oid, without a modifier.
+    pub fn from_oid(oid: u32) -> Option<Self> {
+        SCALARS.iter().find_map(|Entry(ty, scalar, array, ..)| match oid {
+            0 => None,
+            _ if oid == *scalar => Some(ty.clone()),
+            _ => (oid == *array).then(|| Self::array(ty.clone())),
+        })
+    }
+
+    /// The type with this catalog name (`int4`, `_int4`) or SQL name (`integer`).
+    pub fn from_name(name: &str) -> Option<Self> {
+        let scalar =
+            |name| SCALARS.iter().find(|e| e.4 == name || e.5 == name).map(|e| e.0.clone());
+        match name.strip_prefix('_').or(name.strip_suffix("[]")) {
+            Some(element) => scalar(element).map(Self::array),
+            None => scalar(name),
+        }
+    }
+
+    /// PostgreSQL's oid.
+    pub fn oid(&self) -> u32 {
+        if self.element().is_some() { self.entry().2 } else { self.entry().1 }
+    }
+
+    /// The modifier as the protocol encodes it; -1 for none.
+    pub fn typmod(&self) -> i32 {
+        match self {
+            Self::Numeric(Some(p)) => {
+                (i32::from(p.precision) << 16 | i32::from(p.scale) & 0x7ff) + HEADER
+            }
+            Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => *length as i32 + HEADER,
+            Self::Array(element) => element.typmod(),
+            _ => -1,
+        }
+    }
+
+    /// The size in bytes; negative if it varies.
+    #[expect(clippy::len_without_is_empty, reason = "a type is not a collection")]
+    pub fn len(&self) -> i16 {
+        if self.element().is_some() { -1 } else { self.entry().3 }
+    }
+
+    /// The catalog name, such as `int4`; for an array, its element's. `Display` gives the SQL name.
+    pub fn name(&self) -> &'static str {
+        self.entry().4
+    }
+
+    /// The same type without its modifier.
+    #[must_use]
+    pub fn base(&self) -> Self {
+        match self {
+            Self::Array(element) => Self::array(element.base()),
+            _ => self.entry().0.clone(),
+        }
+    }
+
+    /// Whether this is `smallint`, `integer` or `bigint`.
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Self::Int2 | Self::Int4 | Self::Int8)
+    }
+
+    /// Whether this is one of the character types.
+    pub fn is_string(&self) -> bool {
+        matches!(self, Self::Text | Self::Varchar(_) | Self::Bpchar(_) | Self::Name | Self::Char)
+    }
+
+    fn entry(&self) -> &'static Entry {
+        match self {
+            Self::Array(element) => element.entry(),
+            _ => SCALARS
+                .iter()
+                .find(|e| discriminant(&e.0) == discriminant(self))
+                .expect("every scalar is listed"),
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = self.entry().5;
+        match self {
+            Self::Array(element) => write!(f, "{element}[]"),
+            Self::Numeric(Some(p)) => write!(f, "{name}({},{})", p.precision, p.scale),
+            Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => {
+                write!(f, "{name}({length})")
+            }
+            _ => f.write_str(name),
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! One SQL value, and its two orders.
+//!
+//! [`Value::sql_cmp`] is the order that SQL sees. `Eq`, `Ord` and `Hash` are identity, which
+//! refines it: `1.0` and `1.00` compare equal in SQL but print differently, so a retraction of one
+//! must not cancel the other.
+
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Interval, Json, Numeric};
+
+/// An immutable string that is cheap to clone, and needs no allocation up to 23 bytes.
+pub type Text = smol_str::SmolStr;
+
+/// The two counts at the head of an `Arc`'s allocation.
+pub(crate) const ARC_HEADER: usize = 2 * size_of::<usize>();
+
+/// A SQL value, cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Value {
+    /// NULL, of any type.
+    #[default]
+    Null,
+    /// A boolean.
+    Bool(bool),
+    /// An integer of any width, an oid or a time of day.
+    Int(i64),
+    /// A `double precision`, or a `real` widened to one.
+    Float(f64),
+    /// An exact decimal.
+    Numeric(Numeric),
+    /// A string of any character type.
+    Text(Text),
+    /// A `bytea`.
+    Bytes(Arc<[u8]>),
+    /// A `uuid`.
+    Uuid([u8; 16]),
+    /// Days since 1970-01-01. The extremes are the infinities.
+    Date(i32),
+    /// Microseconds since 1970-01-01 00:00, with or without zone. The extremes are the infinities.
+    Timestamp(i64),
+    /// An interval.
+    Interval(Interval),
+    /// A `jsonb`.
+    Json(Arc<Json>),
+    /// A one-dimensional array.
+    Array(Arc<[Value]>),
+}
+
+const _: () = assert!(size_of::<Value>() <= 24);
+
+impl Value {
+    /// A string.
+    pub fn text(text: impl AsRef<str>) -> Self {
+        Self::Text(Text::new(text))
+    }
+
+    /// Whether this is NULL.
+    pub fn is_null(&self) -> bool {
+        matches!(self, Self::Null)
+    }
+
+    /// Whether this is TRUE, rather than FALSE or NULL.
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::Bool(true))
+    }
+
+    /// The integer, if this is one.
+    pub fn as_int(&self) -> Option<i64> {
+        if let Self::Int(int) = self { Some(*int) } else { None }
+    }
+
+    /// The string, if this is one.
+    pub fn as_str(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
+
+    /// The elements, if this is an array.
+    pub fn as_array(&self) -> Option<&[Value]> {
+        if let Self::Array(elements) = self { Some(elements) } else { None }
+    }
+
+    /// SQL's order under collation C. NULL equals NULL and follows everything else.
+    pub fn sql_cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) | (Self::Timestamp(a), Self::Timestamp(b)) => a.cmp(b),
+            (Self::Text(a), Self::Text(b)) => a.as_str().cmp(b.as_str()),
+            (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
+            (Self::Float(a), Self::Float(b)) => canonical(*a).total_cmp(&canonical(*b)),
+            (Self::Numeric(a), Self::Numeric(b)) => a.sql_cmp(b),
+            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+            (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
+            (Self::Date(a), Self::Date(b)) => a.cmp(b),
+            (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
+            (Self::Json(a), Self::Json(b)) => a.sql_cmp(b),
+            (Self::Array(a), Self::Array(b)) => {
+                let mut orders = a.iter().zip(b.iter()).map(|(a, b)| a.sql_cmp(b));
+                orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
+            }
+            _ => self.rank().cmp(&other.rank()),
+        }
+    }
+
+    /// The bytes that this value holds beyond its own size, counting shared ones in full.
+    pub fn heap_size(&self) -> usize {
+        match self {
+            Self::Text(text) if text.is_heap_allocated() => ARC_HEADER + text.len(),
+            Self::Numeric(numeric) => numeric.heap_size(),
+            Self::Bytes(bytes) => ARC_HEADER + bytes.len(),
+            Self::Json(json) => ARC_HEADER + size_of::<Json>() + json.heap_size(),
+            Self::Array(elements) => shared_slice_size(elements),
+            _ => 0,
+        }
+    }
+
+    fn rank(&self) -> u8 {
+        match self {
+            Self::Bool(_) => 0,
+            Self::Int(_) => 1,
+            Self::Float(_) => 2,
+            Self::Numeric(_) => 3,
+            Self::Text(_) => 4,
+            Self::Bytes(_) => 5,
+            Self::Uuid(_) => 6,
+            Self::Date(_) => 7,
+            Self::Timestamp(_) => 8,
+            Self::Interval(_) => 9,
+            Self::Json(_) => 10,
+            Self::Array(_) => 11,
+            Self::Null => 12,
+        }
+    }
+}
+
+pub(crate) fn shared_slice_size(values: &[Value]) -> usize {
+    ARC_HEADER + size_of_val(values) + values.iter().map(Value::heap_size).sum::<usize>()
+}
+
+/// The one float that stands for all those equal to this one in SQL, where NaN is the greatest.
+pub(crate) fn canonical(float: f64) -> f64 {
+    if float == 0.0 { 0.0 } else { f64::from_bits(identity(float)) }
+}
+
+/// The bits of a float, but the same for every NaN, whose payload depends on the processor.
+fn identity(float: f64) -> u64 {
+    if float.is_nan() { 0x7ff8 << 48 } else { float.to_bits() }
+}
+
+impl Ord for Value {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.sql_cmp(other).then_with(|| match (self, other) {
+            (Self::Float(a), Self::Float(b)) => identity(*a).cmp(&identity(*b)),
+            (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
+            (Self::Interval(a), Self::Interval(b)) => a.cmp(b),
+            (Self::Json(a), Self::Json(b)) => a.cmp(b),
+            (Self::Array(a), Self::Array(b)) => a.cmp(b),
+            _ => Ordering::Equal,
+        })
+    }
+}
+
+impl PartialOrd for Value {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) => a == b,
+            (Self::Text(a), Self::Text(b)) => a == b,
+            _ => self.cmp(other).is_eq(),
+        }
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Null => state.write_u8(2),
+            Self::Bool(bool) => bool.hash(state),
+            Self::Int(int) | Self::Timestamp(int) => int.hash(state),
+            Self::Float(float) => identity(*float).hash(state),
+            Self::Numeric(numeric) => numeric.hash(state),
+            Self::Text(text) => text.hash(state),
+            Self::Bytes(bytes) => bytes.hash(state),
+            Self::Uuid(uuid) => uuid.hash(state),
+            Self::Date(date) => date.hash(state),
+            Self::Interval(interval) => interval.hash(state),
+            Self::Json(json) => json.hash(state),
+            Self::Array(elements) => elements.hash(state),
+        }
+    }
+}
+
+macro_rules! conversions {
+    ($($from:ty => $variant:ident,)*) => {$(
+        impl From<$from> for Value {
+            fn from(value: $from) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )*};
+}
+
+conversions! {
+    bool => Bool,
+    i32 => Int,
+    i64 => Int,
+    f64 => Float,
+    Numeric => Numeric,
+    &str => Text,
+    String => Text,
+    Vec<u8> => Bytes,
+    Interval => Interval,
+    Json => Json,
+    Vec<Value> => Array,
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
+    }
+}
