@@ -1,1 +1,27 @@
 //! Scalar expressions and aggregates, with PostgreSQL's meaning.
+//!
+//! An [`Expr`] is already typed: [`Resolver`] chose its overloads and casts, so evaluating it needs
+//! only a row and a [`Context`]. Unless it [is volatile](Expr::is_volatile), the same row and
+//! context give the same value or the same error on every node, which is what lets a view retract
+//! exactly what it once added.
+
+mod accumulator;
+mod aggregate;
+mod builtins;
+mod cast;
+mod display;
+mod eval;
+mod expr;
+mod function;
+mod resolve;
+mod rewrite;
+mod sort;
+
+pub use accumulator::Accumulator;
+pub use aggregate::{Aggregate, AggregateFunction, Split};
+pub use cast::{Cast, CastContext};
+pub use eval::{Context, Effects};
+pub use expr::{Comparison, Expr};
+pub use function::Function;
+pub use resolve::{Resolver, Typed};
+pub use sort::{SortKey, compare_rows};

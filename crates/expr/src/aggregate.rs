@@ -1,0 +1,170 @@
+//! Aggregate calls, and how to compute one in two stages.
+//!
+//! A split aggregate gives exactly the value that the unsplit one would, however the rows are
+//! divided, because partial sums are exact.
+
+use serde::{Deserialize, Serialize};
+use weir_types::Type;
+
+use crate::{Expr, Function, SortKey};
+
+/// What an aggregate computes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    /// The rows whose argument is not NULL; with no argument, all rows.
+    Count,
+    /// The exact sum, converted to this type at the end.
+    Sum(Type),
+    /// The mean, as a `numeric`, a `double precision` or an `interval`.
+    Avg(Type),
+    /// The least value, of any type.
+    Min,
+    /// The greatest value, of any type.
+    Max,
+    /// Whether all are true.
+    BoolAnd,
+    /// Whether any is true.
+    BoolOr,
+    /// The strings, each but the first after its separator.
+    StringAgg,
+    /// The values as an array.
+    ArrayAgg,
+    /// The documents as a `jsonb` array.
+    JsonbAgg,
+    /// The names and documents as a `jsonb` object.
+    JsonbObjectAgg,
+}
+
+impl AggregateFunction {
+    /// Its name in SQL.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Count => "count",
+            Self::Sum(_) => "sum",
+            Self::Avg(_) => "avg",
+            Self::Min => "min",
+            Self::Max => "max",
+            Self::BoolAnd => "bool_and",
+            Self::BoolOr => "bool_or",
+            Self::StringAgg => "string_agg",
+            Self::ArrayAgg => "array_agg",
+            Self::JsonbAgg => "jsonb_agg",
+            Self::JsonbObjectAgg => "jsonb_object_agg",
+        }
+    }
+
+    /// Whether the order of the rows can matter.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self, Self::StringAgg | Self::ArrayAgg | Self::JsonbAgg | Self::JsonbObjectAgg)
+    }
+}
+
+/// A call of an aggregate function. Its expressions and sort keys all refer to the input row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// What it computes.
+    pub function: AggregateFunction,
+    /// Its arguments.
+    pub args: Vec<Expr>,
+    /// Whether equal arguments count once.
+    pub distinct: bool,
+    /// Which rows count.
+    pub filter: Option<Expr>,
+    /// The order in which rows count. Ties break by the arguments.
+    pub order: Vec<SortKey>,
+}
+
+/// An aggregate in two stages.
+#[derive(Clone, Debug)]
+pub struct Split {
+    /// Computed over each part of the input.
+    pub partial: Vec<Aggregate>,
+    /// Computed over the parts, where column `i` is `partial[i]`.
+    pub merge: Vec<Aggregate>,
+    /// The result, where column `i` is `merge[i]`.
+    pub finish: Expr,
+}
+
+impl Aggregate {
+    /// A call with no `DISTINCT`, `FILTER` or `ORDER BY`.
+    pub fn new(function: AggregateFunction, args: Vec<Expr>) -> Self {
+        Self { function, args, distinct: false, filter: None, order: Vec::new() }
+    }
+
+    /// `count(*)`.
+    pub fn count_rows() -> Self {
+        Self::new(AggregateFunction::Count, Vec::new())
+    }
+
+    /// The arguments and the filter.
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.args.iter().chain(&self.filter)
+    }
+
+    /// The arguments and the filter, to change.
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.args.iter_mut().chain(&mut self.filter)
+    }
+
+    /// The input columns that it reads.
+    pub fn columns(&self) -> std::collections::BTreeSet<usize> {
+        self.exprs()
+            .flat_map(Expr::columns)
+            .chain(self.order.iter().map(|key| key.column))
+            .collect()
+    }
+
+    /// The same call over renumbered columns.
+    #[must_use]
+    pub fn map_columns(&self, mut f: impl FnMut(usize) -> usize) -> Self {
+        let mut copy = self.clone();
+        copy.exprs_mut().for_each(|expr| *expr = expr.map_columns(&mut f));
+        copy.order.iter_mut().for_each(|key| key.column = f(key.column));
+        copy
+    }
+
+    /// Whether its state stays the same size however many rows it has seen.
+    pub fn is_linear(&self) -> bool {
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Sum};
+        matches!(self.function, BoolAnd | BoolOr)
+            || !self.distinct && matches!(self.function, Count | Sum(_) | Avg(_))
+    }
+
+    /// The same result in two stages, unless the second would need every row.
+    pub fn split(&self) -> Option<Split> {
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
+        let exact = |ty: &Type| {
+            Sum(if *ty == Type::Interval { Type::Interval } else { Type::Numeric(None) })
+        };
+        let first = Expr::Column(0);
+        let (stages, finish) = match &self.function {
+            same @ (Min | Max | BoolAnd | BoolOr) => (vec![(same.clone(), same.clone())], first),
+            _ if self.distinct => return None,
+            Count => {
+                (vec![(Count, Sum(Type::Int8))], Expr::Coalesce(vec![first, Expr::literal(0)]))
+            }
+            Sum(ty) => (vec![(exact(ty), Sum(ty.clone()))], first),
+            Avg(ty) => {
+                let (divide, count) = division(ty);
+                let finish = Expr::Call(divide, vec![first, Expr::Column(1)]);
+                (vec![(exact(ty), Sum(ty.clone())), (Count, Sum(count))], finish)
+            }
+            _ => return None,
+        };
+        let (mut partial, mut merge) = (Vec::new(), Vec::new());
+        for (column, (below, above)) in stages.into_iter().enumerate() {
+            partial.push(Self { function: below, ..self.clone() });
+            merge.push(Self::new(above, vec![Expr::Column(column)]));
+        }
+        Some(Split { partial, merge, finish })
+    }
+}
+
+/// What divides a sum of this type by a count, and the type that it takes the count in.
+pub(crate) fn division(sum: &Type) -> (Function, Type) {
+    match sum {
+        Type::Interval => (Function::known("/(interval, float8)"), Type::Float8),
+        Type::Float8 => (Function::known("/(float8, float8)"), Type::Float8),
+        _ => (Function::known("/(numeric, numeric)"), Type::Numeric(None)),
+    }
+}

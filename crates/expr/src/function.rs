@@ -1,0 +1,200 @@
+//! Built-in functions and operators: how one is declared, found and called.
+//!
+//! A function is identified by its signature, such as `+(int4, int4)`, in memory and in the catalog
+//! alike, so the tables in [`builtins`](crate::builtins) may be reordered and added to freely.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use weir_types::{HashMap, Result, Type, Value};
+
+use crate::Context;
+use crate::builtins::{self, Args};
+
+type Body = fn(Args) -> Result<Value>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Strict,
+    Lenient,
+    Volatile,
+}
+
+/// A line of a table of functions: `name(parameters) -> result`, and what it does.
+///
+/// A parameter is a type's catalog name or one of the words of [`Slot`]. A last parameter that ends
+/// in `...` may be repeated, and those that end in `?` may be left out.
+pub(crate) struct Builtin(&'static str, Kind, Body);
+
+/// Declares a function that gives NULL if any argument is, without being called.
+pub(crate) const fn strict(declaration: &'static str, body: Body) -> Builtin {
+    Builtin(declaration, Kind::Strict, body)
+}
+
+/// Declares a function that sees NULL arguments.
+pub(crate) const fn lenient(declaration: &'static str, body: Body) -> Builtin {
+    Builtin(declaration, Kind::Lenient, body)
+}
+
+/// Declares a function that draws on [`Effects`](crate::Effects).
+pub(crate) const fn volatile(declaration: &'static str, body: Body) -> Builtin {
+    Builtin(declaration, Kind::Volatile, body)
+}
+
+/// What a function takes or gives in one place.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Slot {
+    Exactly(Type),
+    /// `T`: any type, the same wherever it appears in the signature.
+    Element,
+    /// `T[]`.
+    Array,
+    /// `printed`: any type, passed in its text format.
+    Printed,
+    /// `printed[]`: any array, with its elements passed in their text format.
+    PrintedArray,
+    /// `stringified`: any type but an array, cast to text.
+    Stringified,
+    /// `document`: any type, passed as `jsonb`.
+    Document,
+}
+
+impl Slot {
+    fn parse(word: &str) -> Self {
+        match word.trim_end_matches(['.', '?']) {
+            "T" => Self::Element,
+            "T[]" => Self::Array,
+            "printed" => Self::Printed,
+            "printed[]" => Self::PrintedArray,
+            "stringified" => Self::Stringified,
+            "document" => Self::Document,
+            name => Self::Exactly(Type::from_name(name).expect("declarations name real types")),
+        }
+    }
+}
+
+/// The parameters and result of a function or an aggregate.
+pub(crate) struct Signature {
+    /// The declaration without its result.
+    id: &'static str,
+    pub name: &'static str,
+    params: Vec<Slot>,
+    arity: std::ops::RangeInclusive<usize>,
+    pub result: Slot,
+}
+
+impl Signature {
+    pub fn parse(declaration: &'static str) -> Self {
+        let (id, result) = declaration.rsplit_once(" -> ").expect("a declared result");
+        let (name, params) = id.trim_end_matches(')').split_once('(').expect("declared parameters");
+        let words: Vec<_> = params.split_terminator(", ").collect();
+        let required = words.iter().filter(|word| !word.contains('?')).count();
+        let most = if params.ends_with("...") { usize::MAX } else { words.len() };
+        let params = words.into_iter().map(Slot::parse).collect();
+        Self { id, name, params, arity: required..=most, result: Slot::parse(result) }
+    }
+
+    pub fn takes(&self, count: usize) -> bool {
+        self.arity.contains(&count)
+    }
+
+    pub fn param(&self, index: usize) -> &Slot {
+        &self.params[index.min(self.params.len() - 1)]
+    }
+}
+
+struct Overload {
+    signature: Signature,
+    kind: Kind,
+    body: Body,
+}
+
+static BY_NAME: LazyLock<HashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
+    let mut by_name = HashMap::<_, Vec<_>>::default();
+    for &Builtin(declaration, kind, body) in builtins::all() {
+        let signature = Signature::parse(declaration);
+        by_name.entry(signature.name).or_default().push(Overload { signature, kind, body });
+    }
+    by_name
+});
+
+/// One overload of a built-in function or operator.
+#[derive(Clone, Copy)]
+pub struct Function(&'static Overload);
+
+impl Function {
+    /// The function with this signature, such as `+(int4, int4)`.
+    pub fn find(signature: &str) -> Option<Self> {
+        Self::named(signature.split_once('(')?.0)
+            .find(|function| function.signature().id == signature)
+    }
+
+    pub(crate) fn known(signature: &str) -> Self {
+        Self::find(signature).unwrap_or_else(|| panic!("{signature} is built in"))
+    }
+
+    pub(crate) fn named(name: &str) -> impl Iterator<Item = Self> {
+        BY_NAME.get(name).into_iter().flatten().map(Self)
+    }
+
+    /// Its name, or an operator's symbol.
+    pub fn name(self) -> &'static str {
+        self.signature().name
+    }
+
+    /// Whether it gives NULL if any argument is NULL.
+    pub fn is_strict(self) -> bool {
+        self.0.kind == Kind::Strict
+    }
+
+    /// Whether the same arguments may give different results.
+    pub fn is_volatile(self) -> bool {
+        self.0.kind == Kind::Volatile
+    }
+
+    pub(crate) fn signature(self) -> &'static Signature {
+        &self.0.signature
+    }
+
+    pub(crate) fn call(self, values: &[Value], context: &Context) -> Result<Value> {
+        if self.is_strict() && values.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (self.0.body)(Args { values, context })
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.signature().id == other.signature().id
+    }
+}
+
+impl Eq for Function {}
+
+impl std::hash::Hash for Function {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.signature().id.hash(state);
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.signature().id)
+    }
+}
+
+impl Serialize for Function {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.signature().id)
+    }
+}
+
+impl<'de> Deserialize<'de> for Function {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let signature = String::deserialize(deserializer)?;
+        Self::find(&signature)
+            .ok_or_else(|| serde::de::Error::custom(format!("no function {signature}")))
+    }
+}

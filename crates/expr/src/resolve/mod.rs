@@ -1,0 +1,409 @@
+//! Turns operators, calls and casts over typed operands into expressions, by PostgreSQL's rules.
+//!
+//! A conversion that leaves the value as it is adds nothing to the expression, so `int4 = int8` and
+//! `varchar = text` remain equalities between columns, which planners can trace to indexes.
+
+mod overload;
+
+use std::sync::LazyLock;
+
+use weir_types::{Error, Result, SqlState, Type, Value};
+
+use crate::cast::{Method, is_identity, number_rank};
+use crate::function::{Signature, Slot};
+use crate::{Aggregate, AggregateFunction, Cast, CastContext, Comparison, Expr, Function};
+use overload::{Category, Miss};
+
+/// An expression and its type. [`Type::Unknown`] goes with a string literal, NULL or a parameter.
+pub type Typed = (Expr, Type);
+
+/// Resolves the expressions of one statement, learning the types of its parameters as it goes.
+#[derive(Clone, Debug, Default)]
+pub struct Resolver {
+    /// The type of each parameter; [`Type::Unknown`] while it is open.
+    pub params: Vec<Type>,
+}
+
+static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new(|| {
+    use AggregateFunction::*;
+    const NUMERIC: Type = Type::Numeric(None);
+    let table = [
+        ("count(T?) -> int8", Count),
+        ("sum(int2) -> int8", Sum(Type::Int8)),
+        ("sum(int4) -> int8", Sum(Type::Int8)),
+        ("sum(int8) -> numeric", Sum(NUMERIC)),
+        ("sum(numeric) -> numeric", Sum(NUMERIC)),
+        ("sum(float4) -> float4", Sum(Type::Float4)),
+        ("sum(float8) -> float8", Sum(Type::Float8)),
+        ("sum(interval) -> interval", Sum(Type::Interval)),
+        ("avg(int2) -> numeric", Avg(NUMERIC)),
+        ("avg(int4) -> numeric", Avg(NUMERIC)),
+        ("avg(int8) -> numeric", Avg(NUMERIC)),
+        ("avg(numeric) -> numeric", Avg(NUMERIC)),
+        ("avg(float8) -> float8", Avg(Type::Float8)),
+        ("avg(interval) -> interval", Avg(Type::Interval)),
+        ("min(T) -> T", Min),
+        ("max(T) -> T", Max),
+        ("bool_and(bool) -> bool", BoolAnd),
+        ("every(bool) -> bool", BoolAnd),
+        ("bool_or(bool) -> bool", BoolOr),
+        ("string_agg(text, text) -> text", StringAgg),
+        ("array_agg(T) -> T[]", ArrayAgg),
+        ("jsonb_agg(document) -> jsonb", JsonbAgg),
+        ("jsonb_object_agg(printed, document) -> jsonb", JsonbObjectAgg),
+    ];
+    table
+        .into_iter()
+        .map(|(declaration, function)| (Signature::parse(declaration), function))
+        .collect()
+});
+
+impl Resolver {
+    /// A resolver for a statement whose client gave these parameter types.
+    pub fn new(params: Vec<Type>) -> Self {
+        Self { params }
+    }
+
+    /// A parameter, counted from zero, with its type as far as that is known.
+    pub fn param(&mut self, index: usize) -> Typed {
+        if self.params.len() <= index {
+            self.params.resize(index + 1, Type::Unknown);
+        }
+        (Expr::Param(index), self.params[index].clone())
+    }
+
+    /// A number as written in a statement: an `integer`, a `bigint` or a `numeric`, whichever fits first.
+    pub fn number(text: &str) -> Result<Typed> {
+        Ok(match text.parse::<i64>() {
+            Ok(int) if i32::try_from(int).is_ok() => (Expr::literal(int), Type::Int4),
+            Ok(int) => (Expr::literal(int), Type::Int8),
+            Err(_) => {
+                (Expr::Literal(Value::parse_text(&Type::Numeric(None), text)?), Type::Numeric(None))
+            }
+        })
+    }
+
+    /// Converts to a type. Fails with 42846 if the context does not allow that.
+    pub fn cast(&mut self, (expr, from): Typed, to: &Type, context: CastContext) -> Result<Expr> {
+        match (&expr, &from) {
+            (&Expr::Param(index), Type::Unknown) => {
+                if self.param(index).1 == Type::Unknown {
+                    self.params[index] = to.base();
+                }
+                if self.params[index] != Type::Unknown {
+                    return self.cast((expr, self.params[index].clone()), to, context);
+                }
+            }
+            (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
+                let value = Value::parse_text(&to.base(), text)?;
+                return self.cast((Expr::Literal(value), to.base()), to, context);
+            }
+            _ => {}
+        }
+        if CastContext::required(&from, to).is_none_or(|required| required > context) {
+            let message = format!("cannot cast type {} to {}", from.base(), to.base());
+            return Err(Error::new(SqlState::CANNOT_COERCE, message));
+        }
+        let from = if from == Type::Unknown { Type::Text } else { from };
+        let method =
+            if context == CastContext::Explicit { Method::Truncate } else { Method::Assign };
+        Ok(if is_identity(&from, to) { expr } else { convert((expr, from), to.clone(), method) })
+    }
+
+    /// Gives an operand whose type is still open the type `text`.
+    pub fn settle(&mut self, typed: Typed) -> Result<Typed> {
+        match typed {
+            (Expr::Param(index), Type::Unknown) if self.param(index).1 != Type::Unknown => {
+                Ok(self.param(index))
+            }
+            (_, Type::Unknown) => {
+                Ok((self.cast(typed, &Type::Text, CastContext::Implicit)?, Type::Text))
+            }
+            _ => Ok(typed),
+        }
+    }
+
+    /// An operand that must be a boolean, of a construct such as `WHERE` or `AND`.
+    pub fn condition(&mut self, construct: &str, typed: Typed) -> Result<Expr> {
+        if !matches!(typed.1, Type::Bool | Type::Unknown) {
+            let message = format!(
+                "argument of {construct} must be type boolean, not type {}",
+                typed.1.base()
+            );
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        self.cast(typed, &Type::Bool, CastContext::Implicit)
+    }
+
+    /// The type that the branches of a construct such as `CASE` or `UNION` are converted to.
+    pub fn common_type<'a>(
+        construct: &str,
+        types: impl IntoIterator<Item = &'a Type>,
+    ) -> Result<Type> {
+        overload::common_type(types).map_err(|(a, b)| {
+            let message =
+                format!("{construct} types {} and {} cannot be matched", a.base(), b.base());
+            Error::new(SqlState::DATATYPE_MISMATCH, message)
+        })
+    }
+
+    /// Converts the branches of a construct to their [common type](Self::common_type).
+    pub fn unify(&mut self, construct: &str, branches: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
+        let ty = Self::common_type(construct, branches.iter().map(|(_, ty)| ty))?;
+        let exprs =
+            branches.into_iter().map(|branch| self.cast(branch, &ty, CastContext::Implicit));
+        Ok((exprs.collect::<Result<_>>()?, ty))
+    }
+
+    /// `ARRAY[elements]`.
+    pub fn array(&mut self, elements: Vec<Typed>) -> Result<Typed> {
+        if elements.is_empty() {
+            return Err(Error::new(
+                SqlState::INDETERMINATE_DATATYPE,
+                "cannot determine type of empty array",
+            ));
+        }
+        let (elements, ty) = self.unify("ARRAY", elements)?;
+        Ok((folded(Expr::Array(elements)), array_of(ty)?))
+    }
+
+    /// `value[index]`, on an array or a `jsonb`.
+    pub fn subscript(&mut self, value: Typed, index: Typed) -> Result<Typed> {
+        match &value.1 {
+            Type::Jsonb => self.operator("->", vec![value, index]),
+            Type::Array(_) => {
+                let index = self.cast(index, &Type::Int4, CastContext::Assignment)?;
+                self.function("array element", vec![value, (index, Type::Int4)])
+            }
+            other => {
+                let message = format!(
+                    "cannot subscript type {other} because it does not support subscripting"
+                );
+                Err(Error::new(SqlState::DATATYPE_MISMATCH, message))
+            }
+        }
+    }
+
+    /// `array[from:to]`.
+    pub fn slice(&mut self, array: Typed, from: Option<Typed>, to: Option<Typed>) -> Result<Typed> {
+        let mut args = vec![array];
+        for (bound, absent) in [(from, 1), (to, i32::MAX)] {
+            let bound = bound.unwrap_or((Expr::literal(absent), Type::Int4));
+            args.push((self.cast(bound, &Type::Int4, CastContext::Assignment)?, Type::Int4));
+        }
+        self.function("array slice", args)
+    }
+
+    /// Converts two operands so that [`Value::sql_cmp`] compares them as the operator `symbol` should.
+    pub fn comparable(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<(Expr, Expr)> {
+        let (a, b) = compared_as(symbol, &left.1, &right.1)?;
+        Ok((
+            self.cast(left, &a, CastContext::Implicit)?,
+            self.cast(right, &b, CastContext::Implicit)?,
+        ))
+    }
+
+    /// `left IS NOT DISTINCT FROM right`.
+    pub fn not_distinct(&mut self, left: Typed, right: Typed) -> Result<Expr> {
+        let (left, right) = self.comparable("=", left, right)?;
+        Ok(left.not_distinct(right))
+    }
+
+    /// `value IN (list)`, as `= ANY` if the list has a common type with the value.
+    pub fn in_list(&mut self, value: Typed, list: Vec<Typed>) -> Result<Expr> {
+        let common = overload::common_type([&value].into_iter().chain(&list).map(|(_, ty)| ty));
+        if let Some(ty) = common.ok().filter(|ty| list.len() > 1 && ty.element().is_none()) {
+            let list =
+                list.into_iter().map(|item| self.cast(item, &ty.base(), CastContext::Implicit));
+            let array = folded(Expr::Array(list.collect::<Result<_>>()?));
+            return self.quantified("=", false, value, (array, Type::array(ty.base())));
+        }
+        let tests =
+            list.into_iter().map(|item| Ok(self.operator("=", vec![value.clone(), item])?.0));
+        Ok(Expr::or(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    /// `value symbol ANY (array)`, or `ALL`.
+    pub fn quantified(
+        &mut self,
+        symbol: &str,
+        all: bool,
+        value: Typed,
+        array: Typed,
+    ) -> Result<Expr> {
+        let element = match &array.1 {
+            Type::Array(element) => element,
+            Type::Unknown => &Type::Unknown,
+            _ => {
+                let message = "op ANY/ALL (array) requires array on right side";
+                return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
+            }
+        };
+        let Some(comparison) = Comparison::from_symbol(symbol) else {
+            let name = format!("{symbol} {}", if all { "ALL" } else { "ANY" });
+            if Function::named(&name).next().is_none() {
+                return Err(Error::unsupported(name));
+            }
+            return Ok(self.operator(&name, vec![value, array])?.0);
+        };
+        let (a, b) = compared_as(symbol, &value.1, element)?;
+        let value = Box::new(self.cast(value, &a, CastContext::Implicit)?);
+        let array = Box::new(self.cast(array, &array_of(b)?, CastContext::Implicit)?);
+        Ok(if all {
+            !Expr::Any(comparison.negated(), value, array)
+        } else {
+            Expr::Any(comparison, value, array)
+        })
+    }
+
+    /// A prefix or infix operator. `LIKE` is `~~`, as in PostgreSQL's parse tree.
+    pub fn operator(&mut self, symbol: &str, mut args: Vec<Typed>) -> Result<Typed> {
+        if let (Some(comparison), 2) = (Comparison::from_symbol(symbol), args.len()) {
+            let (left, right) = self.comparable(symbol, args.remove(0), args.remove(0))?;
+            return Ok((left.compare(comparison, right), Type::Bool));
+        }
+        let types = types_of(&args);
+        let function = overload::choose_operator(symbol, &types)
+            .map_err(|miss| miss.of_operator(symbol, &types))?;
+        let (args, ty) = self.arguments(function.signature(), args)?;
+        Ok((folded(Expr::Call(function, args)), ty))
+    }
+
+    /// A call of a scalar function, or of `coalesce`, `nullif`, `greatest` or `least`.
+    pub fn function(&mut self, name: &str, mut args: Vec<Typed>) -> Result<Typed> {
+        match (name, args.as_slice()) {
+            ("now" | "transaction_timestamp" | "statement_timestamp", []) => {
+                return Ok((Expr::Now, Type::TimestampTz));
+            }
+            ("coalesce", [_, ..]) => {
+                return self.unify("COALESCE", args).map(|(all, ty)| (Expr::Coalesce(all), ty));
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let (all, ty) = self.unify(&name.to_uppercase(), args)?;
+                args = all.into_iter().map(|expr| (expr, ty.clone())).collect();
+            }
+            ("nullif", [value, other]) => return self.null_if(value.clone(), other.clone()),
+            ("pg_typeof", [(_, ty)]) => {
+                return Ok((Expr::literal(i64::from(ty.oid())), Type::RegType));
+            }
+            ("age", [_]) => {
+                let today = convert((Expr::Now, Type::TimestampTz), Type::Date, Method::Assign);
+                args.insert(0, (today, Type::Date));
+            }
+            (_, [_]) if let Some(ty) = Type::from_name(name) => {
+                return Ok((self.cast(args.remove(0), &ty, CastContext::Explicit)?, ty));
+            }
+            _ => {}
+        }
+        let types = types_of(&args);
+        let candidates = Function::named(name).map(|function| (function.signature(), function));
+        let (signature, function) =
+            overload::choose(candidates, &types).map_err(|miss| miss.of_function(name, &types))?;
+        let (args, ty) = self.arguments(signature, args)?;
+        Ok((folded(Expr::Call(function, args)), ty))
+    }
+
+    /// Whether a name is that of an aggregate function.
+    pub fn is_aggregate(name: &str) -> bool {
+        AGGREGATES.iter().any(|(signature, _)| signature.name == name)
+    }
+
+    /// A call of an aggregate function, and its type. `count(*)` has no arguments.
+    pub fn aggregate(&mut self, name: &str, args: Vec<Typed>) -> Result<(Aggregate, Type)> {
+        let types = types_of(&args);
+        let named = AGGREGATES.iter().filter(|(signature, _)| signature.name == name);
+        let chosen =
+            overload::choose(named.map(|(signature, function)| (signature, function)), &types);
+        let (signature, function) = chosen.map_err(|miss| miss.of_function(name, &types))?;
+        let (args, ty) = self.arguments(signature, args)?;
+        let ty = match (function, ty) {
+            (AggregateFunction::Min | AggregateFunction::Max, Type::Varchar(_) | Type::Name) => {
+                Type::Text
+            }
+            (
+                AggregateFunction::Min | AggregateFunction::Max,
+                Type::Bool | Type::Json | Type::Jsonb,
+            ) => {
+                return Err(Miss::None.of_function(name, &types));
+            }
+            (_, ty) => ty,
+        };
+        Ok((Aggregate::new(function.clone(), args), ty))
+    }
+
+    fn null_if(&mut self, value: Typed, other: Typed) -> Result<Typed> {
+        let (compared, _) = compared_as("=", &value.1, &other.1)?;
+        let ty = if value.1 == Type::Float4 { Type::Float4 } else { compared };
+        let ty = if ty == value.1.base() { value.1.clone() } else { ty };
+        let (value, other) = self.comparable("=", value, other)?;
+        Ok((folded(Expr::Call(Function::known("nullif(T, T)"), vec![value, other])), ty))
+    }
+
+    /// Converts arguments to what a signature takes, and gives the type of its result.
+    fn arguments(&mut self, signature: &Signature, args: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
+        let element =
+            overload::element_type(signature, &types_of(&args)).expect("the overload was chosen");
+        let concrete = |slot: &Slot| match slot {
+            Slot::Exactly(ty) => Ok(ty.clone()),
+            Slot::Array => array_of(element.clone()),
+            _ => Ok(element.clone()),
+        };
+        let mut exprs = Vec::with_capacity(args.len());
+        for (index, arg) in args.into_iter().enumerate() {
+            exprs.push(match signature.param(index) {
+                Slot::Printed => convert(self.settle(arg)?, Type::Text, Method::Print),
+                Slot::PrintedArray => convert(arg, Type::array(Type::Text), Method::Print),
+                Slot::Document => convert(self.settle(arg)?, Type::Jsonb, Method::Document),
+                Slot::Stringified => self.cast(arg, &Type::Text, CastContext::Explicit)?,
+                slot => self.cast(arg, &concrete(slot)?, CastContext::Implicit)?,
+            });
+        }
+        Ok((exprs, concrete(&signature.result)?))
+    }
+}
+
+fn types_of(args: &[Typed]) -> Vec<Type> {
+    args.iter().map(|(_, ty)| ty.base()).collect()
+}
+
+fn folded(mut expr: Expr) -> Expr {
+    expr.fold_node();
+    expr
+}
+
+fn convert((expr, from): Typed, to: Type, method: Method) -> Expr {
+    if from == to {
+        expr
+    } else {
+        folded(Expr::Cast(Box::new(Cast { from, to, method }), Box::new(expr)))
+    }
+}
+
+fn array_of(element: Type) -> Result<Type> {
+    match element {
+        Type::Array(_) => Err(Error::unsupported("an array of more than one dimension")),
+        _ => Ok(Type::array(element)),
+    }
+}
+
+/// The types in which two operands are compared.
+fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> {
+    let (left, right) = (left.base(), right.base());
+    let both = |ty: Type| Some((ty.clone(), ty));
+    let types = match (&left, &right) {
+        (Type::Json, _) | (_, Type::Json) => None,
+        _ if left.is_integer() && right.is_integer() => Some((left.clone(), right.clone())),
+        (Type::Float4, other) | (other, Type::Float4)
+            if *other != Type::Float4 && number_rank(other).is_some() =>
+        {
+            both(Type::Float8)
+        }
+        (Type::Bpchar(_), Type::Bpchar(_) | Type::Varchar(_) | Type::Unknown)
+        | (Type::Varchar(_) | Type::Unknown, Type::Bpchar(_)) => both(Type::Bpchar(None)),
+        (Type::Varchar(_), Type::Unknown) | (Type::Unknown, Type::Varchar(_)) => both(Type::Text),
+        _ if left.is_string() && right.is_string() => both(Type::Text),
+        (Type::Array(a), Type::Array(b)) if Category::of(a) != Category::of(b) => None,
+        _ => overload::common_type([&left, &right]).ok().and_then(both),
+    };
+    types.ok_or_else(|| Miss::None.of_operator(symbol, &[left, right]))
+}

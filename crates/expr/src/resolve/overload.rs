@@ -1,0 +1,187 @@
+//! Choosing among overloads, and finding the common type of several operands.
+//!
+//! These follow the steps in the "Type Conversion" chapter of PostgreSQL's manual, since a
+//! different choice would be a different result type, and drivers depend on those.
+
+use weir_types::{Error, SqlState, Type};
+
+use crate::cast::number_rank;
+use crate::function::{Signature, Slot};
+use crate::{CastContext, Function};
+
+/// Types of one category may have a common type.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Category {
+    Number,
+    String,
+    Moment,
+    Array,
+    Polymorphic,
+    /// A type that mixes with no other, by its oid.
+    Alone(u32),
+}
+
+impl Category {
+    pub fn of(ty: &Type) -> Self {
+        match ty {
+            Type::Oid | Type::RegClass | Type::RegType => Self::Number,
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Self::Moment,
+            Type::Array(_) => Self::Array,
+            _ if ty.is_string() => Self::String,
+            _ if number_rank(ty).is_some() => Self::Number,
+            _ => Self::Alone(ty.oid()),
+        }
+    }
+
+    fn of_slot(slot: &Slot) -> Self {
+        if let Slot::Exactly(ty) = slot { Self::of(ty) } else { Self::Polymorphic }
+    }
+}
+
+fn is_preferred(ty: &Type) -> bool {
+    matches!(
+        ty,
+        Type::Float8 | Type::Oid | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool
+    )
+}
+
+fn coerces(from: &Type, to: &Type) -> bool {
+    CastContext::required(from, to) == Some(CastContext::Implicit)
+}
+
+/// The type that all of these convert to, or two that cannot be matched.
+pub(super) fn common_type<'a>(
+    types: impl IntoIterator<Item = &'a Type>,
+) -> Result<Type, (Type, Type)> {
+    let types: Vec<_> = types.into_iter().collect();
+    let mut known = types.iter().copied().filter(|ty| **ty != Type::Unknown);
+    let Some(mut common) = known.next() else { return Ok(Type::Text) };
+    for ty in known {
+        let (widens, narrows) = (coerces(common, ty), coerces(ty, common));
+        if Category::of(ty) != Category::of(common) || !widens && !narrows {
+            return Err((common.clone(), ty.clone()));
+        }
+        if !narrows {
+            common = ty;
+        }
+    }
+    Ok(if types.iter().all(|ty| *ty == common) { common.clone() } else { common.base() })
+}
+
+/// Why no overload was chosen.
+pub(super) enum Miss {
+    None,
+    Several,
+}
+
+impl Miss {
+    pub fn of_function(self, name: &str, types: &[Type]) -> Error {
+        let types: Vec<_> = types.iter().map(Type::to_string).collect();
+        let call = format!("function {name}({})", types.join(", "));
+        self.error(format!("{call} does not exist"), format!("{call} is not unique"))
+    }
+
+    pub fn of_operator(self, symbol: &str, types: &[Type]) -> Error {
+        let mut words: Vec<_> = types.iter().map(Type::to_string).collect();
+        words.insert(words.len().saturating_sub(1), symbol.to_owned());
+        let call = words.join(" ");
+        self.error(
+            format!("operator does not exist: {call}"),
+            format!("operator is not unique: {call}"),
+        )
+    }
+
+    fn error(self, none: String, several: String) -> Error {
+        let error = match self {
+            Self::None => Error::new(SqlState::UNDEFINED_FUNCTION, none),
+            Self::Several => Error::new(SqlState::AMBIGUOUS_FUNCTION, several),
+        };
+        error.with_hint("You might need to add explicit type casts.")
+    }
+}
+
+/// What `T` stands for in a call, or `None` if the arguments do not fit the signature.
+pub(super) fn element_type(signature: &Signature, types: &[Type]) -> Option<Type> {
+    let mut elements = Vec::new();
+    let mut in_array = false;
+    for (index, ty) in types.iter().enumerate() {
+        match (signature.param(index), ty) {
+            (Slot::Exactly(wanted), _) if !coerces(ty, wanted) => return None,
+            (Slot::Element, _) => elements.push(ty),
+            (Slot::Array, Type::Array(element)) => elements.push(element),
+            (Slot::Array, Type::Unknown) | (Slot::PrintedArray, Type::Array(_)) => {}
+            (Slot::Array | Slot::PrintedArray, _) | (Slot::Stringified, Type::Array(_)) => {
+                return None;
+            }
+            _ => {}
+        }
+        in_array |= *signature.param(index) == Slot::Array;
+    }
+    common_type(elements).ok().filter(|element| !in_array || element.element().is_none())
+}
+
+/// An operator first assumes that an open operand has the type of the other.
+pub(super) fn choose_operator(symbol: &str, types: &[Type]) -> Result<Function, Miss> {
+    let candidates = || Function::named(symbol).map(|function| (function.signature(), function));
+    if let [Type::Unknown, known] | [known, Type::Unknown] = types {
+        let exact = |slot: &Slot| match slot {
+            Slot::Exactly(ty) => ty == known,
+            _ => *slot == Slot::Array && known.element().is_some(),
+        };
+        if let Some((_, function)) =
+            candidates().find(|(s, _)| s.takes(2) && exact(s.param(0)) && exact(s.param(1)))
+        {
+            return Ok(function);
+        }
+    }
+    Ok(choose(candidates(), types)?.1)
+}
+
+/// The candidate that suits arguments of these types best.
+pub(super) fn choose<'a, T>(
+    candidates: impl Iterator<Item = (&'a Signature, T)>,
+    types: &[Type],
+) -> Result<(&'a Signature, T), Miss> {
+    let fits = |signature: &Signature| {
+        signature.takes(types.len()) && element_type(signature, types).is_some()
+    };
+    let mut left: Vec<_> = candidates.filter(|(signature, _)| fits(signature)).collect();
+    let count = |signature: &Signature, test: &dyn Fn(&Type, &Type) -> bool| {
+        let passes = |&(index, ty): &(usize, &Type)| matches!(signature.param(index), Slot::Exactly(to) if test(ty, to));
+        types.iter().enumerate().filter(passes).count()
+    };
+    keep_best(&mut left, |signature| count(signature, &|ty, to| ty == to));
+    keep_best(&mut left, |signature| {
+        count(signature, &|ty, to| {
+            ty == to || is_preferred(to) && Category::of(ty) == Category::of(to)
+        })
+    });
+    for index in (0..types.len()).filter(|&index| types[index] == Type::Unknown) {
+        let category = |signature: &Signature| Category::of_slot(signature.param(index));
+        keep_best(&mut left, |signature| category(signature) == Category::String);
+        if left.windows(2).all(|pair| category(pair[0].0) == category(pair[1].0)) {
+            keep_best(
+                &mut left,
+                |signature| matches!(signature.param(index), Slot::Exactly(to) if is_preferred(to)),
+            );
+        }
+    }
+    let mut known = types.iter().filter(|ty| **ty != Type::Unknown);
+    if let Some(first) = known.next()
+        && known.all(|ty| ty == first)
+    {
+        keep_best(&mut left, |signature| {
+            element_type(signature, &vec![first.clone(); types.len()]).is_some()
+        });
+    }
+    match (left.pop(), left.is_empty()) {
+        (Some(only), true) => Ok(only),
+        (Some(_), false) => Err(Miss::Several),
+        (None, _) => Err(Miss::None),
+    }
+}
+
+fn keep_best<T, S: Ord>(candidates: &mut Vec<(&Signature, T)>, score: impl Fn(&Signature) -> S) {
+    let best = candidates.iter().map(|(signature, _)| score(signature)).max();
+    candidates.retain(|(signature, _)| Some(score(signature)) == best);
+}

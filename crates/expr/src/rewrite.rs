@@ -1,0 +1,215 @@
+//! What planners ask of an expression, and how they rewrite one.
+//!
+//! Every question is answered conservatively: "no" may mean "cannot tell".
+
+use std::collections::BTreeSet;
+
+use weir_types::Value;
+
+use crate::{Comparison, Context, Expr};
+
+/// The operands of an expression, by whichever kind of reference it was given.
+macro_rules! operands {
+    ($expr:expr, $iter:ident, $($borrow:tt)+) => {
+        match $expr {
+            Expr::Column(_) | Expr::Literal(_) | Expr::Param(_) | Expr::Now | Expr::NextValue(_) | Expr::Fail(_) => Vec::new(),
+            Expr::IsNull(only) | Expr::Not(only) | Expr::Cast(_, only) => vec![$($borrow)+ **only],
+            Expr::Compare(_, a, b) | Expr::NotDistinct(a, b) | Expr::Any(_, a, b) => vec![$($borrow)+ **a, $($borrow)+ **b],
+            Expr::And(all) | Expr::Or(all) | Expr::Coalesce(all) | Expr::Array(all) | Expr::Call(_, all) => all.$iter().collect(),
+            Expr::Case { branches, otherwise } => {
+                let branches = branches.$iter().flat_map(|(when, then)| [when, then]);
+                branches.chain([$($borrow)+ **otherwise]).collect()
+            }
+        }
+    };
+}
+
+impl Expr {
+    /// The operands.
+    pub fn children(&self) -> std::vec::IntoIter<&Expr> {
+        operands!(self, iter, &).into_iter()
+    }
+
+    /// The operands, to change.
+    pub fn children_mut(&mut self) -> std::vec::IntoIter<&mut Expr> {
+        operands!(self, iter_mut, &mut).into_iter()
+    }
+
+    /// Visits every node, parents first.
+    pub fn visit<'a>(&'a self, f: &mut impl FnMut(&'a Expr)) {
+        f(self);
+        self.children().for_each(|child| child.visit(f));
+    }
+
+    /// Visits every node, children first, so what `f` puts in a node's place is not visited.
+    pub fn visit_mut(&mut self, f: &mut impl FnMut(&mut Expr)) {
+        self.children_mut().for_each(|child| child.visit_mut(f));
+        f(self);
+    }
+
+    /// Whether any node passes the test.
+    pub fn contains(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+        test(self) || self.children().any(|child| child.contains(test))
+    }
+
+    /// The columns that it reads.
+    pub fn columns(&self) -> BTreeSet<usize> {
+        let mut columns = BTreeSet::new();
+        self.visit(&mut |expr| columns.extend(expr.as_column()));
+        columns
+    }
+
+    /// The same expression over renumbered columns.
+    #[must_use]
+    pub fn map_columns(&self, mut f: impl FnMut(usize) -> usize) -> Self {
+        self.replace_columns(|column| Self::Column(f(column)))
+    }
+
+    /// The same expression with `columns[i]` for each column `i`.
+    #[must_use]
+    pub fn substitute(&self, columns: &[Expr]) -> Self {
+        self.replace_columns(|column| columns[column].clone())
+    }
+
+    /// The same expression with `f(i)` for each column `i`.
+    #[must_use]
+    pub fn replace_columns(&self, mut f: impl FnMut(usize) -> Expr) -> Self {
+        let mut copy = self.clone();
+        copy.visit_mut(&mut |expr| {
+            if let Self::Column(column) = *expr {
+                *expr = f(column);
+            }
+        });
+        copy
+    }
+
+    /// The same expression with the context's parameters and time written in, so that it can be
+    /// evaluated elsewhere.
+    #[must_use]
+    pub fn bind(&self, context: &Context) -> Self {
+        let mut copy = self.clone();
+        copy.visit_mut(&mut |expr| match *expr {
+            Self::Param(_) | Self::Now => {
+                *expr = expr.eval(&[], context).map_or_else(Self::Fail, Self::Literal)
+            }
+            _ => expr.fold_node(),
+        });
+        copy
+    }
+
+    /// Computes the constant parts. Those that fail stay, to fail only if they are reached.
+    pub fn fold(&mut self) {
+        self.visit_mut(&mut Self::fold_node);
+    }
+
+    pub(crate) fn fold_node(&mut self) {
+        match self {
+            Self::Column(_)
+            | Self::Literal(_)
+            | Self::Param(_)
+            | Self::Now
+            | Self::NextValue(_) => {}
+            Self::And(operands) if operands.contains(&Self::FALSE) => *self = Self::FALSE,
+            Self::Or(operands) if operands.contains(&Self::TRUE) => *self = Self::TRUE,
+            Self::Call(function, _) if function.is_volatile() => {}
+            _ => {
+                if self.children().all(|child| child.as_literal().is_some())
+                    && let Ok(value) = self.eval(&[], &Context::default())
+                {
+                    *self = Self::Literal(value);
+                }
+            }
+        }
+    }
+
+    /// The parts that must all be true.
+    pub fn conjuncts(&self) -> Vec<&Expr> {
+        match self {
+            Self::And(operands) => operands.iter().flat_map(Self::conjuncts).collect(),
+            Self::Literal(Value::Bool(true)) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    /// The parts that must all be true.
+    pub fn into_conjuncts(self) -> Vec<Expr> {
+        match self {
+            Self::And(operands) => operands.into_iter().flat_map(Self::into_conjuncts).collect(),
+            Self::Literal(Value::Bool(true)) => Vec::new(),
+            _ => vec![self],
+        }
+    }
+
+    /// The column, if it is just that.
+    pub fn as_column(&self) -> Option<usize> {
+        if let Self::Column(column) = self { Some(*column) } else { None }
+    }
+
+    /// The constant, if it is just that.
+    pub fn as_literal(&self) -> Option<&Value> {
+        if let Self::Literal(value) = self { Some(value) } else { None }
+    }
+
+    /// The sides of `a = b`, which is true exactly if they have the same key and it is not NULL.
+    pub fn as_equality(&self) -> Option<(&Expr, &Expr)> {
+        if let Self::Compare(Comparison::Eq, a, b) = self { Some((a, b)) } else { None }
+    }
+
+    /// The value and the array of `value = ANY (array)`.
+    pub fn as_equals_any(&self) -> Option<(&Expr, &Expr)> {
+        if let Self::Any(Comparison::Eq, value, array) = self { Some((value, array)) } else { None }
+    }
+
+    /// Whether evaluating it twice may give two answers. Such an expression needs [`Effects`](crate::Effects).
+    pub fn is_volatile(&self) -> bool {
+        self.contains(&|expr| match expr {
+            Self::Call(function, _) => function.is_volatile(),
+            _ => matches!(expr, Self::NextValue(_)),
+        })
+    }
+
+    /// Whether it reads the time.
+    pub fn uses_now(&self) -> bool {
+        self.contains(&|expr| matches!(expr, Self::Now))
+    }
+
+    /// Whether it reads no column and is not volatile, and so has one value for a whole statement.
+    pub fn is_constant(&self) -> bool {
+        !self.contains(&|expr| matches!(expr, Self::Column(_))) && !self.is_volatile()
+    }
+
+    /// Whether evaluating it may give an error.
+    pub fn can_fail(&self) -> bool {
+        self.contains(&|expr| {
+            matches!(expr, Self::Fail(_) | Self::NextValue(_) | Self::Cast(..) | Self::Call(..))
+        })
+    }
+
+    /// Whether it is surely NULL when the columns that pass `null` are.
+    pub fn propagates_null(&self, null: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Self::Column(column) => null(*column),
+            Self::Literal(value) => value.is_null(),
+            Self::Any(_, _, array) => array.propagates_null(null),
+            Self::Call(function, _) if !function.is_strict() => false,
+            Self::Compare(..) | Self::Not(_) | Self::Cast(..) | Self::Call(..) => {
+                self.children().any(|child| child.propagates_null(null))
+            }
+            Self::Coalesce(all) => all.iter().all(|child| child.propagates_null(null)),
+            _ => false,
+        }
+    }
+
+    /// Whether it is surely not true when the columns that pass `null` are NULL.
+    pub fn is_null_rejecting(&self, null: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Self::And(all) => all.iter().any(|child| child.is_null_rejecting(null)),
+            Self::Or(all) => all.iter().all(|child| child.is_null_rejecting(null)),
+            Self::Any(_, value, _) if value.propagates_null(null) => true,
+            Self::Not(operand) if let Self::IsNull(tested) = &**operand => {
+                tested.propagates_null(null)
+            }
+            _ => self.propagates_null(null),
+        }
+    }
+}
