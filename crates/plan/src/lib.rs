@@ -1,1 +1,24 @@
 //! Relational plans and the catalog.
+//!
+//! This is the vocabulary that the binder, the dataflow, the executor and the store share. It knows
+//! nothing of SQL text, and nothing of how a plan is run.
+
+mod catalog;
+mod display;
+mod flow;
+mod object;
+mod plan;
+mod table_function;
+mod write;
+
+pub use catalog::{Catalog, Edit, Ids, Object, ObjectId};
+pub use flow::*;
+pub use object::{
+    Check, Column, ForeignKey, Identity, Index, Reader, ReferentialAction, Sequence, Table, View,
+};
+pub use plan::{JoinKey, JoinKind, Numbering, OutputColumn, Plan, Query, Top};
+pub use table_function::{TableFunction, TableFunctionKind};
+pub use write::{
+    ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,
+    Update,
+};

@@ -1,0 +1,245 @@
+//! The catalog: every table, index, view and sequence, at one version.
+//!
+//! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
+//! same edits hold equal catalogs. Ids come from one counter and are never reused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
+
+use crate::{Index, Reader, Sequence, Table, View};
+
+/// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
+const FIRST_ID: u32 = 16384;
+
+/// Anything with a name. All kinds share one namespace, as in PostgreSQL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Object {
+    /// A table.
+    Table(Arc<Table>),
+    /// An index.
+    Index(Arc<Index>),
+    /// A view.
+    View(Arc<View>),
+    /// A sequence.
+    Sequence(Arc<Sequence>),
+}
+
+/// The identity of an [`Object`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ObjectId {
+    /// A table's.
+    Table(TableId),
+    /// An index's.
+    Index(IndexId),
+    /// A view's.
+    View(ViewId),
+    /// A sequence's.
+    Sequence(SequenceId),
+}
+
+impl Object {
+    /// Its identity.
+    pub fn id(&self) -> ObjectId {
+        match self {
+            Object::Table(table) => ObjectId::Table(table.id),
+            Object::Index(index) => ObjectId::Index(index.id),
+            Object::View(view) => ObjectId::View(view.id),
+            Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
+        }
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        match self {
+            Object::Table(table) => &table.name,
+            Object::Index(index) => &index.name,
+            Object::View(view) => &view.name,
+            Object::Sequence(sequence) => &sequence.name,
+        }
+    }
+
+    /// A view being built has no claim to its name yet: the one that it replaces still serves.
+    fn is_visible(&self) -> bool {
+        !matches!(self, Object::View(view) if !view.ready)
+    }
+
+    fn greatest_id(&self) -> u32 {
+        match self {
+            Object::Table(table) => table.id.0,
+            Object::Index(index) => index.id.0,
+            Object::View(view) => view.readers.iter().map(|r| r.id.0).fold(view.id.0, u32::max),
+            Object::Sequence(sequence) => sequence.id.0,
+        }
+    }
+}
+
+/// One change to a catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Adds an object, or replaces the one with its id.
+    Put(Object),
+    /// Removes an object, and nothing that depends on it.
+    Remove(ObjectId),
+}
+
+macro_rules! put_edit_from {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Edit {
+            fn from(object: $kind) -> Edit {
+                Edit::Put(Object::$kind(Arc::new(object)))
+            }
+        }
+    )*};
+}
+put_edit_from!(Table, Index, View, Sequence);
+
+/// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
+#[derive(Clone, Debug)]
+pub struct Ids {
+    next: u32,
+}
+
+impl Ids {
+    /// A fresh id, to be wrapped in the type of what it will identify.
+    pub fn allocate(&mut self) -> u32 {
+        self.next += 1;
+        self.next - 1
+    }
+}
+
+/// Every object, at one version. Clones share their contents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    version: u64,
+    greatest_id: u32,
+    objects: Arc<BTreeMap<ObjectId, Object>>,
+    directory: Arc<Directory>,
+}
+
+/// Other ways to find objects, derived from the objects alone.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Directory {
+    names: BTreeMap<String, ObjectId>,
+    indexes: BTreeMap<TableId, Vec<Arc<Index>>>,
+    readers: BTreeMap<ReaderId, ViewId>,
+}
+
+impl Directory {
+    fn of<'a>(objects: impl Iterator<Item = &'a Object>) -> Directory {
+        let mut directory = Directory::default();
+        for object in objects {
+            if object.is_visible() {
+                directory.names.insert(object.name().to_owned(), object.id());
+            }
+            match object {
+                Object::Index(index) => {
+                    directory.indexes.entry(index.table).or_default().push(index.clone());
+                }
+                Object::View(view) => {
+                    directory.readers.extend(view.readers.iter().map(|r| (r.id, view.id)));
+                }
+                Object::Table(_) | Object::Sequence(_) => {}
+            }
+        }
+        directory
+    }
+}
+
+impl Catalog {
+    /// How many times [`Catalog::apply`] has been called on the way here.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Applies `edits` in order, as one new version.
+    pub fn apply(&mut self, edits: &[Edit]) {
+        let objects = Arc::make_mut(&mut self.objects);
+        for edit in edits {
+            match edit {
+                Edit::Put(object) => {
+                    self.greatest_id = self.greatest_id.max(object.greatest_id());
+                    objects.insert(object.id(), object.clone())
+                }
+                Edit::Remove(id) => objects.remove(id),
+            };
+        }
+        self.directory = Arc::new(Directory::of(objects.values()));
+        self.version += 1;
+    }
+
+    /// A source of ids for edits to this version.
+    pub fn ids(&self) -> Ids {
+        Ids { next: FIRST_ID.max(self.greatest_id + 1) }
+    }
+
+    /// The object with this id, ready or not.
+    pub fn object(&self, id: ObjectId) -> Option<&Object> {
+        self.objects.get(&id)
+    }
+
+    /// The object that SQL knows by this name. Views that are not ready have none.
+    pub fn named(&self, name: &str) -> Option<&Object> {
+        self.object(*self.directory.names.get(name)?)
+    }
+
+    /// The indexes of a table, ready or not, oldest first. Its primary key is among them.
+    pub fn indexes_of(&self, table: TableId) -> &[Arc<Index>] {
+        self.directory.indexes.get(&table).map_or(&[], Vec::as_slice)
+    }
+
+    /// The primary key of a table of this catalog.
+    pub fn primary_key(&self, table: &Table) -> &Arc<Index> {
+        self.index(table.primary).expect("a table has a primary key")
+    }
+
+    /// The oldest ready index of `table` that starts with exactly `columns`, in that order.
+    pub fn index_leading_with(&self, table: TableId, columns: &[usize]) -> Option<&Arc<Index>> {
+        self.indexes_of(table)
+            .iter()
+            .find(|index| index.ready && index.columns.starts_with(columns))
+    }
+
+    /// The reader with this id, and the view that it reads.
+    pub fn reader(&self, id: ReaderId) -> Option<(&Arc<View>, &Reader)> {
+        let view = self.view(*self.directory.readers.get(&id)?)?;
+        Some((view, view.readers.iter().find(|reader| reader.id == id)?))
+    }
+}
+
+macro_rules! accessors {
+    ($kind:ident, $id:ident, $by_id:ident, $by_name:ident, $all:ident) => {
+        impl Catalog {
+            #[doc = concat!("The [`", stringify!($kind), "`] with this id.")]
+            pub fn $by_id(&self, id: $id) -> Option<&Arc<$kind>> {
+                match self.object(ObjectId::$kind(id))? {
+                    Object::$kind(found) => Some(found),
+                    _ => None,
+                }
+            }
+
+            #[doc = concat!("The [`", stringify!($kind), "`] that SQL knows by this name.")]
+            pub fn $by_name(&self, name: &str) -> Option<&Arc<$kind>> {
+                match self.named(name)? {
+                    Object::$kind(found) => Some(found),
+                    _ => None,
+                }
+            }
+
+            #[doc = concat!("Every [`", stringify!($kind), "`], oldest first.")]
+            pub fn $all(&self) -> impl Iterator<Item = &Arc<$kind>> {
+                let ids = ObjectId::$kind($id(0))..=ObjectId::$kind($id(u32::MAX));
+                self.objects.range(ids).filter_map(|(_, object)| match object {
+                    Object::$kind(found) => Some(found),
+                    _ => None,
+                })
+            }
+        }
+    };
+}
+accessors!(Table, TableId, table, table_named, tables);
+accessors!(Index, IndexId, index, index_named, indexes);
+accessors!(View, ViewId, view, view_named, views);
+accessors!(Sequence, SequenceId, sequence, sequence_named, sequences);

@@ -1,0 +1,192 @@
+//! The things that a catalog holds. Each is plain data, and replaced whole when it changes.
+
+use serde::{Deserialize, Serialize};
+use weir_expr::{Expr, SortKey};
+use weir_types::{IndexId, ReaderId, SequenceId, TableId, Type, Value, ViewId};
+
+use crate::{Flow, ObjectId, Query};
+
+/// A table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Its identity, which outlives a renaming.
+    pub id: TableId,
+    /// Its name.
+    pub name: String,
+    /// Its columns. They only ever append, so a column's number is its identity.
+    pub columns: Vec<Column>,
+    /// The index that is its primary key.
+    pub primary: IndexId,
+    /// What must not be false of any row.
+    pub checks: Vec<Check>,
+    /// Its references to other tables.
+    pub foreign_keys: Vec<ForeignKey>,
+}
+
+impl Table {
+    /// The columns that have not been dropped, each with its number.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
+    }
+
+    /// The number of the visible column called `name`.
+    pub fn column_named(&self, name: &str) -> Option<usize> {
+        self.visible_columns().find(|(_, column)| column.name == name).map(|(number, _)| number)
+    }
+}
+
+/// A column of a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its type.
+    pub ty: Type,
+    /// Whether NULL is refused.
+    pub not_null: bool,
+    /// What an `INSERT` that omits it writes, already of type `ty`. None means NULL.
+    pub default: Option<Expr>,
+    /// Whether it is an identity column, whose `default` draws from a sequence.
+    pub identity: Option<Identity>,
+    /// Its value in rows written before it was added.
+    pub missing: Value,
+    /// Whether it has been dropped, and only holds its place.
+    pub dropped: bool,
+}
+
+impl Column {
+    /// A nullable column with no default.
+    pub fn new(name: impl Into<String>, ty: Type) -> Column {
+        Column {
+            name: name.into(),
+            ty,
+            not_null: false,
+            default: None,
+            identity: None,
+            missing: Value::Null,
+            dropped: false,
+        }
+    }
+}
+
+/// When an identity column generates its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    /// Unless the statement says `OVERRIDING SYSTEM VALUE`.
+    Always,
+    /// Unless the statement gives one.
+    ByDefault,
+}
+
+/// A `CHECK` constraint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    /// The constraint's name.
+    pub name: String,
+    /// A condition on the table's row.
+    pub expr: Expr,
+}
+
+/// A `FOREIGN KEY` constraint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    /// The constraint's name.
+    pub name: String,
+    /// The referring columns, in the order of the columns of `references`.
+    pub columns: Vec<usize>,
+    /// The unique index of the table referred to.
+    pub references: IndexId,
+    /// What deleting a row does to those that refer to it.
+    pub on_delete: ReferentialAction,
+    /// What changing a row's key does to those that refer to it.
+    pub on_update: ReferentialAction,
+}
+
+/// What happens to a row whose referent goes away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    /// An error, unless the statement puts things right.
+    NoAction,
+    /// An error.
+    Restrict,
+    /// The row is deleted or updated along with it.
+    Cascade,
+    /// The referring columns become NULL.
+    SetNull,
+    /// The referring columns take their defaults.
+    SetDefault,
+}
+
+/// A copy of a table's rows, ordered by some columns and sharded by the first of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    /// Its identity.
+    pub id: IndexId,
+    /// Its name, which is also the name of the constraint that it enforces, if any.
+    pub name: String,
+    /// The table whose rows it holds.
+    pub table: TableId,
+    /// The columns that it is ordered by.
+    pub columns: Vec<usize>,
+    /// Whether two rows may not share a key without NULLs.
+    pub unique: bool,
+    /// Whether its backfill is done. Until then it is maintained, but must not be read.
+    pub ready: bool,
+    /// Whether Weir made it, for a view, rather than a user.
+    pub implicit: bool,
+}
+
+/// A named query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Its identity.
+    pub id: ViewId,
+    /// Its name.
+    pub name: String,
+    /// The query as SQL, for showing to people.
+    pub sql: String,
+    /// The query, bound.
+    pub query: Query,
+    /// The tables and views that its text names, which the optimized query may no longer show.
+    pub uses: Vec<ObjectId>,
+    /// Whether its rows are maintained. A plain view is only shorthand, and has no readers.
+    pub materialized: bool,
+    /// The ways to read it.
+    pub readers: Vec<Reader>,
+    /// Whether it has been published. Until then SQL cannot see it.
+    pub ready: bool,
+}
+
+/// One way to read a materialized view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reader {
+    /// Its identity. A view that is replaced gets new readers.
+    pub id: ReaderId,
+    /// The name of the index that asked for it, if one did.
+    pub name: Option<String>,
+    /// The columns whose values a read must give.
+    pub key: Vec<usize>,
+    /// The order that a key's rows are held in.
+    pub order: Vec<SortKey>,
+    /// The operators that compute it.
+    pub flow: Flow,
+}
+
+/// A source of distinct integers. Its next value is the cluster's state, not the catalog's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequence {
+    /// Its identity.
+    pub id: SequenceId,
+    /// Its name.
+    pub name: String,
+    /// Its first value.
+    pub start: i64,
+    /// The step between values, never zero.
+    pub increment: i64,
+    /// Its least value.
+    pub min: i64,
+    /// Its greatest value.
+    pub max: i64,
+    /// The serial or identity column that it is dropped along with.
+    pub owner: Option<(TableId, usize)>,
+}
