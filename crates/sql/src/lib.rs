@@ -1,1 +1,17 @@
-//! SQL text to plans.
+//! SQL text to plans: [`parse`], then [`bind`], which also optimizes.
+//!
+//! The dialect, the types and the errors are PostgreSQL's. Every part of a statement is either
+//! honoured or refused with `0A000`. No statement, however deep or large, yields a plan too deep to
+//! recurse over.
+
+#[allow(dead_code, unused)]
+mod ast;
+mod bind;
+mod optimize;
+mod parse;
+mod statement;
+
+pub use bind::{Arguments, Environment, bind};
+pub use optimize::inline_views;
+pub use parse::{Parsed, parse};
+pub use statement::{Bound, Isolation, Statement, TransactionModes};

@@ -1,0 +1,164 @@
+//! Bound statements: everything that a session can be asked to do, with every name resolved.
+
+use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Query, Update};
+use weir_types::{TableId, Type};
+
+use crate::{Arguments, Parsed};
+
+/// A statement bound against one version of the catalog.
+#[derive(Clone, Debug)]
+pub struct Bound {
+    /// What to do.
+    pub statement: Statement,
+    /// The type of each parameter. `$1` is `Expr::Param(0)`.
+    pub params: Vec<Type>,
+    /// Whether it holds a setting's present value, and so must be bound anew for each execution.
+    pub reads_settings: bool,
+}
+
+/// What a statement asks for.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// Text with no statement in it.
+    Empty,
+    /// `SELECT`, `VALUES` or `TABLE`.
+    Query {
+        /// The rows to return.
+        query: Query,
+        /// Whether it says `FOR UPDATE` or the like, and so must see every acknowledged write.
+        locking: bool,
+    },
+    /// `INSERT`.
+    Insert(Insert),
+    /// `UPDATE`.
+    Update(Update),
+    /// `DELETE`.
+    Delete(Delete),
+    /// `TRUNCATE`, of tables that no table outside the list refers to.
+    Truncate(Vec<TableId>),
+    /// `COPY ... FROM STDIN`.
+    CopyIn(CopyIn),
+    /// `COPY ... TO STDOUT`.
+    CopyOut {
+        /// The rows to send.
+        query: Query,
+        /// How to write them.
+        format: CopyFormat,
+    },
+    /// `BEGIN`.
+    Begin(TransactionModes),
+    /// `START TRANSACTION`, which differs from `BEGIN` only in its command tag.
+    StartTransaction(TransactionModes),
+    /// `COMMIT`.
+    Commit {
+        /// Whether to begin another transaction with the same modes.
+        chain: bool,
+    },
+    /// `ROLLBACK`.
+    Rollback {
+        /// Whether to begin another transaction with the same modes.
+        chain: bool,
+    },
+    /// `SAVEPOINT`.
+    Savepoint(String),
+    /// `RELEASE SAVEPOINT`.
+    Release(String),
+    /// `ROLLBACK TO SAVEPOINT`.
+    RollbackTo(String),
+    /// `SET TRANSACTION`.
+    SetTransaction(TransactionModes),
+    /// `SET SESSION CHARACTERISTICS AS TRANSACTION`.
+    SetSessionCharacteristics(TransactionModes),
+    /// `SET`.
+    Set {
+        /// The setting, in lower case.
+        name: String,
+        /// Its value, a list being joined by commas. None is `DEFAULT`.
+        value: Option<String>,
+        /// Whether it lasts only until the transaction ends.
+        local: bool,
+    },
+    /// `RESET` of one setting, or of all.
+    Reset(Option<String>),
+    /// `SHOW` of one setting, or of all.
+    Show(Option<String>),
+    /// `DISCARD ALL`.
+    DiscardAll,
+    /// `DISCARD` of something that a session does not keep. Holds the command tag.
+    Discard(&'static str),
+    /// `PREPARE`.
+    Prepare {
+        /// The name to keep it under.
+        name: String,
+        /// The statement, still to be bound.
+        statement: Parsed,
+        /// The types declared for its first parameters.
+        params: Vec<Type>,
+    },
+    /// `EXECUTE`.
+    Execute {
+        /// The prepared statement.
+        name: String,
+        /// The values for its parameters.
+        arguments: Arguments,
+    },
+    /// `DEALLOCATE` of one prepared statement, or of all.
+    Deallocate(Option<String>),
+    /// `EXPLAIN` of a query, a write or a view's definition.
+    Explain(Box<Statement>),
+}
+
+impl Statement {
+    /// The columns of a query, or of a write's `RETURNING`.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        match self {
+            Statement::Query { query, .. } => Some(&query.columns),
+            Statement::Insert(Insert { returning, .. })
+            | Statement::Update(Update { returning, .. })
+            | Statement::Delete(Delete { returning, .. }) => Some(&returning.as_ref()?.columns),
+            _ => None,
+        }
+    }
+}
+
+/// The modes that a statement names for a transaction. Those that it leaves out are `None`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionModes {
+    /// The least isolation that will do. Every transaction gets the most.
+    pub isolation: Option<Isolation>,
+    /// Whether writes are refused.
+    pub read_only: Option<bool>,
+}
+
+/// An isolation level.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    /// `READ UNCOMMITTED`.
+    ReadUncommitted,
+    /// `READ COMMITTED`.
+    ReadCommitted,
+    /// `REPEATABLE READ`.
+    RepeatableRead,
+    /// `SERIALIZABLE`.
+    Serializable,
+}
+
+impl Isolation {
+    /// The level as `SHOW` spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Isolation::ReadUncommitted => "read uncommitted",
+            Isolation::ReadCommitted => "read committed",
+            Isolation::RepeatableRead => "repeatable read",
+            Isolation::Serializable => "serializable",
+        }
+    }
+
+    /// The level that [`Isolation::name`] spells this way.
+    pub fn from_name(name: &str) -> Option<Isolation> {
+        use Isolation::*;
+        [ReadUncommitted, ReadCommitted, RepeatableRead, Serializable]
+            .into_iter()
+            .find(|level| level.name().eq_ignore_ascii_case(name))
+    }
+}
