@@ -1,0 +1,172 @@
+//! A whole cluster on loopback, each node its own process with its own folder.
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::TempDir;
+
+use crate::{Metrics, Node, Ports, wait_for};
+
+const LOG_LINES_SHOWN: usize = 40;
+
+/// The shape of a cluster. [`Options::new`] gives a small one; change what matters.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `weir` binary. In its own tests that is `env!("CARGO_BIN_EXE_weir")`.
+    pub binary: PathBuf,
+    /// How many voters.
+    pub voters: usize,
+    /// How many workers at the start.
+    pub workers: usize,
+    /// Each node's `--memory`.
+    pub memory: String,
+    /// Each node's `--view-memory`.
+    pub view_memory: Option<String>,
+    /// Each node's `--threads`.
+    pub threads: usize,
+    /// The cores that all the nodes share, as `taskset` lists them.
+    pub cores: Option<String>,
+}
+
+impl Options {
+    /// Three voters and three workers, of one thread each.
+    pub fn new(binary: impl Into<PathBuf>) -> Options {
+        Options {
+            binary: binary.into(),
+            voters: 3,
+            workers: 3,
+            memory: "512MiB".to_owned(),
+            view_memory: None,
+            threads: 1,
+            cores: None,
+        }
+    }
+}
+
+/// A running cluster. If it is dropped by a panic, it prints the end of every node's log.
+#[derive(Debug)]
+pub struct Cluster {
+    /// The voters.
+    pub voters: Vec<Node>,
+    /// The workers.
+    pub workers: Vec<Node>,
+    options: Options,
+    log_flag: String,
+    // Last, so that the nodes are gone before their folders are.
+    root: TempDir,
+}
+
+impl Cluster {
+    /// Starts the nodes, runs `weir init`, and returns when every worker is ready.
+    pub fn start(options: Options) -> Result<Cluster> {
+        let mut cluster = Cluster::launch(options)?;
+        cluster.init().inspect_err(|_| cluster.print_logs())?;
+        Ok(cluster)
+    }
+
+    /// Starts the nodes and no more: there is no cluster until `weir init` has run.
+    pub fn launch(options: Options) -> Result<Cluster> {
+        let root = tempfile::Builder::new().prefix("weir-").tempdir()?;
+        let ports = (0..options.voters).map(|_| Ports::claim(3)).collect::<Result<Vec<_>>>()?;
+        let addresses: Vec<_> = ports.iter().map(|ports| ports.address(0).to_string()).collect();
+        let log_flag = addresses.join(",");
+        let launch = |(index, ports)| {
+            Node::launch(format!("log-{index}"), ports, root.path(), &log_flag, &options)
+        };
+        let voters = ports.into_iter().enumerate().map(launch).collect::<Result<_>>()?;
+        let mut cluster = Cluster { voters, workers: Vec::new(), options, log_flag, root };
+        for _ in 0..cluster.options.workers {
+            cluster.add_worker()?;
+        }
+        Ok(cluster)
+    }
+
+    /// Runs `weir init`, and returns when every worker is ready.
+    pub fn init(&mut self) -> Result<()> {
+        let mut init = self.command("init");
+        init.args(["--workers", &self.workers.len().to_string()]);
+        let mut init = init.stdout(Stdio::null()).spawn()?;
+        let outcome = wait_for("weir init", || match self.check_alive() {
+            Err(death) => Ok(Err(death)),
+            Ok(()) => init.try_wait()?.map(Ok).context("it still runs"),
+        });
+        let _ = init.kill();
+        init.wait()?;
+        ensure!(outcome??.success(), "weir init failed");
+        self.workers.iter().try_for_each(Node::wait_ready)
+    }
+
+    /// Starts one more worker, without waiting for it to serve.
+    pub fn add_worker(&mut self) -> Result<&mut Node> {
+        let (name, root) = (format!("worker-{}", self.workers.len()), self.root.path());
+        let node = Node::launch(name, Ports::claim(3)?, root, &self.log_flag, &self.options)?;
+        Ok(self.workers.push_mut(node))
+    }
+
+    /// `weir SUBCOMMAND --log A,B,C`, ready for more arguments.
+    pub fn command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.options.binary);
+        command.args([subcommand, "--log", &self.log_flag]);
+        command
+    }
+
+    /// What `weir status --json` prints.
+    pub fn status(&self) -> Result<serde_json::Value> {
+        let output = self.command("status").arg("--json").output()?;
+        serde_json::from_slice(&output.stdout)
+            .with_context(|| format!("weir status: {}", String::from_utf8_lossy(&output.stderr)))
+    }
+
+    /// Waits until every member is up and caught up, and every shard is fully replicated.
+    pub fn wait_healthy(&self) -> Result<()> {
+        self.workers.iter().try_for_each(Node::wait_ready)?;
+        wait_for("the cluster to be healthy", || {
+            let status = self.status()?;
+            ensure!(status["healthy"] == true, "{status}");
+            Ok(())
+        })
+    }
+
+    /// Waits for a leader, and gives its index in `voters`.
+    pub fn leader(&self) -> Result<usize> {
+        wait_for("a leader", || {
+            let status = self.status()?;
+            let leads = |voter: &Node| status["leader"] == voter.listen().to_string();
+            self.voters.iter().position(leads).with_context(|| status.to_string())
+        })
+    }
+
+    /// The sum of the metrics of the workers that are running.
+    pub fn metrics(&self) -> Result<Metrics> {
+        Metrics::scrape(self.workers.iter().filter(|node| node.pid().is_some()).map(Node::http))
+    }
+
+    /// Fails if a node has exited without being killed or stopped.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for node in self.voters.iter_mut().chain(&mut self.workers) {
+            if let Some(status) = node.exit_status() {
+                bail!("{} exited by itself: {status}", node.name());
+            }
+        }
+        Ok(())
+    }
+
+    /// Prints the end of every node's log.
+    pub fn print_logs(&self) {
+        for node in self.voters.iter().chain(&self.workers) {
+            let log = node.log();
+            let lines: Vec<_> = log.lines().collect();
+            let end = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            eprintln!("---- {} at {} ----\n{}", node.name(), node.listen(), end.join("\n"));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.print_logs();
+        }
+    }
+}

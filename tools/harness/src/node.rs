@@ -1,0 +1,163 @@
+//! One `weir node` process, which keeps its addresses, folder and log across restarts.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{Metrics, Options, Ports, connect, http_get, on_cores, wait_for};
+
+/// A voter or a worker. Dropping it kills it.
+#[derive(Debug)]
+pub struct Node {
+    name: String,
+    ports: Ports,
+    dir: PathBuf,
+    command: Command,
+    process: Option<Child>,
+}
+
+impl Node {
+    /// Starts a node on three `ports`, in a folder of `root`.
+    pub(crate) fn launch(
+        name: String,
+        ports: Ports,
+        root: &Path,
+        voters: &str,
+        options: &Options,
+    ) -> Result<Node> {
+        let dir = root.join(&name);
+        let mut command = on_cores(&options.binary, options.cores.as_deref());
+        command.arg("node").arg("--dir").arg(&dir).args(["--log", voters]);
+        for (offset, flag) in (0..).zip(["--listen", "--sql", "--http"]) {
+            command.arg(flag).arg(ports.address(offset).to_string());
+        }
+        command.args(["--memory", &options.memory, "--threads", &options.threads.to_string()]);
+        command.args(options.view_memory.iter().flat_map(|size| ["--view-memory", size]));
+        // The pipe closes however this process ends, so that not even SIGKILL leaves an orphan.
+        command.env("WEIR_EXIT_WITH_STDIN", "1").stdin(Stdio::piped());
+        let log = File::options().create(true).append(true).open(dir.with_extension("log"))?;
+        command.stdout(log.try_clone()?).stderr(log);
+        let mut node = Node { name, ports, dir, command, process: None };
+        node.start()?;
+        Ok(node)
+    }
+
+    /// A name such as `worker-2`.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Its data folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Where its peers reach it.
+    pub fn listen(&self) -> SocketAddr {
+        self.ports.address(0)
+    }
+
+    /// Where it serves SQL, if it is a worker.
+    pub fn sql(&self) -> SocketAddr {
+        self.ports.address(1)
+    }
+
+    /// Where it serves HTTP.
+    pub fn http(&self) -> SocketAddr {
+        self.ports.address(2)
+    }
+
+    /// Its process id, unless it was killed or stopped.
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(Child::id)
+    }
+
+    /// Starts it again with the same command line, without waiting for it to serve.
+    pub fn start(&mut self) -> Result<()> {
+        ensure!(self.process.is_none(), "{} is running already", self.name);
+        let process = self.command.spawn();
+        self.process = Some(process.with_context(|| format!("cannot run {:?}", self.command))?);
+        Ok(())
+    }
+
+    /// Crashes it with SIGKILL, and returns once it is gone.
+    pub fn kill(&mut self) -> Result<()> {
+        self.end(Signal::KILL).map(drop)
+    }
+
+    /// Asks it to stop with SIGTERM, and returns how it exited.
+    pub fn stop(&mut self) -> Result<ExitStatus> {
+        self.end(Signal::TERM)
+    }
+
+    /// Freezes it with SIGSTOP. Its connections stay open.
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::STOP)
+    }
+
+    /// Lets it go on after [`Node::pause`].
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT)
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        let process = self.process.as_ref().with_context(|| format!("{} is down", self.name))?;
+        Ok(kill_process(Pid::from_child(process), signal)?)
+    }
+
+    fn end(&mut self, signal: Signal) -> Result<ExitStatus> {
+        self.signal(signal)?;
+        wait_for("a node to exit", || self.exit_status().context("it still runs"))
+    }
+
+    /// How it exited, if it has since the last call. From then on it counts as down.
+    pub(crate) fn exit_status(&mut self) -> Option<ExitStatus> {
+        let status = self.process.as_mut()?.try_wait().ok()??;
+        self.process = None;
+        Some(status)
+    }
+
+    /// Waits until `/ready` says that its reads are fresh.
+    pub fn wait_ready(&self) -> Result<()> {
+        wait_for(&format!("{} to be ready", self.name), || http_get(self.http(), "/ready"))
+            .map(drop)
+    }
+
+    /// A new SQL connection.
+    pub fn connect(&self) -> Result<postgres::Client> {
+        connect(self.sql())
+    }
+
+    /// Its metrics, now.
+    pub fn metrics(&self) -> Result<Metrics> {
+        Metrics::scrape([self.http()])
+    }
+
+    /// The processor time that it has used since it last started, in the kernel's ticks.
+    pub fn cpu_ticks(&self) -> Result<u64> {
+        let pid = self.pid().with_context(|| format!("{} is down", self.name))?;
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+        let (_, fields) = stat.rsplit_once(") ").context("unknown format in /proc")?;
+        let user_and_system = fields.split(' ').skip(11).take(2);
+        user_and_system.map(|ticks| Ok(ticks.parse::<u64>()?)).sum()
+    }
+
+    /// Everything that it has printed, in all its lives.
+    pub fn log(&self) -> String {
+        let log = fs::read(self.dir.with_extension("log")).unwrap_or_default();
+        String::from_utf8_lossy(&log).into_owned()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+}
