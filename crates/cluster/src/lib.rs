@@ -1,1 +1,24 @@
-//! What the log carries, and the state that it adds up to.
+//! What the log carries, and what it adds up to.
+//!
+//! An [`Entry`] is one position of the log. [`ClusterState`] is the function of a prefix of the
+//! log that every node computes alike: the catalog, the [`Placement`], migrations and sequences.
+//! The [`Controller`] is the leader's policy: it turns the workers' [`Report`]s into commands.
+//! Nothing here does I/O or reads a clock.
+
+mod controller;
+mod entry;
+mod layout;
+mod migration;
+mod placement;
+mod report;
+mod retention;
+mod state;
+mod status;
+
+pub use controller::Controller;
+pub use entry::{BackfillPage, Command, Entry, Submission, SubmissionId};
+pub use migration::{Cursor, Migration, MigrationId, RunningMigration};
+pub use placement::{Adjustment, FANOUT, Member, Placement, Replica, WorkerId};
+pub use report::{Progress, Report};
+pub use state::{ClusterState, Setting, Settings};
+pub use status::{Status, WorkerStatus};

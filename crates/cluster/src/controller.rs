@@ -1,0 +1,230 @@
+//! The leader's policy for members and shards.
+//!
+//! The controller holds nothing that the next leader needs: its decisions are in the log, and the
+//! reports come again. It removes a replica only when the shard is durable on a full set of
+//! others. Times are readings of one monotonic clock, from any origin.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use weir_types::{Position, ShardId};
+
+use crate::layout::Layout;
+use crate::report::{Reports, SILENCE};
+use crate::retention::Retention;
+use crate::{Adjustment, ClusterState, Command, Placement, Replica, Report, Status, WorkerId};
+
+/// A worker this far behind the median worker is down, although it reports.
+const STRAGGLING: Duration = Duration::from_secs(3);
+
+/// A worker within this of the median worker has caught up.
+const CAUGHT_UP: Duration = Duration::from_millis(750);
+
+/// Writers wait while the median worker is this far behind the log. Reports are themselves a few
+/// hundred milliseconds old.
+const LAGGING: Duration = Duration::from_millis(700);
+
+/// A longer pause between ticks means that the leader was stalled, not that the workers were.
+const STALL: Duration = Duration::from_millis(500);
+
+/// Where the log and the workers stood at one tick.
+#[derive(Clone, Copy, Debug)]
+struct Mark {
+    at: Duration,
+    committed: Position,
+    median: Position,
+}
+
+/// Watches the workers for one term of one leader.
+#[derive(Debug)]
+pub struct Controller {
+    reports: Reports,
+    retention: Retention,
+    /// Oldest first, and reaching just past [`STRAGGLING`].
+    marks: VecDeque<Mark>,
+    /// The placement's version and the lost workers when the layout last needed no change.
+    settled: Option<(u64, BTreeSet<WorkerId>)>,
+}
+
+impl Controller {
+    /// A controller for a leader elected at `now`. Every worker counts as just heard from.
+    pub fn new(now: Duration) -> Self {
+        Self {
+            reports: Reports::new(now),
+            retention: Retention::default(),
+            marks: VecDeque::new(),
+            settled: None,
+        }
+    }
+
+    /// Takes in a worker's report.
+    pub fn observe(&mut self, report: Report, now: Duration) {
+        self.reports.insert(report, now);
+    }
+
+    /// What to append next, if anything. Call it about every 100 ms. Until the command shows in
+    /// `state` it is given again, and the repeat fails [`ClusterState::check`].
+    pub fn tick(
+        &mut self,
+        state: &ClusterState,
+        committed: Position,
+        now: Duration,
+    ) -> Option<Command> {
+        let placement = &*state.placement;
+        self.mark(placement, committed, now);
+        self.reports.prune(placement, now);
+        state.id?;
+        self.retention.observe(placement, &self.reports, state.settings.give_up_after, now);
+
+        // Each kind of decision waits for the one before to be in the placement that it sees.
+        let lost = self.lost(state, now);
+        let mut adjustments = self.membership(placement, &lost, now);
+        if adjustments.is_empty() {
+            adjustments = self.replica_progress(placement, now);
+        }
+        if adjustments.is_empty() {
+            adjustments = self.layout(placement, lost);
+        }
+        (!adjustments.is_empty())
+            .then_some(Command::Adjust { base: placement.version, adjustments })
+    }
+
+    /// The last position that the voters may drop from the log. It can go down as well as up.
+    pub fn truncation_limit(&self, state: &ClusterState, now: Duration) -> Position {
+        self.retention.limit(&state.placement, &self.reports, now)
+    }
+
+    /// Whether writers should wait, because most workers are behind. Commands never should.
+    pub fn should_slow_writers(&self) -> bool {
+        self.marks.back().is_some_and(|last| {
+            self.mark_before(LAGGING, last.at).is_some_and(|old| last.median < old.committed)
+        })
+    }
+
+    /// The state of the workers and shards, for `weir status`.
+    pub fn status(&self, state: &ClusterState, committed: Position, now: Duration) -> Status {
+        let overdue = self.mark_before(Duration::from_secs(2), now).or(self.marks.front());
+        let expected = overdue.map_or(committed, |mark| mark.committed);
+        Status::new(state, &self.reports, committed, expected, now)
+    }
+
+    fn mark(&mut self, placement: &Placement, committed: Position, now: Duration) {
+        let pause = self.marks.back().map_or(Duration::ZERO, |last| now.saturating_sub(last.at));
+        if pause > STALL {
+            self.reports.excuse(pause, now);
+            self.marks.clear();
+        }
+        let reporting = |only_up: bool| -> Vec<Position> {
+            let members = placement.workers.values().filter(|member| member.up || !only_up);
+            let reports = members.filter_map(|member| self.reports.recent(&member.address, now));
+            reports.map(|report| report.progress.applied).collect()
+        };
+        let mut applied =
+            Some(reporting(true)).filter(|up| !up.is_empty()).unwrap_or_else(|| reporting(false));
+        applied.sort_unstable();
+        let median = applied.get(applied.len() / 2).copied().unwrap_or(committed);
+        self.marks.push_back(Mark { at: now, committed, median });
+        while self.marks.get(1).is_some_and(|second| second.at + STRAGGLING <= now) {
+            self.marks.pop_front();
+        }
+    }
+
+    fn mark_before(&self, age: Duration, now: Duration) -> Option<&Mark> {
+        self.marks.iter().rev().find(|mark| mark.at + age <= now)
+    }
+
+    /// The workers whose shards should go to others.
+    fn lost(&self, state: &ClusterState, now: Duration) -> BTreeSet<WorkerId> {
+        let workers = &state.placement.workers;
+        let patience = state.settings.give_up_after.max(SILENCE);
+        let lost: BTreeSet<WorkerId> = workers
+            .iter()
+            .filter(|(_, member)| {
+                !member.up && self.reports.silence(&member.address, now) >= patience
+            })
+            .map(|(&worker, _)| worker)
+            .collect();
+        // When most are away the cause is common and will pass; the rest could not hold it all.
+        if lost.len() * 2 > workers.len() { BTreeSet::new() } else { lost }
+    }
+
+    fn membership(
+        &self,
+        placement: &Placement,
+        lost: &BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> Vec<Adjustment> {
+        let median_before = |age| self.mark_before(age, now).map(|mark| mark.median);
+        let median = self.marks.back().map_or(Position(0), |mark| mark.median);
+        let straggling = median_before(STRAGGLING).unwrap_or_default().min(median);
+        let caught_up = median_before(CAUGHT_UP).unwrap_or(median).min(median);
+
+        let mut adjustments = Vec::new();
+        let mut known = BTreeSet::new();
+        for (&worker, member) in &placement.workers {
+            let report = self.reports.recent(&member.address, now);
+            let applied = report.map(|report| report.progress.applied);
+            let silent = self.reports.silence(&member.address, now) >= SILENCE;
+            if member.up && (silent || applied.is_some_and(|applied| applied < straggling)) {
+                adjustments.push(Adjustment::Down(worker));
+            } else if !member.up && applied.is_some_and(|applied| applied >= caught_up) {
+                adjustments.push(Adjustment::Up(worker));
+            } else if silent
+                && (member.draining || lost.contains(&worker))
+                && placement.shards_of(worker).next().is_none()
+            {
+                adjustments.push(Adjustment::Remove(worker));
+            }
+            known.insert((&member.address, &member.zone));
+        }
+        let strangers =
+            self.reports.all_recent(now).filter(|r| !known.contains(&(&r.address, &r.zone)));
+        adjustments.extend(strangers.map(|r| Adjustment::Join(r.address.clone(), r.zone.clone())));
+        adjustments
+    }
+
+    /// Records which replicas really serve, and removes those that have been replaced.
+    fn replica_progress(&self, placement: &Placement, now: Duration) -> Vec<Adjustment> {
+        let revise = |(shard, old): (ShardId, &[Replica])| {
+            let new = self.revise(placement, shard, now);
+            (new != old).then_some(Adjustment::Assign(shard, new))
+        };
+        placement.shards().filter_map(revise).collect()
+    }
+
+    fn revise(&self, placement: &Placement, shard: ShardId, now: Duration) -> Vec<Replica> {
+        let mut replicas = placement.replicas(shard).to_vec();
+        let mut durable = 0;
+        for replica in &mut replicas {
+            let report = self.reports.recent(placement.address(replica.worker), now);
+            let Some(progress) = report.map(|r| &r.progress).filter(|p| p.knows(replica)) else {
+                continue;
+            };
+            if replica.serving && !progress.serves(shard, replica) {
+                replica.since = placement.version + 1;
+            }
+            replica.serving = progress.serves(shard, replica);
+            let stays = !replica.leaving && placement.is_up(replica.worker);
+            durable += usize::from(stays && progress.has_saved(shard, replica));
+        }
+        if durable >= placement.replication() {
+            replicas.retain(|replica| !replica.leaving);
+        }
+        replicas
+    }
+
+    fn layout(&mut self, placement: &Placement, lost: BTreeSet<WorkerId>) -> Vec<Adjustment> {
+        if !placement.is_placed() {
+            let ready = placement.workers.values().filter(|m| m.up && !m.draining).count();
+            let enough = ready >= placement.initial_workers as usize;
+            return Vec::from_iter(enough.then(|| Adjustment::Place(Layout::initial(placement))));
+        }
+        let inputs = (placement.version, lost);
+        if self.settled.as_ref() == Some(&inputs) {
+            return Vec::new();
+        }
+        let moves = Layout::improve(placement, &inputs.1);
+        self.settled = moves.is_empty().then_some(inputs);
+        moves.into_iter().map(|(shard, replicas)| Adjustment::Assign(shard, replicas)).collect()
+    }
+}

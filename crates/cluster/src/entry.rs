@@ -1,0 +1,132 @@
+//! What is submitted to the log, and what comes out of it.
+
+use serde::{Deserialize, Serialize};
+use weir_net::Address;
+use weir_plan::{Edit, Read};
+use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, ShardId};
+
+use crate::{Adjustment, Cursor, Migration, MigrationId, Setting};
+
+/// Everything that happens at one position: first the commands, then the changes, then the
+/// backfill.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Microseconds since the Unix epoch. It never decreases along the log.
+    pub time: i64,
+    /// Changes to the cluster's state. A submission with commands has an entry to itself.
+    pub commands: Vec<Command>,
+    /// The changes of the accepted transactions, in order.
+    pub changes: Vec<Change>,
+    /// Older rows for indexes that are being built.
+    pub backfill: Vec<BackfillPage>,
+    /// The submissions that took effect here.
+    pub ids: Vec<SubmissionId>,
+}
+
+impl Entry {
+    /// Whether [`ClusterState::apply`](crate::ClusterState::apply) has anything to do. Most
+    /// entries leave the state alone, so consecutive positions can share one copy of it.
+    pub fn alters_state(&self) -> bool {
+        !self.commands.is_empty() || !self.backfill.is_empty()
+    }
+}
+
+/// Names a submission, so that a retry takes effect once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubmissionId {
+    /// Drawn at random by each life of each node.
+    pub origin: u64,
+    /// Counts the origin's submissions.
+    pub sequence: u64,
+}
+
+/// A request to append to the log. One with nothing but reads only validates them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    /// The same on every retry.
+    pub id: SubmissionId,
+    /// The position at which the reads were made.
+    pub snapshot: Position,
+    /// What must not have changed since the snapshot.
+    pub reads: Vec<Read>,
+    /// Changes to the cluster's state.
+    pub commands: Vec<Command>,
+    /// Changes to rows, in order.
+    pub changes: Vec<Change>,
+    /// Rows scanned at the snapshot for an index that is being built.
+    pub backfill: Option<BackfillPage>,
+}
+
+impl Submission {
+    /// A submission that reads and does nothing yet.
+    pub fn new(id: SubmissionId, snapshot: Position) -> Self {
+        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![], backfill: None }
+    }
+}
+
+/// A stretch of one shard of a table, on its way into a new index.
+///
+/// The leader drops the rows whose primary key was written after the scan, which the stream has
+/// put in the index already. So the rest are current, and every replica just inserts them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackfillPage {
+    /// The index being built.
+    pub index: IndexId,
+    /// The shard of the table's primary index that was scanned.
+    pub source: ShardId,
+    /// Where the scan began. It must be where the previous page ended.
+    pub from: Cursor,
+    /// Where the scan ended.
+    pub to: Cursor,
+    /// Whole rows of the table.
+    pub rows: Vec<PackedRow>,
+}
+
+/// A change to the cluster's state.
+///
+/// Each names the state that it expects, so that the leader can refuse one that lost a race.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Creates the cluster.
+    Init {
+        /// Tells this cluster from any other.
+        id: u64,
+        /// The nodes that keep the log.
+        voters: Vec<Address>,
+        /// How many workers to wait for before placing the shards.
+        workers: u32,
+    },
+    /// Changes membership and placement. Only the [`Controller`](crate::Controller) makes these.
+    Adjust {
+        /// The version of the placement that the adjustments were worked out for.
+        base: u64,
+        /// Applied in order.
+        adjustments: Vec<Adjustment>,
+    },
+    /// Moves every shard off a worker.
+    Drain(Address),
+    /// Edits the catalog, and perhaps starts a migration.
+    Declare {
+        /// The version of the catalog that the edits were bound against.
+        base: u64,
+        /// Take effect at once.
+        edits: Vec<Edit>,
+        /// What remains to be done. Its id is [`MigrationId::declared_on`] `base`.
+        migration: Option<Migration>,
+    },
+    /// Completes a migration whose backfill is done.
+    Publish(MigrationId),
+    /// Undoes a migration, for the given reason.
+    Abort(MigrationId, Error),
+    /// Claims the draws `from..to` of a sequence, counted from zero.
+    Reserve {
+        /// The sequence drawn from.
+        sequence: SequenceId,
+        /// Must be [`ClusterState::drawn`](crate::ClusterState::drawn).
+        from: u64,
+        /// The first draw that is left for others.
+        to: u64,
+    },
+    /// Changes a cluster setting.
+    Set(Setting),
+}

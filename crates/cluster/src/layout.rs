@@ -1,0 +1,256 @@
+//! Chooses the workers for each shard.
+//!
+//! In order of importance: a shard's replicas are in different zones; workers hold equally many
+//! replicas; and two workers share few shards, so that the load of one that fails, and the work of
+//! rebuilding it, fall on many. A move only ever adds a replica and marks another as leaving.
+//! Removal is the controller's business, since it needs proof of durability.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_types::{HashMap, ShardId};
+
+use crate::{Placement, Replica, WorkerId};
+
+/// The most shards that are sent to one worker at a time.
+const MAX_INCOMING: usize = 4;
+
+/// A worker that may keep replicas.
+struct Host<'a> {
+    zone: &'a str,
+    up: bool,
+    /// Its replicas that are not leaving.
+    load: usize,
+    incoming: usize,
+}
+
+impl Host<'_> {
+    fn has_room(&self) -> bool {
+        self.up && self.incoming < MAX_INCOMING
+    }
+}
+
+/// A draft of the next placement's shards.
+pub(crate) struct Layout<'a> {
+    placement: &'a Placement,
+    hosts: BTreeMap<WorkerId, Host<'a>>,
+    shards: Vec<Vec<Replica>>,
+    /// How many shards each pair of workers has in common.
+    shared: HashMap<(WorkerId, WorkerId), usize>,
+}
+
+impl<'a> Layout<'a> {
+    /// The first replicas of every shard. They serve at once, since the shards are empty.
+    pub(crate) fn initial(placement: &'a Placement) -> Vec<Vec<Replica>> {
+        let mut layout = Self::new(placement, &BTreeSet::new());
+        layout.hosts.retain(|_, host| host.up);
+        layout.shards = vec![Vec::new(); usize::from(placement.shard_count())];
+        let mut chores: BTreeMap<WorkerId, usize> = BTreeMap::new();
+        for shard in 0..layout.shards.len() {
+            for _ in 0..placement.replication() {
+                if let Some(worker) = layout.best_host(shard, |_| true) {
+                    layout.add(shard, worker);
+                }
+            }
+            let replicas = &mut layout.shards[shard];
+            replicas.iter_mut().for_each(|replica| replica.serving = true);
+            // The first replica is the shard's home.
+            replicas.sort_by_key(|replica| chores.get(&replica.worker).copied());
+            *chores.entry(replicas[0].worker).or_default() += 1;
+        }
+        layout.shards
+    }
+
+    /// The shards whose replicas should change, given the workers that have been given up on.
+    pub(crate) fn improve(
+        placement: &'a Placement,
+        lost: &BTreeSet<WorkerId>,
+    ) -> Vec<(ShardId, Vec<Replica>)> {
+        let mut layout = Self::new(placement, lost);
+        // The shards nearest to being lost get the first of the room.
+        let mut order: Vec<usize> = (0..layout.shards.len()).collect();
+        order.sort_by_cached_key(|&shard| layout.sources(shard));
+        let mut whole = true;
+        for shard in order {
+            whole &= layout.repair(shard);
+        }
+        if whole {
+            layout.spread_over_zones();
+            layout.balance();
+        }
+        let drafts = placement.shards().zip(layout.shards);
+        drafts.filter(|((_, old), new)| old != new).map(|((shard, _), new)| (shard, new)).collect()
+    }
+
+    fn new(placement: &'a Placement, lost: &BTreeSet<WorkerId>) -> Self {
+        let hosts = placement
+            .workers
+            .iter()
+            .filter(|(worker, member)| !member.draining && !lost.contains(worker))
+            .map(|(&id, m)| (id, Host { zone: &m.zone, up: m.up, load: 0, incoming: 0 }))
+            .collect();
+        let mut layout = Self { placement, hosts, shards: Vec::new(), shared: HashMap::default() };
+        for (shard, (_, replicas)) in placement.shards().enumerate() {
+            layout.shards.push(Vec::new());
+            for &replica in replicas {
+                let leaving = replica.leaving || !layout.hosts.contains_key(&replica.worker);
+                layout.insert(shard, Replica { leaving, ..replica });
+            }
+        }
+        layout
+    }
+
+    /// Gives a shard its full number of staying replicas, and tells whether that was possible.
+    fn repair(&mut self, shard: usize) -> bool {
+        while self.staying(shard).count() < self.placement.replication() {
+            // One that was about to leave has the data already.
+            let can_stay = |replica: &&mut Replica| {
+                replica.leaving && self.hosts.contains_key(&replica.worker)
+            };
+            if let Some(replica) = self.shards[shard].iter_mut().find(can_stay) {
+                replica.leaving = false;
+                self.hosts.entry(replica.worker).and_modify(|host| host.load += 1);
+                continue;
+            }
+            // Wait for the best host to have room: settling for another would mean a second move.
+            match self.best_host(shard, |host| host.up) {
+                Some(worker) if self.sources(shard) > 0 && self.hosts[&worker].has_room() => {
+                    self.add(shard, worker);
+                }
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    fn spread_over_zones(&mut self) {
+        for shard in 0..self.shards.len() {
+            let crowded = self
+                .staying(shard)
+                .filter(|&worker| self.zone_mates(shard, worker) > 0)
+                .max_by_key(|worker| self.hosts[worker].load);
+            let Some(from) = crowded.filter(|_| self.is_settled(shard)) else { continue };
+            let Some(to) = self.best_host(shard, |host| host.up) else { continue };
+            if self.hosts[&to].has_room() && self.zone_gain(shard, from, to) > 0 {
+                self.replace(shard, from, to);
+            }
+        }
+    }
+
+    /// Moves replicas from the fullest workers to the emptiest, where no zone is lost by it.
+    fn balance(&mut self) {
+        let mut by_load: Vec<WorkerId> = self.hosts.keys().copied().collect();
+        by_load.sort_by_key(|worker| self.hosts[worker].load);
+        let fullest = by_load.last().map_or(0, |worker| self.hosts[worker].load);
+        // With only the emptiest taking part, nobody takes a shard that it must later pass on.
+        let mut emptiest_taker = usize::MAX;
+        for to in by_load {
+            let load = self.hosts[&to].load;
+            if load + 2 > fullest || load > emptiest_taker {
+                break;
+            }
+            while let Some((shard, from)) = self.hosts[&to].up.then(|| self.best_gift(to)).flatten()
+            {
+                emptiest_taker = load;
+                if !self.hosts[&to].has_room() {
+                    break;
+                }
+                self.replace(shard, from, to);
+            }
+        }
+    }
+
+    /// The replica that `to` should take over, if taking any would improve the balance.
+    fn best_gift(&self, to: WorkerId) -> Option<(usize, WorkerId)> {
+        let enough = self.hosts[&to].load + 2;
+        (0..self.shards.len())
+            .filter(|&shard| !self.includes(shard, to))
+            .flat_map(|shard| self.staying(shard).map(move |from| (shard, from)))
+            .filter(|&(_, from)| self.hosts[&from].load >= enough)
+            .filter(|&(shard, from)| self.is_settled(shard) && self.zone_gain(shard, from, to) >= 0)
+            .min_by_key(|&(shard, from)| (Reverse(self.hosts[&from].load), self.overlap(shard, to)))
+    }
+
+    fn best_host(&self, shard: usize, allowed: impl Fn(&Host) -> bool) -> Option<WorkerId> {
+        let candidates =
+            self.hosts.iter().filter(|(w, host)| allowed(host) && !self.includes(shard, **w));
+        let cost = |worker, host: &Host| {
+            (
+                self.zone_mates(shard, worker),
+                host.load,
+                !host.has_room(),
+                self.overlap(shard, worker),
+            )
+        };
+        candidates.min_by_key(|(worker, host)| cost(**worker, host)).map(|(worker, _)| *worker)
+    }
+
+    fn replace(&mut self, shard: usize, from: WorkerId, to: WorkerId) {
+        let slot = self.shards[shard].iter().position(|replica| replica.worker == from);
+        let slot = slot.expect("only a replica is replaced");
+        self.shards[shard][slot].leaving = true;
+        self.hosts.entry(from).and_modify(|host| host.load -= 1);
+        self.add(shard, to);
+        // The newcomer takes the slot, and with the first slot the chores.
+        let last = self.shards[shard].len() - 1;
+        self.shards[shard][slot..=last].rotate_right(1);
+    }
+
+    fn add(&mut self, shard: usize, worker: WorkerId) {
+        let since = self.placement.version + 1;
+        self.insert(shard, Replica { worker, serving: false, leaving: false, since });
+    }
+
+    fn insert(&mut self, shard: usize, replica: Replica) {
+        if let Some(host) = self.hosts.get_mut(&replica.worker) {
+            host.load += usize::from(!replica.leaving);
+            host.incoming += usize::from(!replica.serving && self.placement.is_placed());
+        }
+        for other in &self.shards[shard] {
+            *self.shared.entry(pair(replica.worker, other.worker)).or_default() += 1;
+        }
+        self.shards[shard].push(replica);
+    }
+
+    fn staying(&self, shard: usize) -> impl Iterator<Item = WorkerId> {
+        self.shards[shard].iter().filter(|replica| !replica.leaving).map(|replica| replica.worker)
+    }
+
+    fn includes(&self, shard: usize, worker: WorkerId) -> bool {
+        self.shards[shard].iter().any(|replica| replica.worker == worker)
+    }
+
+    /// How many replicas the shard could be copied from.
+    fn sources(&self, shard: usize) -> usize {
+        self.placement.live_replicas(ShardId(shard as u16)).count()
+    }
+
+    fn is_settled(&self, shard: usize) -> bool {
+        self.shards[shard].iter().all(|r| r.serving && !r.leaving && self.placement.is_up(r.worker))
+    }
+
+    /// How many other staying replicas of the shard are in the zone of `worker`.
+    fn zone_mates(&self, shard: usize, worker: WorkerId) -> usize {
+        let zone = self.hosts[&worker].zone;
+        self.staying(shard)
+            .filter(|other| *other != worker && self.hosts[other].zone == zone)
+            .count()
+    }
+
+    /// How many fewer pairs of replicas share a zone after a move.
+    fn zone_gain(&self, shard: usize, from: WorkerId, to: WorkerId) -> isize {
+        if self.hosts[&from].zone == self.hosts[&to].zone {
+            return 0;
+        }
+        self.zone_mates(shard, from) as isize - self.zone_mates(shard, to) as isize
+    }
+
+    /// How many shards `worker` already shares with the replicas of this one.
+    fn overlap(&self, shard: usize, worker: WorkerId) -> usize {
+        self.staying(shard).filter_map(|other| self.shared.get(&pair(worker, other))).sum()
+    }
+}
+
+fn pair(a: WorkerId, b: WorkerId) -> (WorkerId, WorkerId) {
+    (a.min(b), a.max(b))
+}

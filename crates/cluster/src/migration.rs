@@ -1,0 +1,63 @@
+//! Migrations in progress. They live in the log, so they outlast whoever drives them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_plan::Edit;
+use weir_types::IndexId;
+
+/// Names a migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MigrationId(pub u64);
+
+impl MigrationId {
+    /// The id of a migration declared on that version of the catalog. Only one declaration can
+    /// succeed on each version, so its author knows the id beforehand.
+    pub fn declared_on(catalog_version: u64) -> Self {
+        Self(catalog_version)
+    }
+}
+
+/// The part of a schema change that cannot happen at once.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Migration {
+    /// Indexes, declared but not ready, that need the rows older than they are.
+    pub backfill: Vec<IndexId>,
+    /// The edits that make the result visible.
+    pub publish: Vec<Edit>,
+    /// The edits that remove what was declared, should the migration fail.
+    pub undo: Vec<Edit>,
+}
+
+/// How far the scan of one shard has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    /// Nothing is scanned yet.
+    Start,
+    /// The scan resumes at this cursor of the store's.
+    At(Bytes),
+    /// Every row is scanned.
+    Done,
+}
+
+/// A migration that is declared, and neither published nor aborted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunningMigration {
+    /// What was declared.
+    pub migration: Migration,
+    /// For each index being built, the progress through each shard of its table.
+    pub cursors: BTreeMap<IndexId, Vec<Cursor>>,
+}
+
+impl RunningMigration {
+    pub(crate) fn new(migration: Migration, shard_count: usize) -> Self {
+        let start = |&index| (index, vec![Cursor::Start; shard_count]);
+        Self { cursors: migration.backfill.iter().map(start).collect(), migration }
+    }
+
+    /// Whether every index holds every row.
+    pub fn is_backfilled(&self) -> bool {
+        self.cursors.values().flatten().all(|cursor| *cursor == Cursor::Done)
+    }
+}

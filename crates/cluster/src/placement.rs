@@ -1,0 +1,239 @@
+//! Who the members are, and which of them hold each shard.
+//!
+//! The placement is in the log, so all workers move homes, lookups and the fan-out tree at one
+//! position. It says where to ask, and is never the reason that an answer is right: a replica
+//! answers only for what it really holds.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_net::Address;
+use weir_types::{Error, Key, Result, ShardId, SqlState};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The most children of a node in the fan-out tree. The voters together count as one node.
+pub const FANOUT: usize = 8;
+
+/// Copies of each shard, given enough workers.
+const REPLICATION: usize = 3;
+
+/// Names a member. A worker that leaves and joins again gets a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u32);
+
+impl fmt::Display for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "w{}", self.0)
+    }
+}
+
+/// A worker of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Where its peers reach it. This is its identity across restarts.
+    pub address: Address,
+    /// Workers of one zone may fail together.
+    pub zone: String,
+    /// Whether it is reporting and keeping up with the log.
+    pub up: bool,
+    /// Whether its shards are to move elsewhere.
+    pub draining: bool,
+}
+
+/// One worker's part in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Who is to hold the shard.
+    pub worker: WorkerId,
+    /// False while it is still copying the shard from a peer.
+    pub serving: bool,
+    /// It is to be removed once the shard is durable on enough others.
+    pub leaving: bool,
+    /// What the worker reported before it knew this version of the placement does not count.
+    pub since: u64,
+}
+
+/// One step of a [`Command::Adjust`](crate::Command::Adjust).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Adjustment {
+    /// Adds a member, down at first; or gives a member's new zone.
+    Join(Address, String),
+    /// Marks a member up.
+    Up(WorkerId),
+    /// Marks a member down.
+    Down(WorkerId),
+    /// Removes a member that is down and has no replica.
+    Remove(WorkerId),
+    /// Creates the shards, empty, with these replicas.
+    Place(Vec<Vec<Replica>>),
+    /// Replaces the replicas of a shard.
+    Assign(ShardId, Vec<Replica>),
+}
+
+/// Members and shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Grows with every change.
+    pub version: u64,
+    /// The nodes that keep the log.
+    pub voters: Vec<Address>,
+    /// The members.
+    pub workers: BTreeMap<WorkerId, Member>,
+    /// How many workers must be up before the shards are placed.
+    pub initial_workers: u32,
+    shards: Vec<Vec<Replica>>,
+    /// The workers that are up, as an implicit heap.
+    tree: Vec<WorkerId>,
+    next_worker: u32,
+}
+
+impl Placement {
+    pub(crate) fn new(voters: Vec<Address>, initial_workers: u32) -> Self {
+        Self { version: 1, voters, initial_workers, ..Self::default() }
+    }
+
+    /// The number of shards: a power of two, fixed by `weir init`.
+    pub fn shard_count(&self) -> u16 {
+        let wanted = self.initial_workers.saturating_mul(4).clamp(32, 1 << 14);
+        wanted.next_power_of_two() as u16
+    }
+
+    /// Whether the shards exist yet. Until they do, there are no tables.
+    pub fn is_placed(&self) -> bool {
+        !self.shards.is_empty()
+    }
+
+    /// How many replicas each shard should have.
+    pub fn replication(&self) -> usize {
+        self.workers.values().filter(|member| !member.draining).take(REPLICATION).count()
+    }
+
+    /// The member at an address.
+    pub fn worker_at(&self, address: &Address) -> Option<WorkerId> {
+        self.workers.iter().find(|(_, member)| member.address == *address).map(|(&id, _)| id)
+    }
+
+    /// The address of a member.
+    pub fn address(&self, worker: WorkerId) -> &Address {
+        &self.workers[&worker].address
+    }
+
+    /// Whether `worker` is a member, and up.
+    pub fn is_up(&self, worker: WorkerId) -> bool {
+        self.workers.get(&worker).is_some_and(|member| member.up)
+    }
+
+    /// The workers that are up, from the top of the fan-out tree to its bottom.
+    pub fn up_workers(&self) -> &[WorkerId] {
+        &self.tree
+    }
+
+    /// Every shard, with its replicas.
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &[Replica])> {
+        (0..).map(ShardId).zip(self.shards.iter().map(Vec::as_slice))
+    }
+
+    /// The replicas of a shard, including those that are down or still copying.
+    pub fn replicas(&self, shard: ShardId) -> &[Replica] {
+        self.shards.get(usize::from(shard.0)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The workers that serve a shard and are up.
+    pub fn live_replicas(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
+        let serving = self.replicas(shard).iter().filter(|replica| replica.serving);
+        serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
+    }
+
+    /// The shards that `worker` is to hold, in order.
+    pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
+        let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);
+        self.shards().filter(move |(_, replicas)| held(replicas)).map(|(shard, _)| shard)
+    }
+
+    /// The worker that should hold a key of a view: one of the live replicas of its shard, if
+    /// there is any. Keys that agree in their first column share a home.
+    ///
+    /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys
+    /// of a replica that comes or goes.
+    pub fn home(&self, key: &Key) -> Option<WorkerId> {
+        let first = key.prefix(1);
+        self.live_replicas(key.shard(self.shard_count()))
+            .max_by_key(|worker| xxh3_64_with_seed(first.as_bytes(), u64::from(worker.0)))
+    }
+
+    /// The live replica that does a shard's chores, such as scanning it for a backfill.
+    pub fn shard_home(&self, shard: ShardId) -> Option<WorkerId> {
+        self.live_replicas(shard).next()
+    }
+
+    /// The worker that feeds `worker` the stream. `None` means the voters, which feed the top of
+    /// the tree and whoever is not up.
+    pub fn parent(&self, worker: WorkerId) -> Option<WorkerId> {
+        let slot = self.tree.iter().position(|&other| other == worker)?;
+        (slot / FANOUT).checked_sub(1).map(|parent| self.tree[parent])
+    }
+
+    /// The workers that `worker` feeds.
+    pub fn children(&self, worker: WorkerId) -> &[WorkerId] {
+        let slot = self.tree.iter().position(|&other| other == worker);
+        slot.and_then(|slot| self.tree.chunks(FANOUT).nth(slot + 1)).unwrap_or_default()
+    }
+
+    pub(crate) fn check_drain(&self, address: &Address) -> Result<()> {
+        if self.worker_at(address).is_none() {
+            let message = format!("there is no worker at {address}");
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        if !self.workers.values().any(|member| !member.draining && member.address != *address) {
+            let message = format!("no other worker could take the shards of {address}");
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn drain(&mut self, address: &Address) {
+        self.version += 1;
+        let worker = self.worker_at(address).expect("the command was checked");
+        self.member_mut(worker).draining = true;
+    }
+
+    pub(crate) fn adjust(&mut self, adjustments: &[Adjustment]) {
+        self.version += 1;
+        for adjustment in adjustments {
+            match adjustment {
+                Adjustment::Join(address, zone) => self.join(address, zone),
+                Adjustment::Up(worker) => {
+                    self.member_mut(*worker).up = true;
+                    self.tree.push(*worker);
+                }
+                Adjustment::Down(worker) => {
+                    self.member_mut(*worker).up = false;
+                    // The last leaf fills the slot, so that the rest of the tree stays as it is.
+                    let slot = self.tree.iter().position(|other| other == worker);
+                    self.tree.swap_remove(slot.expect("only a worker that is up goes down"));
+                }
+                Adjustment::Remove(worker) => drop(self.workers.remove(worker)),
+                Adjustment::Place(shards) => self.shards.clone_from(shards),
+                Adjustment::Assign(shard, replicas) => {
+                    self.shards[usize::from(shard.0)].clone_from(replicas);
+                }
+            }
+        }
+    }
+
+    fn join(&mut self, address: &Address, zone: &str) {
+        if let Some(worker) = self.worker_at(address) {
+            self.member_mut(worker).zone = zone.to_owned();
+            return;
+        }
+        let member =
+            Member { address: address.clone(), zone: zone.to_owned(), up: false, draining: false };
+        self.workers.insert(WorkerId(self.next_worker), member);
+        self.next_worker += 1;
+    }
+
+    fn member_mut(&mut self, worker: WorkerId) -> &mut Member {
+        self.workers.get_mut(&worker).expect("adjustments name members")
+    }
+}

@@ -1,0 +1,114 @@
+//! What workers tell the leader about themselves.
+//!
+//! A report is whole: it replaces everything that its worker said before. That is how a worker
+//! that restarts with an old or empty disk takes back what it once called durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_net::Address;
+use weir_types::{Position, ShardId};
+
+use crate::{Placement, Replica};
+
+/// A worker that has not reported for this long is down.
+pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
+
+/// A worker's sign of life. It should reach the leader several times a second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who is speaking.
+    pub address: Address,
+    /// Its zone.
+    pub zone: String,
+    /// The wall clock when the process started. It lets a late report from an earlier life be
+    /// ignored; a clock that went back only delays the worker's return.
+    pub incarnation: i64,
+    /// How far its store has come.
+    pub progress: Progress,
+}
+
+/// How far a worker's store has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last position applied.
+    pub applied: Position,
+    /// The last position that would survive a power loss.
+    pub durable: Position,
+    /// The version of the placement at `applied`.
+    pub placement: u64,
+    /// The shards that it holds in full at `applied`, in order.
+    pub serving: Vec<ShardId>,
+    /// Those of them that it also holds in full at `durable`, in order.
+    pub saved: Vec<ShardId>,
+}
+
+impl Progress {
+    /// Whether this speaks of the worker's present turn as a replica, and not an earlier one.
+    pub(crate) fn knows(&self, replica: &Replica) -> bool {
+        self.placement >= replica.since
+    }
+
+    pub(crate) fn serves(&self, shard: ShardId, replica: &Replica) -> bool {
+        self.knows(replica) && self.serving.binary_search(&shard).is_ok()
+    }
+
+    pub(crate) fn has_saved(&self, shard: ShardId, replica: &Replica) -> bool {
+        self.knows(replica) && self.saved.binary_search(&shard).is_ok()
+    }
+}
+
+/// The latest report of each worker, and when it came.
+#[derive(Debug)]
+pub(crate) struct Reports {
+    /// Silence is counted from here for those never heard: a new leader's grace period.
+    listening_since: Duration,
+    latest: BTreeMap<Address, (Report, Duration)>,
+}
+
+impl Reports {
+    pub(crate) fn new(now: Duration) -> Self {
+        Self { listening_since: now, latest: BTreeMap::new() }
+    }
+
+    pub(crate) fn insert(&mut self, report: Report, now: Duration) {
+        let age = |report: &Report| (report.incarnation, report.progress.applied);
+        if self.recent(&report.address, now).is_none_or(|held| age(held) <= age(&report)) {
+            self.latest.insert(report.address.clone(), (report, now));
+        }
+    }
+
+    /// Discounts a stretch in which the leader itself was not listening.
+    pub(crate) fn excuse(&mut self, deaf_for: Duration, now: Duration) {
+        self.listening_since = (self.listening_since + deaf_for).min(now);
+        self.latest.values_mut().for_each(|(_, heard)| *heard = (*heard + deaf_for).min(now));
+    }
+
+    /// Forgets the silent that are not members.
+    pub(crate) fn prune(&mut self, placement: &Placement, now: Duration) {
+        self.latest.retain(|address, (_, heard)| {
+            now.saturating_sub(*heard) < SILENCE || placement.worker_at(address).is_some()
+        });
+    }
+
+    pub(crate) fn silence(&self, address: &Address, now: Duration) -> Duration {
+        now.saturating_sub(self.latest.get(address).map_or(self.listening_since, |(_, at)| *at))
+    }
+
+    /// The last word of a worker, however old.
+    pub(crate) fn last(&self, address: &Address) -> Option<&Progress> {
+        self.latest.get(address).map(|(report, _)| &report.progress)
+    }
+
+    /// The last word of a worker that has not fallen silent.
+    pub(crate) fn recent(&self, address: &Address, now: Duration) -> Option<&Report> {
+        let (report, heard) = self.latest.get(address)?;
+        (now.saturating_sub(*heard) < SILENCE).then_some(report)
+    }
+
+    pub(crate) fn all_recent(&self, now: Duration) -> impl Iterator<Item = &Report> {
+        let recent = move |heard: Duration| now.saturating_sub(heard) < SILENCE;
+        self.latest.values().filter(move |(_, heard)| recent(*heard)).map(|(report, _)| report)
+    }
+}

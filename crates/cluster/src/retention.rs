@@ -1,0 +1,88 @@
+//! How much of the log must be kept.
+//!
+//! An entry may go only once a majority of the replicas of every shard hold it durably. On top of
+//! that rule there is slack: entries are kept for the slowest replica too, for as long as its
+//! worker would be waited for, so that a restart replays the log instead of copying its shards.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_types::Position;
+
+use crate::Placement;
+use crate::report::Reports;
+
+/// How long a position must have been safe to drop before it is dropped. This outlasts a stray
+/// report from a worker's earlier life.
+const SETTLING: Duration = Duration::from_secs(5);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The longest that entries are kept for a minority of replicas.
+const MAX_PATIENCE: Duration = Duration::from_secs(600);
+
+/// The positions that are durable in every shard, at one time.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    at: Duration,
+    on_majority: Position,
+    on_all: Position,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Retention {
+    /// Oldest first, and reaching just past the patience.
+    samples: VecDeque<Sample>,
+    patience: Duration,
+}
+
+impl Retention {
+    pub(crate) fn observe(
+        &mut self,
+        placement: &Placement,
+        reports: &Reports,
+        patience: Duration,
+        now: Duration,
+    ) {
+        self.patience = patience.clamp(SETTLING, MAX_PATIENCE);
+        if self.samples.back().is_none_or(|last| now >= last.at + SAMPLE_INTERVAL) {
+            self.samples.push_back(sample(placement, reports, now));
+        }
+        while self.samples.get(1).is_some_and(|second| second.at + self.patience <= now) {
+            self.samples.pop_front();
+        }
+    }
+
+    /// The last position that may be dropped.
+    pub(crate) fn limit(
+        &self,
+        placement: &Placement,
+        reports: &Reports,
+        now: Duration,
+    ) -> Position {
+        let before = |age: Duration| self.samples.iter().rev().find(|s| s.at + age <= now);
+        let Some(settled) = before(SETTLING) else { return Position(0) };
+        let overdue = before(self.patience).map_or(Position(0), |old| old.on_majority);
+        let present = sample(placement, reports, now);
+        let since_settled = self.samples.iter().filter(|s| s.at >= settled.at).chain([&present]);
+        since_settled.map(|s| s.on_majority.min(s.on_all.max(overdue))).min().unwrap_or_default()
+    }
+}
+
+fn sample(placement: &Placement, reports: &Reports, at: Duration) -> Sample {
+    let majority = placement.replication() / 2 + 1;
+    let floors = placement.shards().map(|(shard, replicas)| {
+        let mut durable: Vec<Position> = Vec::with_capacity(replicas.len());
+        let mut needed = Position(u64::MAX);
+        for replica in replicas {
+            let progress = reports.last(placement.address(replica.worker));
+            needed = needed.min(progress.map_or(Position(0), |progress| progress.durable));
+            durable.extend(progress.filter(|p| p.has_saved(shard, replica)).map(|p| p.durable));
+        }
+        durable.sort_unstable();
+        (durable.iter().rev().nth(majority - 1).copied().unwrap_or_default(), needed)
+    });
+    let (on_majority, on_all) =
+        floors.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1))).unwrap_or_default();
+    Sample { at, on_majority, on_all }
+}

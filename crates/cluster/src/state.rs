@@ -1,0 +1,185 @@
+//! The cluster's state: a function of a prefix of the log, the same on every node.
+//!
+//! The leader calls [`ClusterState::check`] before it appends a command; applying a checked
+//! command cannot fail.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_plan::{Catalog, Edit};
+use weir_types::{Error, IndexId, Result, SequenceId, SqlState};
+
+use crate::{BackfillPage, Command, Cursor, Entry, MigrationId, Placement, RunningMigration};
+
+/// How many aborted migrations keep their reason, for the statements that wait on them.
+const ABORTS_REMEMBERED: usize = 32;
+
+/// Everything that the log says, except rows. The default is the state before the first entry.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// Tells this cluster from any other. `None` until `weir init`.
+    pub id: Option<u64>,
+    /// Tables, indexes, views and sequences.
+    pub catalog: Arc<Catalog>,
+    /// Members and shards.
+    pub placement: Arc<Placement>,
+    /// Migrations in progress.
+    pub migrations: BTreeMap<MigrationId, Arc<RunningMigration>>,
+    /// Settings of the whole cluster.
+    pub settings: Settings,
+    aborts: VecDeque<(MigrationId, Error)>,
+    drawn: Arc<BTreeMap<SequenceId, u64>>,
+}
+
+/// Settings of the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How stale a read may be, unless its connection says otherwise.
+    pub max_staleness: Duration,
+    /// How long a worker may stay silent before its shards go to others.
+    pub give_up_after: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { max_staleness: Duration::from_secs(1), give_up_after: Duration::from_secs(60) }
+    }
+}
+
+/// A new value for one of the [`Settings`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    /// See [`Settings::max_staleness`].
+    MaxStaleness(Duration),
+    /// See [`Settings::give_up_after`].
+    GiveUpAfter(Duration),
+}
+
+impl ClusterState {
+    /// How many values of a sequence have been reserved.
+    pub fn drawn(&self, sequence: SequenceId) -> u64 {
+        self.drawn.get(&sequence).copied().unwrap_or(0)
+    }
+
+    /// Why a recent migration was aborted, if it was.
+    pub fn abort_reason(&self, id: MigrationId) -> Option<&Error> {
+        self.aborts.iter().find(|(aborted, _)| *aborted == id).map(|(_, reason)| reason)
+    }
+
+    /// Whether `command` may be appended now. One that lost a race gets `40001`.
+    pub fn check(&self, command: &Command) -> Result<()> {
+        match command {
+            Command::Init { .. } if self.id.is_some() => {
+                Err(Error::new(SqlState::DUPLICATE_OBJECT, "the cluster exists already"))
+            }
+            Command::Init { workers: 0, .. } => {
+                Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "a cluster needs a worker"))
+            }
+            Command::Init { .. } => Ok(()),
+            _ if self.id.is_none() => Err(not_ready("the cluster has not been created")),
+            Command::Adjust { base, .. } => {
+                expect(*base == self.placement.version, "the placement has changed")
+            }
+            Command::Drain(address) => self.placement.check_drain(address),
+            Command::Declare { .. } if !self.placement.is_placed() => {
+                Err(not_ready("the cluster is waiting for its workers"))
+            }
+            Command::Declare { base, .. } => {
+                expect(*base == self.catalog.version(), "the catalog has changed")
+            }
+            Command::Publish(id) => {
+                expect(self.migration(*id)?.is_backfilled(), "the backfill is not complete")
+            }
+            Command::Abort(id, _) => self.migration(*id).map(|_| ()),
+            Command::Reserve { sequence, from, to } => {
+                expect(*from == self.drawn(*sequence) && from < to, "the sequence has moved on")
+            }
+            Command::Set(_) => Ok(()),
+        }
+    }
+
+    /// Whether `page` begins where the previous one ended.
+    pub fn check_page(&self, page: &BackfillPage) -> Result<()> {
+        let cursor = self.cursors(page.index).and_then(|all| all.get(usize::from(page.source.0)));
+        expect(cursor == Some(&page.from) && page.from != Cursor::Done, "the backfill has moved on")
+    }
+
+    /// The progress through each shard of the table, while `index` is being built.
+    pub fn cursors(&self, index: IndexId) -> Option<&[Cursor]> {
+        self.migrations.values().find_map(|running| running.cursors.get(&index)).map(Vec::as_slice)
+    }
+
+    /// Moves to the state after `entry`.
+    pub fn apply(&mut self, entry: &Entry) {
+        entry.commands.iter().for_each(|command| self.apply_command(command));
+        entry.backfill.iter().for_each(|page| self.apply_page(page));
+    }
+
+    /// Applies a command that has passed [`check`](Self::check).
+    pub fn apply_command(&mut self, command: &Command) {
+        match command {
+            Command::Init { id, voters, workers } => {
+                self.id = Some(*id);
+                self.placement = Arc::new(Placement::new(voters.clone(), *workers));
+            }
+            Command::Adjust { adjustments, .. } => {
+                Arc::make_mut(&mut self.placement).adjust(adjustments);
+            }
+            Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
+            Command::Declare { base, edits, migration } => {
+                self.edit(edits);
+                if let Some(migration) = migration {
+                    let shards = usize::from(self.placement.shard_count());
+                    let running = RunningMigration::new(migration.clone(), shards);
+                    self.migrations.insert(MigrationId::declared_on(*base), Arc::new(running));
+                }
+            }
+            Command::Publish(id) => {
+                let running = self.migrations.remove(id).expect("the command was checked");
+                self.edit(&running.migration.publish);
+            }
+            Command::Abort(id, reason) => {
+                let running = self.migrations.remove(id).expect("the command was checked");
+                self.edit(&running.migration.undo);
+                self.aborts.push_front((*id, reason.clone()));
+                self.aborts.truncate(ABORTS_REMEMBERED);
+            }
+            Command::Reserve { sequence, to, .. } => {
+                Arc::make_mut(&mut self.drawn).insert(*sequence, *to);
+            }
+            Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
+            Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
+        }
+    }
+
+    /// Records the progress of a page that has passed [`check_page`](Self::check_page).
+    pub fn apply_page(&mut self, page: &BackfillPage) {
+        let building =
+            |running: &&mut Arc<RunningMigration>| running.cursors.contains_key(&page.index);
+        let running = self.migrations.values_mut().find(building).expect("the page was checked");
+        let cursors = Arc::make_mut(running).cursors.entry(page.index).or_default();
+        cursors[usize::from(page.source.0)] = page.to.clone();
+    }
+
+    fn edit(&mut self, edits: &[Edit]) {
+        Arc::make_mut(&mut self.catalog).apply(edits);
+    }
+
+    fn migration(&self, id: MigrationId) -> Result<&RunningMigration> {
+        self.migrations.get(&id).map(Arc::as_ref).ok_or_else(|| lost_race("the migration is over"))
+    }
+}
+
+fn expect(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(lost_race(otherwise)) }
+}
+
+fn lost_race(message: &str) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
+}
+
+fn not_ready(message: &str) -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+}

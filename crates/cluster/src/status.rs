@@ -1,0 +1,153 @@
+//! The cluster's health, in words that an operator can act on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_net::Address;
+use weir_types::Position;
+
+use crate::report::Reports;
+use crate::{ClusterState, Placement, WorkerId};
+
+/// What `weir status` shows of the workers and shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Every member is up and caught up, and every shard is fully replicated.
+    pub healthy: bool,
+    /// Why the cluster is not healthy.
+    pub problems: Vec<String>,
+    /// The cluster's id, once it has been created.
+    pub cluster: Option<u64>,
+    /// The last committed position.
+    pub position: Position,
+    /// How many shards have been placed.
+    pub shards: usize,
+    /// How many shards have a replica on its way to another worker.
+    pub moving_shards: usize,
+    /// The members.
+    pub workers: Vec<WorkerStatus>,
+}
+
+/// One member, as the leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Where its peers reach it.
+    pub address: Address,
+    /// Its zone.
+    pub zone: String,
+    /// Whether it is reporting and keeping up with the log.
+    pub up: bool,
+    /// Whether its shards are to move elsewhere. It may be stopped once it has none.
+    pub draining: bool,
+    /// The last position that it said it had applied.
+    pub applied: Position,
+    /// The last position that it said was durable.
+    pub durable: Position,
+    /// How many shards it serves.
+    pub serving: usize,
+    /// How many shards it is copying.
+    pub copying: usize,
+}
+
+impl Status {
+    /// Records something that is wrong.
+    pub fn add_problem(&mut self, problem: impl Into<String>) {
+        self.healthy = false;
+        self.problems.push(problem.into());
+    }
+
+    /// A worker that has not applied `expected` is behind.
+    pub(crate) fn new(
+        state: &ClusterState,
+        reports: &Reports,
+        position: Position,
+        expected: Position,
+        now: Duration,
+    ) -> Self {
+        let placement = &*state.placement;
+        let moving = placement.shards().filter(|(_, all)| all.iter().any(|r| r.leaving));
+        let mut status = Self {
+            healthy: true,
+            problems: Vec::new(),
+            cluster: state.id,
+            position,
+            shards: placement.shards().count(),
+            moving_shards: moving.count(),
+            workers: workers(placement, reports),
+        };
+        if state.id.is_none() {
+            status.add_problem("the cluster has not been created: run `weir init`");
+        } else if !placement.is_placed() {
+            let (up, wanted) = (placement.up_workers().len(), placement.initial_workers);
+            status.add_problem(format!("waiting for workers: {up} of {wanted} are up"));
+        }
+        status.check_workers(placement, reports, expected, now);
+        status.check_shards(placement, reports, now);
+        status
+    }
+
+    fn check_workers(
+        &mut self,
+        placement: &Placement,
+        reports: &Reports,
+        expected: Position,
+        now: Duration,
+    ) {
+        for member in placement.workers.values() {
+            let address = &member.address;
+            match reports.recent(address, now).map(|report| report.progress.applied) {
+                None => {
+                    let seconds = reports.silence(address, now).as_secs();
+                    self.add_problem(format!("worker {address} has not reported for {seconds} s"));
+                }
+                Some(applied) if !member.up || applied < expected => {
+                    let behind = self.position.0.saturating_sub(applied.0);
+                    self.add_problem(format!(
+                        "worker {address} is catching up, {behind} entries behind"
+                    ));
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn check_shards(&mut self, placement: &Placement, reports: &Reports, now: Duration) {
+        let wanted = placement.replication();
+        let mut by_copies: BTreeMap<usize, usize> = BTreeMap::new();
+        for (shard, replicas) in placement.shards() {
+            let sound = replicas.iter().filter(|replica| {
+                let report = reports.recent(placement.address(replica.worker), now);
+                replica.serving
+                    && placement.is_up(replica.worker)
+                    && report.is_some_and(|report| report.progress.has_saved(shard, replica))
+            });
+            *by_copies.entry(sound.count()).or_default() += 1;
+        }
+        for (copies, shards) in by_copies.range(..wanted) {
+            self.add_problem(format!("{shards} shards have {copies} of their {wanted} replicas"));
+        }
+    }
+}
+
+fn workers(placement: &Placement, reports: &Reports) -> Vec<WorkerStatus> {
+    let mut counts: BTreeMap<(WorkerId, bool), usize> = BTreeMap::new();
+    for replica in placement.shards().flat_map(|(_, replicas)| replicas) {
+        *counts.entry((replica.worker, replica.serving)).or_default() += 1;
+    }
+    let count = |worker, serving| counts.get(&(worker, serving)).copied().unwrap_or(0);
+    let statuses = placement.workers.iter().map(|(&worker, member)| {
+        let progress = reports.last(&member.address);
+        WorkerStatus {
+            address: member.address.clone(),
+            zone: member.zone.clone(),
+            up: member.up,
+            draining: member.draining,
+            applied: progress.map_or(Position(0), |progress| progress.applied),
+            durable: progress.map_or(Position(0), |progress| progress.durable),
+            serving: count(worker, true),
+            copying: count(worker, false),
+        }
+    });
+    statuses.collect()
+}
