@@ -6,13 +6,17 @@
 mod catalog;
 mod display;
 mod flow;
+mod lookup;
 mod object;
 mod plan;
 mod table_function;
 mod write;
 
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId};
-pub use flow::*;
+pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator};
+pub use lookup::{
+    Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
+};
 pub use object::{
     Check, Column, ForeignKey, Identity, Index, Reader, ReferentialAction, Sequence, Table, View,
 };

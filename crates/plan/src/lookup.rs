@@ -1,0 +1,263 @@
+//! Lookups: what the store is asked, and how it boils rows down before it answers.
+//!
+//! A [`Selection`] gives the same [`Found`] however its rows are split into pages and in whatever
+//! order they come, up to the order of rows and groups. Its expressions have no parameters, are not
+//! volatile and do not read the clock: whoever asks puts literals in their place.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_expr::{Accumulator, Aggregate, Context, Expr, SortKey, compare_rows};
+use weir_types::{Error, HashMap, IndexId, Key, Result, Row, ShardId, Value};
+
+/// A question for one shard of one index.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The index to read.
+    pub index: IndexId,
+    /// Which of its rows.
+    pub target: Target,
+    /// What to make of them.
+    pub selection: Arc<Selection>,
+}
+
+/// The rows of an index that a [`Lookup`] reads.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Target {
+    /// Those with these values in one or more leading columns. NULL matches NULL.
+    Key(Key),
+    /// All that a shard holds.
+    Shard(ShardId),
+}
+
+impl Target {
+    /// The one shard, of `count`, that holds the rows.
+    pub fn shard(&self, count: u16) -> ShardId {
+        match self {
+            Target::Key(key) => key.shard(count),
+            Target::Shard(shard) => *shard,
+        }
+    }
+}
+
+/// A filter, then a projection, then a reduction. The default keeps every row as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selection {
+    /// What must be true of a table's row.
+    pub filter: Option<Expr>,
+    /// The columns to compute from it, or `None` for the row itself.
+    pub project: Option<Vec<Expr>>,
+    /// What to do with the projected rows.
+    pub reduce: Reduce,
+}
+
+/// What a [`Selection`] does with the rows that it has projected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reduce {
+    /// Keeps them, in the order in which they came.
+    #[default]
+    Rows,
+    /// Folds them into groups. No rows make no group, even when there are no group columns.
+    Aggregate {
+        /// The columns that the rows of a group share.
+        group: Vec<usize>,
+        /// What to compute.
+        aggregates: Vec<Aggregate>,
+    },
+    /// Keeps the first of them, sorted by [`total_order`].
+    First {
+        /// The order.
+        order: Vec<SortKey>,
+        /// How many to keep.
+        limit: usize,
+    },
+}
+
+/// The answer to a [`Lookup`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Found {
+    /// The rows, unless they were aggregated.
+    pub rows: Vec<Row>,
+    /// The groups, if they were.
+    pub groups: Vec<Group>,
+    /// Each way in which an expression failed, and for how many rows.
+    pub errors: Vec<(Error, i64)>,
+}
+
+/// The running aggregates of some rows that share their group columns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Group {
+    /// The values of the group columns.
+    pub columns: Row,
+    /// How many rows there are.
+    pub rows: i64,
+    /// One for each aggregate.
+    pub accumulators: Box<[Accumulator]>,
+}
+
+impl Group {
+    /// A group of no rows.
+    pub fn new(columns: Row, aggregates: &[Aggregate]) -> Group {
+        Group {
+            columns,
+            rows: 0,
+            accumulators: aggregates.iter().map(Aggregate::accumulator).collect(),
+        }
+    }
+
+    /// Adds `diff` copies of `row`, or takes them away. A row that makes an aggregate fail still
+    /// counts for the others, so that taking it away undoes exactly what adding it did.
+    pub fn update(&mut self, aggregates: &[Aggregate], row: &[Value], diff: i64) -> Result<()> {
+        self.rows += diff;
+        let mut outcome = Ok(());
+        for (accumulator, aggregate) in self.accumulators.iter_mut().zip(aggregates) {
+            outcome = outcome.and(accumulator.update(aggregate, row, diff, &Context::default()));
+        }
+        outcome
+    }
+
+    /// Adds the rows of `other`.
+    pub fn merge(&mut self, other: Group) {
+        self.rows += other.rows;
+        for (accumulator, other) in self.accumulators.iter_mut().zip(other.accumulators) {
+            accumulator.merge(other);
+        }
+    }
+
+    /// The group columns, then the value of each aggregate.
+    pub fn finish(&self, aggregates: &[Aggregate]) -> Result<Row> {
+        let values = self.accumulators.iter().zip(aggregates).map(|(a, of)| a.finish(of));
+        self.columns.iter().cloned().map(Ok).chain(values).collect()
+    }
+
+    /// The key of the group columns.
+    pub fn key(&self) -> Key {
+        Key::of(self.columns.iter())
+    }
+}
+
+/// Compares by `order` and then by the whole row, so that everyone breaks ties in the same way.
+pub fn total_order(order: &[SortKey], a: &[Value], b: &[Value]) -> Ordering {
+    compare_rows(order, a, b).then_with(|| a.cmp(b))
+}
+
+/// The row that `exprs` compute from `row`, or `None` if `filter` is not true of it.
+pub fn filter_project(
+    filter: Option<&Expr>,
+    exprs: Option<&[Expr]>,
+    row: &[Value],
+) -> Result<Option<Row>> {
+    let context = Context::default();
+    if let Some(filter) = filter
+        && !filter.eval(row, &context)?.is_true()
+    {
+        return Ok(None);
+    }
+    let Some(exprs) = exprs else { return Ok(Some(row.into())) };
+    // Collecting from an iterator of known length allocates once, which `Result<Row>` would not.
+    let mut failure = None;
+    let values = exprs.iter().map(|expr| {
+        expr.eval(row, &context).unwrap_or_else(|error| {
+            failure.get_or_insert(error);
+            Value::Null
+        })
+    });
+    let projected = values.collect();
+    failure.map_or(Ok(Some(projected)), Err)
+}
+
+impl Selection {
+    /// What the filter and the projection make of a table's row.
+    pub fn select(&self, row: &[Value]) -> Result<Option<Row>> {
+        filter_project(self.filter.as_ref(), self.project.as_deref(), row)
+    }
+
+    /// Starts on some rows.
+    pub fn collector(&self) -> Collector<'_> {
+        Collector { selection: self, found: Found::default(), groups: HashMap::default() }
+    }
+
+    /// Makes `found` the answer for the rows of `more` as well.
+    pub fn merge(&self, found: &mut Found, more: Found) {
+        let mut collector = self.collector();
+        collector.groups = found.groups.iter().map(Group::key).zip(0..).collect();
+        collector.found = std::mem::take(found);
+        collector.found.rows.extend(more.rows);
+        for group in more.groups {
+            match collector.groups.get(&group.key()) {
+                Some(&known) => collector.found.groups[known].merge(group),
+                None => collector.found.groups.push(group),
+            }
+        }
+        for (error, count) in more.errors {
+            collector.fail(error, count);
+        }
+        *found = collector.finish();
+    }
+}
+
+/// Applies a [`Selection`] to rows, one at a time, holding little more than its answer.
+pub struct Collector<'a> {
+    selection: &'a Selection,
+    found: Found,
+    /// Where each group is in `found`.
+    groups: HashMap<Key, usize>,
+}
+
+impl Collector<'_> {
+    /// Takes in a row of the table, with a value for every column that the table now has.
+    pub fn push(&mut self, row: &[Value]) {
+        let row = match self.selection.select(row) {
+            Ok(Some(row)) => row,
+            Ok(None) => return,
+            Err(error) => return self.fail(error, 1),
+        };
+        match &self.selection.reduce {
+            Reduce::Rows => self.found.rows.push(row),
+            Reduce::First { limit, .. } => {
+                self.found.rows.push(row);
+                if self.found.rows.len() / 2 > *limit {
+                    self.keep_first();
+                }
+            }
+            Reduce::Aggregate { group, aggregates } => {
+                let groups = &mut self.found.groups;
+                let at = *self.groups.entry(row.key(group)).or_insert_with(|| {
+                    let columns = group.iter().map(|&column| row[column].clone()).collect();
+                    groups.push(Group::new(columns, aggregates));
+                    groups.len() - 1
+                });
+                if let Err(error) = groups[at].update(aggregates, &row, 1) {
+                    self.fail(error, 1);
+                }
+            }
+        }
+    }
+
+    /// How many rows and groups are held, for deciding when a page is full.
+    pub fn held(&self) -> usize {
+        self.found.rows.len() + self.found.groups.len()
+    }
+
+    /// The answer for the rows pushed.
+    pub fn finish(mut self) -> Found {
+        self.keep_first();
+        self.found
+    }
+
+    fn keep_first(&mut self) {
+        if let Reduce::First { order, limit } = &self.selection.reduce {
+            self.found.rows.sort_by(|a, b| total_order(order, a, b));
+            self.found.rows.truncate(*limit);
+        }
+    }
+
+    fn fail(&mut self, error: Error, count: i64) {
+        let errors = &mut self.found.errors;
+        match errors.binary_search_by(|(known, _)| known.cmp(&error)) {
+            Ok(at) => errors[at].1 += count,
+            Err(at) => errors.insert(at, (error, count)),
+        }
+    }
+}
