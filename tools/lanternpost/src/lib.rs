@@ -1,1 +1,34 @@
-//! The Lanternpost load.
+//! Lanternpost: a discussion site's data and traffic, which measures the held rate.
+//!
+//! A [`Target`] is given a [`Site`]. A [`Load`] then runs [`Trial`]s on it, each of which checks every
+//! answer and ends in a [`Report`]. `docs/benchmark.md` describes the method. Nothing here shares code
+//! with Weir, or knows more of it than any client does.
+
+mod check;
+mod crash;
+mod driver;
+mod event;
+mod keys;
+mod ledger;
+mod load;
+mod part;
+mod pool;
+mod record;
+mod report;
+mod site;
+mod target;
+mod trial;
+mod views;
+mod wire;
+mod writes;
+
+pub use crate::crash::{Busiest, Crash, Scripted};
+pub use crate::event::TABLES;
+pub use crate::load::Load;
+pub use crate::part::Part;
+pub use crate::record::{Flaws, Latencies, Record, Span};
+pub use crate::report::{Incident, Report, TABLE_HEADING, table_row};
+pub use crate::site::Site;
+pub use crate::target::Target;
+pub use crate::trial::{Clients, Hooks, Progress, Trial};
+pub use crate::views::{System, View};

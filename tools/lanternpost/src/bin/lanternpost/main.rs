@@ -1,0 +1,72 @@
+//! The load's command line. It exits with failure if any answer was wrong or stale.
+
+mod bench;
+mod demo;
+mod run;
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use lanternpost::{Report, Site, Target};
+
+/// A discussion site's data and traffic, for Weir or PostgreSQL. See docs/benchmark.md.
+#[derive(Parser)]
+enum Command {
+    /// Starts a local cluster, and adds a view and kills a worker under traffic.
+    Demo(demo::Demo),
+    /// Measures a local cluster and a local PostgreSQL on the same cores.
+    Bench(bench::Bench),
+    /// Creates the site in a system that is running.
+    Load(run::Where),
+    /// Drives a site that was just loaded.
+    Run(run::Run),
+    /// Combines what the parts of a split run wrote with --json.
+    Merge(run::Merge),
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Demo(demo) => demo.run(),
+        Command::Bench(bench) => bench.run(),
+        Command::Load(place) => create_site(&place.target()?, &place.site()?),
+        Command::Run(run) => run.run(),
+        Command::Merge(merge) => merge.run(),
+    }
+}
+
+fn create_site(target: &Target, site: &Site) -> Result<()> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%")?;
+    let bar = ProgressBar::new(1).with_style(style).with_message("Loading Lanternpost");
+    target.create_site(site, |loaded, all| {
+        bar.set_length(all);
+        bar.set_position(loaded);
+        if loaded == all {
+            bar.set_message("Creating the views");
+        }
+    })?;
+    bar.finish_and_clear();
+    println!("Loaded Lanternpost into {} in {:.1?}", target.label, bar.elapsed());
+    Ok(())
+}
+
+fn print_report(report: &Report) {
+    println!("\n{report}");
+    match report.breaches() {
+        _ if report.rate.is_none() => {}
+        breaches if breaches.is_empty() => println!("  HELD"),
+        breaches => println!("  not held: {}", breaches.join("; ")),
+    }
+}
+
+/// Writes the reports to `json`, and then fails if any of them has a flaw.
+fn conclude(reports: &[Report], json: Option<&Path>) -> Result<()> {
+    if let Some(path) = json {
+        let reports: serde_json::Value = reports.iter().map(Report::to_json).collect();
+        std::fs::write(path, reports.to_string())?;
+    }
+    let flawless = reports.iter().all(|report| report.record.flaws.is_empty());
+    ensure!(flawless, "there were wrong or stale answers, or errors");
+    Ok(())
+}

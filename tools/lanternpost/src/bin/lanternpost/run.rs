@@ -1,0 +1,177 @@
+//! `load`, `run` and `merge`: the load on a system that somebody else has started.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use lanternpost::{
+    Clients, Crash, Hooks, Load, Part, Report, Scripted, Site, System, Target, Trial,
+};
+
+use crate::{conclude, print_report};
+
+/// Which site, in which system.
+#[derive(clap::Args)]
+pub struct Where {
+    /// The SQL addresses of all the servers.
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:5455")]
+    sql: Vec<String>,
+    /// The workers' HTTP addresses, for the miss ratio.
+    #[arg(long, value_delimiter = ',')]
+    http: Vec<String>,
+    /// What the servers are.
+    #[arg(long, value_enum, default_value = "weir")]
+    system: System,
+    /// How the report describes the servers. State their cores.
+    #[arg(long)]
+    label: Option<String>,
+    /// Scale 1 has 10,000 accounts and about 230,000 rows.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    /// Decides all the data.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Where {
+    pub fn site(&self) -> Result<Site> {
+        Site::new(self.seed, self.scale)
+    }
+
+    pub fn target(&self) -> Result<Target> {
+        let resolve = |name: &String| -> Result<SocketAddr> {
+            let address = name.to_socket_addrs().ok().and_then(|mut found| found.next());
+            address.with_context(|| format!("cannot resolve {name}"))
+        };
+        Ok(Target {
+            system: self.system,
+            label: self.label.clone().unwrap_or_else(|| format!("{:?}", self.system)),
+            sql: self.sql.iter().map(resolve).collect::<Result<_>>()?,
+            http: self.http.iter().map(resolve).collect::<Result<_>>()?,
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Run {
+    #[command(flatten)]
+    place: Where,
+    /// Reads per second over all parts, one trial for each. Without it, one trial in closed loop.
+    #[arg(long, value_delimiter = ',')]
+    rate: Vec<f64>,
+    /// Looks for the held rate in this many trials, starting from --rate.
+    #[arg(long, requires = "rate", conflicts_with_all = ["part", "start_at"])]
+    search: Option<usize>,
+    /// Measured seconds in each trial.
+    #[arg(long, default_value_t = 30)]
+    seconds: usize,
+    /// Seconds of traffic before those.
+    #[arg(long, default_value_t = 5)]
+    warm_up: u64,
+    /// Adds a view during each trial.
+    #[arg(long)]
+    migrate: bool,
+    /// A shell command that kills the busiest worker, run during each trial.
+    #[arg(long, requires = "repair")]
+    kill: Option<String>,
+    /// A shell command that starts it again and waits for the cluster to be healthy.
+    #[arg(long, requires = "kill")]
+    repair: Option<String>,
+    /// Leaves the whole views, such as the front page, unread.
+    #[arg(long)]
+    keyed_only: bool,
+    #[command(flatten)]
+    clients: Clients,
+    /// This machine's share of a split load, as i/n. The first part migrates and kills.
+    #[arg(long, requires = "start_at")]
+    part: Option<Part>,
+    /// When the first trial starts, in seconds since 1970.
+    #[arg(long)]
+    start_at: Option<u64>,
+    /// With --start-at, the seconds between trials, in which the cluster recovers.
+    #[arg(long, default_value_t = 30)]
+    rest: u64,
+    /// Also writes the reports to this file.
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+impl Run {
+    pub fn run(self) -> Result<()> {
+        let part = self.part.unwrap_or(Part::WHOLE);
+        let mut load = Load::new(self.place.site()?, part, self.place.target()?)?;
+        let scripts = self.kill.clone().zip(self.repair.clone()).filter(|_| part.is_first());
+        let mut scripted = scripts.map(|(kill, repair)| Scripted { kill, repair });
+        let mut trial = Trial {
+            rate: self.rate.first().copied(),
+            warm_up_s: self.warm_up,
+            seconds: self.seconds,
+            migrate: self.migrate,
+            keyed_only: self.keyed_only,
+            clients: self.clients,
+        };
+        let mut reports = Vec::new();
+        let mut reported = |report| print_report(reports.push_mut(report));
+        if let Some(trials) = self.search {
+            ensure!(self.rate.len() == 1, "a search starts from one rate");
+            match load.search(trial, trials, as_crash(&mut scripted), reported)? {
+                Some(rate) => println!("\nThe highest rate held was {rate} reads/s"),
+                None => println!("\nNo rate was held"),
+            }
+        } else {
+            for nth in 0..self.rate.len().max(1) {
+                trial.rate = self.rate.get(nth).copied();
+                self.wait_for_start(nth as u64)?;
+                let hooks = Hooks { crash: as_crash(&mut scripted), ..Hooks::default() };
+                reported(load.run(&trial, hooks)?);
+                load.recover(as_crash(&mut scripted))?;
+            }
+        }
+        conclude(&reports, self.json.as_deref())?;
+        // Other parts may still be writing until the rest is over.
+        self.wait_for_start(reports.len() as u64).unwrap_or_default();
+        println!("{} answers equal their recomputation", load.verify(50)?);
+        Ok(())
+    }
+
+    fn wait_for_start(&self, trial: u64) -> Result<()> {
+        let Some(first) = self.start_at else { return Ok(()) };
+        let start_s = first + trial * (self.warm_up + self.seconds as u64 + self.rest);
+        let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
+        let wait = start.duration_since(SystemTime::now());
+        std::thread::sleep(wait.context("too late for a trial: raise --start-at or --rest")?);
+        Ok(())
+    }
+}
+
+fn as_crash(scripted: &mut Option<Scripted>) -> Option<&mut dyn Crash> {
+    scripted.as_mut().map(|scripted| scripted as _)
+}
+
+#[derive(clap::Args)]
+pub struct Merge {
+    /// One file from each part.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Also writes the combined reports to this file.
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+impl Merge {
+    pub fn run(self) -> Result<()> {
+        let read = |path: &PathBuf| -> Result<Vec<Report>> {
+            let text = std::fs::read(path).with_context(|| path.display().to_string())?;
+            Ok(serde_json::from_slice(&text)?)
+        };
+        let mut merged = read(&self.files[0])?;
+        for path in &self.files[1..] {
+            let reports = read(path)?;
+            ensure!(reports.len() == merged.len(), "the parts ran different numbers of trials");
+            merged.iter_mut().zip(reports).try_for_each(|(sum, report)| sum.merge(report))?;
+        }
+        merged.iter().for_each(print_report);
+        conclude(&merged, self.json.as_deref())
+    }
+}

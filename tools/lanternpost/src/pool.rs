@@ -1,0 +1,109 @@
+//! A pool of connections that fails over, as a web application's would.
+//!
+//! A request goes to the least busy connection. When a connection breaks or falls silent, its requests
+//! are handed back and it reconnects to the next server.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::{Registry, Token};
+
+use crate::wire::{Connection, Reply};
+
+/// A server that owes an answer and says nothing for this long is given up.
+const SILENCE: Duration = Duration::from_secs(5);
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+
+struct Slot<T> {
+    server: usize,
+    connection: Option<Connection<T>>,
+    connect_at: Instant,
+}
+
+pub(crate) struct Pool<'a, T> {
+    servers: &'a [SocketAddr],
+    slots: Vec<Slot<T>>,
+    first_token: usize,
+    max_depth: usize,
+    /// The requests of connections that were lost, for the owner to take.
+    pub orphans: Vec<T>,
+}
+
+impl<'a, T> Pool<'a, T> {
+    /// A pool with a connection for each of `homes`, which count round and round `servers`.
+    pub(crate) fn new(
+        servers: &'a [SocketAddr],
+        homes: impl Iterator<Item = usize>,
+        first_token: usize,
+        max_depth: usize,
+    ) -> Self {
+        let slot = |server| Slot { server, connection: None, connect_at: Instant::now() };
+        Pool { servers, slots: homes.map(slot).collect(), first_token, max_depth, orphans: vec![] }
+    }
+
+    /// The least busy connection and its depth, unless all are full or down.
+    pub(crate) fn least_busy(&mut self) -> Option<(&mut Connection<T>, usize)> {
+        let connections = self.slots.iter_mut().filter_map(|slot| slot.connection.as_mut());
+        let ready = connections.filter_map(|open| open.depth().map(|depth| (open, depth)));
+        ready.filter(|&(_, depth)| depth < self.max_depth).min_by_key(|&(_, depth)| depth)
+    }
+
+    pub(crate) fn in_flight(&self) -> usize {
+        self.slots.iter().filter_map(|slot| slot.connection.as_ref()?.depth()).sum()
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        self.slots.len() * self.max_depth
+    }
+
+    /// Sends what is queued, and replaces the connections that are of no use.
+    pub(crate) fn flush(&mut self, registry: &Registry, now: Instant) {
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            let outcome = match &mut slot.connection {
+                Some(open) if open.silent_since().is_some_and(|since| since + SILENCE < now) => {
+                    Err(io::ErrorKind::TimedOut.into())
+                }
+                Some(open) => open.flush(),
+                None if now < slot.connect_at => Ok(()),
+                None => {
+                    let address = self.servers[slot.server % self.servers.len()];
+                    Connection::open(address, registry, Token(self.first_token + index))
+                        .map(|connection| slot.connection = Some(connection))
+                }
+            };
+            if outcome.is_err() {
+                self.fail_over(index);
+            }
+        }
+    }
+
+    /// Takes in the replies on the connection with `token`, if that is one of this pool's.
+    pub(crate) fn receive(
+        &mut self,
+        token: Token,
+        buffer: &mut [u8],
+        answered: impl FnMut(T, Reply, Instant),
+    ) {
+        let index = token.0.wrapping_sub(self.first_token);
+        let connection = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut());
+        if connection.is_some_and(|open| open.receive(buffer, answered).is_err()) {
+            self.fail_over(index);
+        }
+    }
+
+    fn fail_over(&mut self, index: usize) {
+        let slot = &mut self.slots[index];
+        self.orphans.extend(slot.connection.take().into_iter().flat_map(Connection::abandon));
+        // Any other server, so that a dead one's clients do not all land on its neighbour.
+        slot.server += rand::random_range(1..self.servers.len().max(2));
+        slot.connect_at = Instant::now() + RECONNECT_DELAY;
+    }
+
+    /// Closes every connection, and gives back what was unanswered.
+    pub(crate) fn abandon(self) -> impl Iterator<Item = T> {
+        let connections = self.slots.into_iter().filter_map(|slot| slot.connection);
+        connections.flat_map(Connection::abandon).chain(self.orphans)
+    }
+}

@@ -1,0 +1,218 @@
+//! The site's data, as a pure function of a seed and a scale.
+//!
+//! Everything that never changes about a row follows from its id: a story's title, a comment's story,
+//! author and parent. So any machine can check any row of an answer without having stored it, or
+//! having seen it written.
+
+use anyhow::{Result, ensure};
+
+use crate::event::Event;
+
+/// The story that is hot for the whole run, and the account and topic likewise.
+pub(crate) const HOT_ID: u64 = 1;
+/// Comments of the initial data have serials below this one, and those made under load from it on.
+pub(crate) const FIRST_LIVE_SERIAL: u64 = 1024;
+/// A prime above every count of rows: multiplying by it permutes the ids.
+pub(crate) const SHUFFLE: u64 = 2_654_435_761;
+
+/// A comment's id is its serial followed by this many bits of its story's id.
+const STORY_BITS: u32 = 28;
+const FOLLOWS_PER_ACCOUNT: u64 = 3;
+const WORDS: [&str; 16] = [
+    "lantern", "harbour", "quiet", "compiler", "river", "paper", "signal", "garden", "winter",
+    "theorem", "bridge", "copper", "notes", "kernel", "orchard", "tide",
+];
+
+/// Independent streams of pseudo-random numbers, one for each thing that is decided by chance.
+#[derive(Clone, Copy)]
+enum Draw {
+    StoryAuthor,
+    StoryTopic,
+    Title,
+    VoteCount,
+    Voter,
+    CommentCount,
+    CommentAuthor,
+    Parent,
+    Body,
+    Marker,
+    Followee,
+}
+
+/// One Lanternpost. Ids of accounts, stories and topics start at 1.
+#[derive(Clone, Copy, Debug)]
+pub struct Site {
+    pub(crate) seed: u64,
+    pub(crate) accounts: u64,
+    pub(crate) stories: u64,
+    pub(crate) topics: u64,
+}
+
+impl Site {
+    /// Scale 1 has 10,000 accounts, as many stories, about 50,000 comments and 125,000 votes.
+    pub fn new(seed: u64, scale: f64) -> Result<Site> {
+        ensure!((0.01..=20_000.0).contains(&scale), "the scale must be from 0.01 to 20000");
+        let accounts = (scale * 10_000.0) as u64;
+        Ok(Site { seed, accounts, stories: accounts, topics: accounts.div_ceil(200) })
+    }
+
+    fn draw(&self, draw: Draw, id: u64) -> u64 {
+        mix(mix(self.seed ^ ((draw as u64) << 56)) ^ id)
+    }
+
+    /// A count with a long tail: most are small, and a few are thousands of times the mean.
+    fn long_tailed(&self, draw: Draw, id: u64, mean: f64) -> u64 {
+        let uniform = ((self.draw(draw, id) >> 11) + 1) as f64 / (1u64 << 53) as f64;
+        ((uniform.powf(-0.6) - 1.0) * (mean + 0.5) / 1.5) as u64
+    }
+
+    fn words(&self, draw: Draw, id: u64, count: u32, out: &mut String) {
+        let bits = self.draw(draw, id);
+        for word in 0..count {
+            out.push_str(WORDS[(bits >> (4 * word)) as usize % WORDS.len()]);
+            out.push(' ');
+        }
+        out.push_str(itoa::Buffer::new().format(id));
+    }
+
+    pub(crate) fn name(&self, account: u64, out: &mut String) {
+        out.push_str("reader");
+        out.push_str(itoa::Buffer::new().format(account));
+    }
+
+    pub(crate) fn topic_name(&self, topic: u64, out: &mut String) {
+        out.push_str("topic");
+        out.push_str(itoa::Buffer::new().format(topic));
+    }
+
+    pub(crate) fn title(&self, story: u64, out: &mut String) {
+        self.words(Draw::Title, story, 5, out);
+    }
+
+    pub(crate) fn body(&self, comment: u64, out: &mut String) {
+        self.words(Draw::Body, comment, 12, out);
+    }
+
+    pub(crate) fn story_author(&self, story: u64) -> u64 {
+        self.draw(Draw::StoryAuthor, story) % self.accounts + 1
+    }
+
+    pub(crate) fn story_topic(&self, story: u64) -> u64 {
+        self.draw(Draw::StoryTopic, story) % self.topics + 1
+    }
+
+    /// The accounts that `account` follows.
+    pub(crate) fn followees(&self, account: u64) -> impl Iterator<Item = u64> {
+        let (first, accounts) = (self.draw(Draw::Followee, account) % self.accounts, self.accounts);
+        (0..FOLLOWS_PER_ACCOUNT).map(move |nth| (first + nth * SHUFFLE) % accounts + 1)
+    }
+
+    pub(crate) fn initial_votes(&self, story: u64) -> u64 {
+        let votes =
+            if story == HOT_ID { 1000 } else { self.long_tailed(Draw::VoteCount, story, 12.5) };
+        votes.min(self.accounts / 2)
+    }
+
+    /// A story's `nth` voter. No account comes twice before all have come.
+    pub(crate) fn voter(&self, story: u64, nth: u64) -> u64 {
+        (self.draw(Draw::Voter, story) % self.accounts + nth * SHUFFLE) % self.accounts + 1
+    }
+
+    fn initial_comment_count(&self, story: u64) -> u64 {
+        let comments =
+            if story == HOT_ID { 200 } else { self.long_tailed(Draw::CommentCount, story, 5.0) };
+        comments.min(FIRST_LIVE_SERIAL)
+    }
+
+    pub(crate) fn initial_comments(&self, story: u64) -> impl Iterator<Item = u64> + use<> {
+        (0..self.initial_comment_count(story)).map(move |serial| comment_id(story, serial))
+    }
+
+    pub(crate) fn comment_author(&self, comment: u64) -> u64 {
+        self.draw(Draw::CommentAuthor, comment) % self.accounts + 1
+    }
+
+    /// Two comments in three answer an earlier one of the initial data, if their story has any.
+    pub(crate) fn comment_parent(&self, comment: u64) -> Option<u64> {
+        let story = comment_story(comment);
+        let earlier = comment_serial(comment).min(self.initial_comment_count(story));
+        let draw = self.draw(Draw::Parent, comment);
+        (earlier > 0 && !draw.is_multiple_of(3)).then(|| comment_id(story, (draw >> 8) % earlier))
+    }
+
+    /// The account for which `comment` is a reply from somebody else.
+    pub(crate) fn replies_to(&self, comment: u64) -> Option<u64> {
+        let account = self.comment_author(self.comment_parent(comment)?);
+        (account != self.comment_author(comment)).then_some(account)
+    }
+
+    /// The serials of the initial replies to `account` under `story`.
+    pub(crate) fn initial_replies(&self, account: u64, story: u64) -> impl Iterator<Item = u64> {
+        let replies = self.initial_comments(story);
+        replies.filter(move |&reply| self.replies_to(reply) == Some(account)).map(comment_serial)
+    }
+
+    /// The serial up to which `account` has read `story` initially. Half of its commenters have.
+    pub(crate) fn initial_marker(&self, account: u64, story: u64) -> Option<u64> {
+        let draw = self.draw(Draw::Marker, comment_id(story, account));
+        let commented =
+            || self.initial_comments(story).any(|id| self.comment_author(id) == account);
+        (draw.is_multiple_of(2) && commented())
+            .then(|| (draw >> 8) % self.initial_comment_count(story))
+    }
+
+    /// The initial rows that belong to the account, the story and the topic numbered `id`.
+    pub(crate) fn initial_rows(&self, id: u64, mut emit: impl FnMut(Event)) {
+        if id <= self.topics {
+            emit(Event::Topic(id));
+        }
+        emit(Event::Account(id));
+        self.followees(id).for_each(|followee| emit(Event::Follow { follower: id, followee }));
+
+        let story = id;
+        emit(Event::Story(story));
+        for nth in 0..self.initial_votes(story) {
+            emit(Event::Vote { account: self.voter(story, nth), story });
+        }
+        let mut commenters = Vec::new();
+        for comment in self.initial_comments(story) {
+            commenters.push(self.comment_author(comment));
+            emit(Event::Comment(comment));
+        }
+        commenters.sort_unstable();
+        commenters.dedup();
+        for account in commenters {
+            if let Some(upto) = self.initial_marker(account, story) {
+                let read = self.initial_replies(account, story).filter(|&reply| reply <= upto);
+                emit(Event::Marker {
+                    account,
+                    story,
+                    upto,
+                    first: true,
+                    read: read.count() as u32,
+                });
+            }
+        }
+    }
+}
+
+/// A serial is also a time: the comment was made that many microseconds after the site opened.
+pub(crate) fn comment_id(story: u64, serial: u64) -> u64 {
+    serial << STORY_BITS | story
+}
+
+pub(crate) fn comment_story(comment: u64) -> u64 {
+    comment % (1 << STORY_BITS)
+}
+
+pub(crate) fn comment_serial(comment: u64) -> u64 {
+    comment >> STORY_BITS
+}
+
+/// The finalizer of SplitMix64.
+fn mix(x: u64) -> u64 {
+    let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}

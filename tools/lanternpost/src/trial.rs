@@ -1,0 +1,310 @@
+//! A trial: a warm-up and then a measured time of traffic, during which a view can be added and a
+//! worker killed. The search for the held rate is a series of trials.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use weir_harness::Metrics;
+
+use crate::crash::Crash;
+use crate::driver::Driver;
+use crate::load::Load;
+use crate::record::Record;
+use crate::report::{Incident, Report, WINDOW_S};
+use crate::views::View;
+
+/// Time for connections to open before the first request is due.
+const LEAD_TIME: Duration = Duration::from_millis(300);
+const MIGRATION_AT: Duration = Duration::from_secs(2);
+
+/// The clients of one part.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Clients {
+    /// Threads that make the load.
+    #[arg(long, default_value_t = 2)]
+    pub threads: usize,
+    /// Connections that carry reads, spread over the servers.
+    #[arg(long, default_value_t = 48)]
+    pub readers: usize,
+    /// Connections that carry writes.
+    #[arg(long, default_value_t = 96)]
+    pub writers: usize,
+    /// The most requests in flight on one connection.
+    #[arg(long, default_value_t = 32)]
+    pub depth: usize,
+}
+
+/// What a trial does.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    /// Reads per second over all parts, in open loop. `None` goes as fast as the answers come.
+    pub rate: Option<f64>,
+    /// Seconds of traffic that are checked but not timed.
+    pub warm_up_s: u64,
+    /// Seconds that are measured.
+    pub seconds: usize,
+    /// Whether a view is added, two measured seconds in.
+    pub migrate: bool,
+    /// Whether whole views, such as the front page, are left unread.
+    pub keyed_only: bool,
+    /// Who sends the requests.
+    pub clients: Clients,
+}
+
+/// How a trial is going, for a display.
+pub struct Progress<'a> {
+    /// How many measured seconds have passed.
+    pub seconds: usize,
+    /// All that has been seen so far.
+    pub record: &'a Record,
+    /// What has been done to the system so far.
+    pub incidents: &'a [Incident],
+}
+
+/// What can happen around a trial. By default, nothing.
+#[derive(Default)]
+pub struct Hooks<'a> {
+    /// Kills the busiest worker, just into the window that begins a third of the way through.
+    pub crash: Option<&'a mut dyn Crash>,
+    /// Is called every measured second.
+    pub watch: Option<&'a mut dyn FnMut(Progress)>,
+    /// Ends the trial early once it is set.
+    pub interrupt: Option<&'a AtomicBool>,
+}
+
+/// What the threads of a running trial share.
+pub(crate) struct Stage<'a> {
+    pub load: &'a Load,
+    pub trial: &'a Trial,
+    /// The views that are read, ending with the migration's, and the running sums of their weights.
+    pub views: Vec<&'a View>,
+    pub weights: Vec<u32>,
+    pub migrated: AtomicBool,
+    pub start: Instant,
+    pub measured_from: Instant,
+    pub end: Instant,
+    interrupt: Option<&'a AtomicBool>,
+    incidents: Mutex<Vec<Incident>>,
+}
+
+impl Load {
+    /// Runs one trial. It leaves the migration's view in place, and the crashed worker down.
+    pub fn run(&mut self, trial: &Trial, hooks: Hooks) -> Result<Report> {
+        let Clients { threads, readers, writers, depth } = trial.clients;
+        ensure!(trial.seconds > 0 && trial.rate.is_none_or(|rate| rate >= 1.0), "nothing to do");
+        ensure!(threads.min(depth) > 0, "the threads and the depth must be at least 1");
+        ensure!(readers.min(writers) >= threads, "each thread needs a reader and a writer");
+        let report = Stage::new(self, trial, hooks.interrupt).run(hooks.crash, hooks.watch);
+        self.age += Duration::from_secs(trial.warm_up_s + trial.seconds as u64);
+        report
+    }
+
+    /// Undoes what a trial did to the system, so that another can follow.
+    pub fn recover(&self, crash: Option<&mut (dyn Crash + '_)>) -> Result<()> {
+        crash.map(Crash::repair).transpose()?;
+        self.settle()?;
+        if self.part.is_first() {
+            self.target.execute_all(&self.migration.remove(self.target.system))?;
+        }
+        Ok(())
+    }
+
+    /// Looks for the highest rate that is held, from `trial.rate` on, in so many `trials`.
+    pub fn search(
+        &mut self,
+        mut trial: Trial,
+        trials: usize,
+        mut crash: Option<&mut (dyn Crash + '_)>,
+        mut reported: impl FnMut(Report),
+    ) -> Result<Option<f64>> {
+        let mut search = Search::default();
+        for _ in 0..trials {
+            let crashes = crash.as_mut().map(|crash| &mut **crash as &mut dyn Crash);
+            let report = self.run(&trial, Hooks { crash: crashes, ..Hooks::default() })?;
+            trial.rate = trial.rate.map(|rate| search.next(rate, report.breaches().is_empty()));
+            reported(report);
+            self.recover(crash.as_deref_mut())?;
+        }
+        Ok(search.held)
+    }
+}
+
+/// Doubles or halves the rate until one is held and one is not, then bisects.
+#[derive(Default)]
+struct Search {
+    held: Option<f64>,
+    lost: Option<f64>,
+}
+
+impl Search {
+    fn next(&mut self, rate: f64, held: bool) -> f64 {
+        *(if held { &mut self.held } else { &mut self.lost }) = Some(rate);
+        let next = match (self.held, self.lost) {
+            (Some(held), Some(lost)) => (held * lost).sqrt(),
+            (Some(held), None) => held * 2.0,
+            (None, _) => rate / 2.0,
+        };
+        next.ceil()
+    }
+}
+
+impl<'a> Stage<'a> {
+    fn new(load: &'a Load, trial: &'a Trial, interrupt: Option<&'a AtomicBool>) -> Stage<'a> {
+        let read = load.views.iter().filter(|view| view.is_keyed() || !trial.keyed_only);
+        let views: Vec<_> = read.chain([&load.migration]).collect();
+        let running_sum = |sum: &mut u32, view: &&View| {
+            *sum += view.weight;
+            Some(*sum)
+        };
+        let start = Instant::now() + LEAD_TIME;
+        let measured_from = start + Duration::from_secs(trial.warm_up_s);
+        Stage {
+            load,
+            trial,
+            weights: views.iter().scan(0, running_sum).collect(),
+            views,
+            migrated: AtomicBool::new(false),
+            start,
+            measured_from,
+            end: measured_from + Duration::from_secs(trial.seconds as u64),
+            interrupt,
+            incidents: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn is_interrupted(&self) -> bool {
+        self.interrupt.is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    fn run(
+        &self,
+        crash: Option<&mut (dyn Crash + '_)>,
+        mut watch: Option<&mut (dyn FnMut(Progress) + '_)>,
+    ) -> Result<Report> {
+        let (load, trial) = (self.load, self.trial);
+        let records: Vec<Mutex<Record>> =
+            (0..trial.clients.threads).map(|_| <_>::default()).collect();
+        let sum = || {
+            let mut sum = Record::default();
+            records.iter().for_each(|record| sum += &*record.lock());
+            sum
+        };
+        thread::scope(|scope| {
+            let drive = |(thread, record)| {
+                scope.spawn(move || Driver::new(self, thread).run(record).map(|()| cpu_seconds()))
+            };
+            let drivers: Vec<_> = records.iter().enumerate().map(drive).collect();
+            let migrates = trial.migrate && load.part.is_first();
+            let migration = migrates.then(|| scope.spawn(|| self.migrate()));
+            let crash = crash.map(|crash| scope.spawn(|| self.crash(crash)));
+            let count = |&address| scope.spawn(move || self.count_hits(address));
+            let counters: Vec<_> = load.target.http.iter().map(count).collect();
+            for seconds in 0..=trial.seconds {
+                if let Some(watch) = &mut watch
+                    && self.sleep_until(Duration::from_secs(seconds as u64))
+                {
+                    let incidents = self.incidents.lock().clone();
+                    watch(Progress { seconds, record: &sum(), incidents: &incidents });
+                }
+            }
+            let cpu_s = drivers.into_iter().map(join).sum::<Result<f64>>()?;
+            let add = |a: (u64, u64), b: (u64, u64)| (a.0 + b.0, a.1 + b.1);
+            Ok(Report {
+                system: load.target.label.clone(),
+                accounts: load.site.accounts,
+                views: self.views.len() - 1,
+                parts: vec![load.part.index],
+                of_parts: load.part.count,
+                rate: trial.rate,
+                seconds: trial.seconds,
+                read_connections: trial.clients.readers,
+                load_cores: cpu_s / (self.end - self.start).as_secs_f64(),
+                hits_and_misses: counters.into_iter().filter_map(join).reduce(add),
+                migration: migration.and_then(join),
+                crash: crash.and_then(join),
+                record: sum(),
+            })
+        })
+    }
+
+    /// Sleeps until `time` into the measurement. False if the trial was interrupted.
+    fn sleep_until(&self, time: Duration) -> bool {
+        while let Some(left) = (self.measured_from + time).checked_duration_since(Instant::now())
+            && !self.is_interrupted()
+        {
+            thread::sleep(left.min(Duration::from_millis(100)));
+        }
+        !self.is_interrupted()
+    }
+
+    fn migrate(&self) -> Option<Incident> {
+        self.sleep_until(MIGRATION_AT).then(|| {
+            let view = &self.load.migration;
+            self.incident(format!("adding the view {}", view.name), || {
+                self.load.target.create_view(view)?;
+                self.migrated.store(true, Ordering::Relaxed);
+                Ok(())
+            })
+        })
+    }
+
+    fn crash(&self, crash: &mut (dyn Crash + '_)) -> Option<Incident> {
+        let third = self.trial.seconds / 3;
+        let second = if third < WINDOW_S { third } else { third - third % WINDOW_S };
+        self.sleep_until(Duration::from_secs(second as u64)).then(|| {
+            let victim = crash.choose();
+            self.incident(format!("killing {victim}"), || crash.kill())
+        })
+    }
+
+    fn incident(&self, what: String, act: impl FnOnce() -> Result<()>) -> Incident {
+        let now_s = || self.measured_from.elapsed().as_secs_f64();
+        let from_s = now_s();
+        let until_s = act().map(|()| now_s()).map_err(|error| format!("{error:#}"));
+        let incident = Incident { what, from_s, until_s };
+        self.incidents.lock().push(incident.clone());
+        incident
+    }
+
+    /// One worker's hits and misses, read every second because it may be the one that is killed.
+    fn count_hits(&self, worker: SocketAddr) -> Option<(u64, u64)> {
+        let read = |second: usize| {
+            self.sleep_until(Duration::from_secs(second as u64)).then_some(())?;
+            let metrics = Metrics::scrape([worker]).ok()?;
+            let count = |name| metrics.get(name).ok().map(|count| count as u64);
+            count("weir_view_hits_total").zip(count("weir_view_misses_total"))
+        };
+        let samples: Vec<_> = (0..=self.trial.seconds).map_while(read).collect();
+        let (first, last) = (samples.first()?, samples.last()?);
+        Some((last.0.saturating_sub(first.0), last.1.saturating_sub(first.1)))
+    }
+}
+
+fn join<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// The processor time that this thread has used.
+fn cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_closes_in_from_either_side() {
+        for start in [1_000.0, 50_000.0] {
+            let mut search = Search::default();
+            (0..8).fold(start, |rate, _| search.next(rate, rate <= 7_000.0));
+            assert!((6_500.0..=7_000.0).contains(&search.held.unwrap()), "from {start}");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The checker against a real PostgreSQL: silent when it is right, and loud when it is made wrong.
+
+use lanternpost::{Clients, Flaws, Hooks, Load, Part, Site, Target, Trial};
+use weir_harness::Postgres;
+
+const TRIAL: Trial = Trial {
+    rate: Some(2000.0),
+    warm_up_s: 0,
+    seconds: 4,
+    migrate: true,
+    keyed_only: false,
+    clients: Clients { threads: 1, readers: 4, writers: 4, depth: 4 },
+};
+
+fn loaded() -> (Postgres, Site, Target) {
+    let postgres = Postgres::start().unwrap();
+    let (site, target) = (Site::new(7, 0.02).unwrap(), Target::postgres(&postgres));
+    target.create_site(&site, |_, _| ()).unwrap();
+    (postgres, site, target)
+}
+
+/// Runs a trial after `story_votes` was replaced by `replacement`, which can use `genuine`.
+fn flaws_with(replacement: &str) -> (Flaws, Load, Postgres) {
+    let (postgres, site, target) = loaded();
+    let swap = format!("ALTER VIEW story_votes RENAME TO genuine; {replacement}");
+    postgres.connect().unwrap().batch_execute(&swap).unwrap();
+    let mut load = Load::new(site, Part::WHOLE, target).unwrap();
+    (load.run(&TRIAL, Hooks::default()).unwrap().record.flaws, load, postgres)
+}
+
+#[test]
+fn right_answers_pass_and_a_site_serves_one_run() {
+    let (_postgres, site, target) = loaded();
+    let mut load = Load::new(site, Part::WHOLE, target.clone()).unwrap();
+    let report = load.run(&TRIAL, Hooks::default()).unwrap();
+    assert_eq!(report.record.flaws, Flaws::default());
+    assert!(report.migration.as_ref().unwrap().until_s.is_ok(), "{report}");
+    let total = report.total();
+    assert!(total.answers > 0 && (7500..8500).contains(&total.reads.count()), "{report}");
+    assert!((30..50).contains(&(total.reads.count() / total.writes.count())), "{report}");
+    load.verify(100).unwrap();
+    assert!(Load::new(site, Part::WHOLE, target).is_err());
+}
+
+#[test]
+fn parts_that_know_nothing_of_each_other_raise_no_false_alarm() {
+    let (_postgres, site, target) = loaded();
+    let mut loads =
+        ["1/2", "2/2"].map(|i| Load::new(site, i.parse().unwrap(), target.clone()).unwrap());
+    let trial = Trial { rate: None, ..TRIAL };
+    let [mut first, second] = std::thread::scope(|scope| {
+        let running =
+            loads.each_mut().map(|load| scope.spawn(|| load.run(&trial, Hooks::default())));
+        running.map(|thread| thread.join().unwrap().unwrap())
+    });
+    first.merge(second).unwrap();
+    assert_eq!(first.record.flaws, Flaws::default());
+    assert!(first.total().writes.count() > 0);
+    loads.iter().for_each(|load| load.settle().unwrap());
+    for load in &loads {
+        load.verify(100).unwrap();
+    }
+}
+
+#[test]
+fn a_vote_too_many_is_wrong() {
+    let (flaws, load, _postgres) = flaws_with(
+        "CREATE VIEW story_votes AS SELECT id, title, votes + (id % 10 = 0)::int AS votes FROM genuine",
+    );
+    assert!(flaws.wrong > 0, "{flaws:?}");
+    assert!(load.verify(100).is_err());
+}
+
+#[test]
+fn a_view_that_is_never_refreshed_is_stale() {
+    let (flaws, load, _postgres) =
+        flaws_with("CREATE MATERIALIZED VIEW story_votes AS SELECT * FROM genuine");
+    assert!(flaws.stale > 0 && flaws.wrong == 0, "{flaws:?}");
+    assert!(load.verify(100).is_err());
+}
