@@ -1,4 +1,4 @@
-//! Typed calls between nodes, over one connection per peer.
+//! Typed calls between nodes, over one connection per peer, and a second for control messages.
 //!
 //! A request is delivered at most once: nothing here retries. A connection is opened by the first
 //! call that needs it, so a node is connected only to the peers that it has business with.
@@ -15,6 +15,9 @@ use crate::{Address, Host, caller::Caller, server::Server};
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Names the request on the wire, such as `"store.lookup"`.
     const METHOD: &'static str;
+    /// Whether it is small, and its delay would be taken for a failure. Such requests have a
+    /// connection of their own, where they never wait behind a large frame.
+    const CONTROL: bool = false;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -55,7 +58,7 @@ struct Shared {
     host: Host,
     address: Address,
     server: Arc<Server>,
-    callers: Mutex<BTreeMap<Address, Arc<Caller>>>,
+    callers: Mutex<BTreeMap<(Address, bool), Arc<Caller>>>,
 }
 
 impl Endpoint {
@@ -81,6 +84,11 @@ impl Endpoint {
         &self.0.address
     }
 
+    /// The machine that this endpoint is on.
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
     /// From now on, calls to and from members of any other cluster are refused.
     pub fn join_cluster(&self, id: u64) {
         self.0.server.cluster.store(id, Ordering::Relaxed);
@@ -102,7 +110,7 @@ impl Endpoint {
         request: R,
         timeout: Duration,
     ) -> Result<R::Reply, CallError> {
-        let caller = self.caller(peer);
+        let caller = self.caller(peer, R::CONTROL);
         let cluster = self.0.server.cluster.load(Ordering::Relaxed);
         let reply = tokio::time::timeout(timeout, caller.call(method_id::<R>(), cluster, request));
         let body = reply.await.map_err(|_| CallError::TimedOut)??;
@@ -110,13 +118,14 @@ impl Endpoint {
             .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }
 
-    fn caller(&self, peer: &Address) -> Arc<Caller> {
+    fn caller(&self, peer: &Address, control: bool) -> Arc<Caller> {
+        let key = (peer.clone(), control);
         let mut callers = self.0.callers.lock();
-        if let Some(caller) = callers.get(peer).filter(|caller| !caller.is_closed()) {
+        if let Some(caller) = callers.get(&key).filter(|caller| !caller.is_closed()) {
             return caller.clone();
         }
         let caller = Arc::new(Caller::new());
-        callers.insert(peer.clone(), caller.clone());
+        callers.insert(key, caller.clone());
         let (running, host, peer) = (caller.clone(), self.0.host.clone(), peer.clone());
         tokio::spawn(async move { running.run(&host, &peer).await });
         caller
