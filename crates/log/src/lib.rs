@@ -1,1 +1,23 @@
-//! The replicated log and the stream.
+//! The one log that orders everything, and the stream that carries it to every worker.
+//!
+//! A few [`Voter`]s keep the log with Raft. Their leader checks each submission for conflicts
+//! before it proposes it, so the log holds only transactions that took effect. Each worker has a
+//! [`Stream`]: committed entries and proofs of freshness come down a tree of workers, and
+//! submissions and reports are merged on their way up it.
+//!
+//! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
+
+mod admin;
+mod conflict;
+mod disk;
+mod encoded;
+mod freshness;
+mod protocol;
+mod stream;
+mod voter;
+
+pub use admin::{LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, status};
+pub use disk::{FileDisk, LogDisk, SimulatedDisk};
+pub use protocol::{MAX_SUBMISSION_BYTES, Refusal};
+pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
+pub use voter::Voter;

@@ -1,0 +1,231 @@
+//! What an operator does to the log from outside: create it, inspect it, drain a worker.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Command, Status, Submission, SubmissionId};
+use weir_net::{Address, CallError, Endpoint};
+use weir_types::{Error, Position, Result, SqlState};
+
+use crate::protocol::{Envelope, Refusal, Submit};
+use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long a command waits for a leader.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The state of the whole cluster, as far as it can be found out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogStatus {
+    /// Every voter and worker is up and caught up, and every shard is fully replicated.
+    pub healthy: bool,
+    /// All that is wrong, with voters and workers alike.
+    pub problems: Vec<String>,
+    /// The voter that a majority follows.
+    pub leader: Option<Address>,
+    /// The voters, in the order given.
+    pub voters: Vec<VoterStatus>,
+    /// The workers and shards, which only a leader knows.
+    pub cluster: Option<Status>,
+}
+
+/// One voter, in its own words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    /// Where it is.
+    pub address: Address,
+    /// What it is doing.
+    pub role: VoterRole,
+    /// Its Raft term.
+    pub term: u64,
+    /// The last position that it knows to be committed.
+    pub position: Position,
+}
+
+/// What a voter is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum VoterRole {
+    /// It leads a majority.
+    Leader,
+    /// It takes part, and does not lead.
+    Follower,
+    /// It is up, but neither votes nor counts yet.
+    Recovering,
+    /// It does not answer.
+    Down,
+}
+
+/// Asks the voters how things stand. This needs no leader, and says why if there is none.
+pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
+    let before = inquire(endpoint, voters).await;
+    let answering = voters.iter().zip(&before).filter(|(_, standing)| standing.is_ok());
+    let led = find_leader(endpoint, answering.map(|(voter, _)| voter)).await;
+    let (leader, cluster) = led.unzip();
+    let mut status =
+        LogStatus { healthy: false, problems: Vec::new(), leader, voters: Vec::new(), cluster };
+    if status.leader.is_none() {
+        status.problems.push("the log has no leader".into());
+    }
+    let voters = join_all(voters.iter().zip(before).map(async |(voter, standing)| {
+        let committed = status.cluster.as_ref().map(|cluster| cluster.position);
+        describe(
+            voter,
+            status.leader.as_ref(),
+            committed,
+            settle(endpoint, voter, standing, committed).await,
+        )
+    }));
+    let (voters, problems): (Vec<_>, Vec<_>) = voters.await.into_iter().unzip();
+    status.voters = voters;
+    status.problems.extend(problems.into_iter().flatten());
+    status.problems.extend(status.cluster.iter().flat_map(|cluster| cluster.problems.clone()));
+    status.healthy = status.problems.is_empty();
+    status
+}
+
+type Answer = Result<Standing, CallError>;
+
+async fn inquire(endpoint: &Endpoint, voters: &[Address]) -> Vec<Answer> {
+    join_all(voters.iter().map(|voter| endpoint.call(voter, Inquire, CALL_TIMEOUT))).await
+}
+
+async fn find_leader(
+    endpoint: &Endpoint,
+    voters: impl IntoIterator<Item = &Address>,
+) -> Option<(Address, Status)> {
+    let calls = voters.into_iter().map(async |voter| {
+        Some((voter.clone(), endpoint.call(voter, Inspect, CALL_TIMEOUT).await.ok()??))
+    });
+    join_all(calls).await.into_iter().flatten().max_by_key(|(_, status)| status.position)
+}
+
+fn is_behind(answer: &Answer, committed: Option<Position>) -> bool {
+    answer.as_ref().is_ok_and(|standing| standing.applied.is_some() && standing.applied < committed)
+}
+
+/// Gives a follower, which is always a moment behind, time to reach `committed`.
+async fn settle(
+    endpoint: &Endpoint,
+    voter: &Address,
+    mut answer: Answer,
+    committed: Option<Position>,
+) -> Answer {
+    let deadline = Instant::now() + CALL_TIMEOUT / 2;
+    while is_behind(&answer, committed) && Instant::now() < deadline {
+        sleep(POLL_INTERVAL / 5).await;
+        answer = endpoint.call(voter, Inquire, CALL_TIMEOUT).await;
+    }
+    answer
+}
+
+fn describe(
+    voter: &Address,
+    leader: Option<&Address>,
+    committed: Option<Position>,
+    answer: Answer,
+) -> (VoterStatus, Option<String>) {
+    let (role, problem) = match &answer {
+        Err(error) => (VoterRole::Down, Some(format!("is down: {error}"))),
+        Ok(Standing { applied: None, obstacle, .. }) => {
+            (VoterRole::Recovering, Some(format!("takes no part yet: {obstacle}")))
+        }
+        Ok(_) if leader == Some(voter) => (VoterRole::Leader, None),
+        Ok(_) => (
+            VoterRole::Follower,
+            is_behind(&answer, committed).then(|| "is behind the leader".into()),
+        ),
+    };
+    let standing = answer.as_ref().ok();
+    let term = standing.and_then(|standing| standing.vote).map_or(0, |vote| vote.leader_id.term);
+    let position = standing.and_then(|standing| standing.applied).unwrap_or_default();
+    let status = VoterStatus { address: voter.clone(), role, term, position };
+    (status, problem.map(|problem| format!("voter {voter} {problem}")))
+}
+
+/// Creates the cluster unless it exists, and waits, without limit, until its shards are served.
+///
+/// A cluster is created only when every voter answers that its disk is blank. If any has a log,
+/// the blank ones have lost theirs, and are left to recover.
+pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Result<()> {
+    let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
+    let mut voters = voters.to_vec();
+    voters.sort();
+    voters.dedup();
+    if workers == 0 || voters.is_empty() {
+        return Err(invalid("a cluster needs a voter and a worker".into()));
+    }
+    let mut placed = None;
+    loop {
+        let standings: Vec<_> = inquire(endpoint, &voters).await.into_iter().flatten().collect();
+        if let Some(other) = standings.iter().find(|standing| *standing.voters != voters) {
+            return Err(invalid(format!("a voter was started with the voters {:?}", other.voters)));
+        }
+        let cluster = standings.iter().find_map(|standing| standing.cluster);
+        let answering: Vec<_> =
+            standings.iter().map(|standing| &voters[standing.id as usize]).collect();
+        match (cluster, find_leader(endpoint, answering).await) {
+            (None, _) if standings.len() == voters.len() => {
+                // Always the same voter, so that of two runs at once only one founds anything.
+                let cluster = endpoint.host().random().max(1);
+                let _ = endpoint.call(&voters[0], Found { cluster }, CALL_TIMEOUT).await;
+            }
+            (Some(id), Some((_, status))) if status.cluster.is_none() => {
+                // Whatever the outcome, the next round sees it.
+                let _ = command(
+                    endpoint,
+                    &voters,
+                    Command::Init { id, voters: voters.clone(), workers },
+                )
+                .await;
+            }
+            (_, Some((_, status))) if status.shards > 0 => {
+                let placed = *placed.get_or_insert(status.position);
+                let serving = status.workers.iter().filter(|w| w.up && w.applied >= placed);
+                if serving.count() >= status.workers.len().min(workers as usize) {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Starts moving every shard off `worker`. [`status`] shows when it holds none.
+pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
+    command(endpoint, voters, Command::Drain(worker)).await
+}
+
+/// Tells `voter`, if it is recovering, to go ahead without the voters that do not answer.
+///
+/// This is for when they are gone for good. If its own disk is not the one that it last ran with,
+/// acknowledged writes may be lost.
+pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> {
+    let unreachable = |error| Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{voter}: {error}"));
+    endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)
+}
+
+async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {
+    let id = SubmissionId { origin: endpoint.host().random(), sequence: 0 };
+    let submission = Submission { commands: vec![command], ..Submission::new(id, Position(0)) };
+    let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
+    while Instant::now() < deadline {
+        if let Some((leader, status)) = find_leader(endpoint, voters).await {
+            let envelope = sent.get_or_insert_with(|| Envelope::new(&submission, status.position));
+            let reply = endpoint.call(&leader, Submit(vec![envelope.clone()]), CALL_TIMEOUT).await;
+            if let Some(verdict) = reply.unwrap_or_default().pop().flatten() {
+                return verdict.map(|_| ()).map_err(Error::from);
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Err(match sent {
+        Some(_) => Refusal::Unknown.into(),
+        None => Error::new(SqlState::CANNOT_CONNECT_NOW, "the log has no leader"),
+    })
+}

@@ -1,0 +1,218 @@
+//! Turns batches of submissions into entries, for one unbroken run of one leader.
+//!
+//! A checker assumes that everything it proposed commits, each at the position that it chose. So
+//! its verdicts may be given out only once their entry has committed there. Refusals wait too, and
+//! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
+//! of a refused submission is refused again by any later leader.
+
+use std::{collections::VecDeque, fmt, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use weir_cluster::{BackfillPage, ClusterState, Entry, Submission, SubmissionId};
+use weir_plan::Read;
+use weir_types::{Error, Position, SqlState, TableId};
+
+use super::History;
+use super::span::{Span, Token, key_of};
+use crate::encoded::Encoded;
+use crate::protocol::{Envelope, Refusal, Verdict};
+
+/// What the voters agree on at one position. Only `entry` goes down the stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The position that it was checked for. At any other it is void.
+    pub position: Position,
+    pub entry: Encoded,
+    pub refused: Vec<(SubmissionId, Refusal)>,
+    /// The last position that the workers can do without.
+    pub floor: Position,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes for position {}", self.entry.size(), self.position)
+    }
+}
+
+pub struct Checker {
+    /// The state, position and time after the last proposal.
+    state: Arc<ClusterState>,
+    position: Position,
+    time: i64,
+    /// One span for each proposal that the history lacks, oldest first.
+    proposed: VecDeque<Span>,
+}
+
+/// An entry being filled.
+struct Batch<'a> {
+    checker: &'a mut Checker,
+    history: &'a History,
+    entry: Entry,
+    span: Span,
+    /// The snapshot at which each of the entry's pages was scanned.
+    scanned_at: Vec<Position>,
+    refused: Vec<(SubmissionId, Refusal)>,
+}
+
+impl Checker {
+    /// A checker for the entries after `position`, which must be the end of the log.
+    pub fn new(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
+        Self { state, position, time, proposed: VecDeque::new() }
+    }
+
+    /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
+    /// must come alone.
+    pub fn propose(
+        &mut self,
+        history: &History,
+        envelopes: &[Envelope],
+        wall_clock_micros: i64,
+        floor: Position,
+    ) -> (Proposal, Vec<Option<Verdict>>) {
+        self.proposed.retain(|span| span.last > history.last());
+        self.position = self.position.next();
+        self.time = self.time.max(wall_clock_micros);
+        let mut batch = Batch {
+            entry: Entry { time: self.time, ..Entry::default() },
+            span: Span::new(self.position),
+            scanned_at: Vec::new(),
+            refused: Vec::new(),
+            checker: self,
+            history,
+        };
+        let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
+        batch.drop_overtaken_rows();
+        let Batch { entry, span, refused, .. } = batch;
+        self.proposed.push_back(span);
+        (Proposal { position: self.position, entry: Encoded::of(&entry), refused, floor }, verdicts)
+    }
+}
+
+impl Batch<'_> {
+    /// The spans that hold anything after `position`, newest first.
+    fn after(&self, position: Position) -> impl Iterator<Item = &Span> + Clone {
+        let proposed = [&self.span].into_iter().chain(self.checker.proposed.iter().rev());
+        proposed.chain(self.history.newest_first()).take_while(move |span| span.last > position)
+    }
+
+    fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
+        let id = envelope.id;
+        if let Some(earlier) = self.after(envelope.born).find_map(|span| span.verdicts.get(&id)) {
+            return Some(earlier.clone());
+        }
+        if envelope.born < self.history.verdicts_known_after() {
+            return Some(Err(Refusal::Unknown));
+        }
+        let verdict = self.admit(envelope.submission.decode()?).map(|()| self.span.last);
+        match &verdict {
+            Ok(_) => self.entry.ids.push(id),
+            Err(refusal) => self.refused.push((id, refusal.clone())),
+        }
+        self.span.verdicts.insert(id, verdict.clone());
+        Some(verdict)
+    }
+
+    /// Adds a submission to the entry, or leaves everything as it was.
+    fn admit(&mut self, mut submission: Submission) -> Result<(), Refusal> {
+        if let Some(at) = self.conflict(&submission) {
+            return Err(Refusal::Conflict { at });
+        }
+        let mut state = self.checker.state.clone();
+        for command in &submission.commands {
+            state.check(command).map_err(Refusal::Rejected)?;
+            Arc::make_mut(&mut state).apply_command(command);
+        }
+        if let Some(page) = &submission.backfill {
+            state.check_page(page).map_err(Refusal::Rejected)?;
+            self.check_scan(page, &submission)?;
+            Arc::make_mut(&mut state).apply_page(page);
+        }
+        // No one else dropped a table that is missing here, or there would have been a conflict.
+        submission.changes.retain(|change| state.catalog.table(change.table).is_some());
+        self.span.edit(&self.checker.state.catalog, &state.catalog);
+        self.span.write(&submission.changes, &state.catalog, self.history.max_tokens());
+        self.checker.state = state;
+        self.entry.commands.append(&mut submission.commands);
+        self.entry.changes.append(&mut submission.changes);
+        self.scanned_at.extend(submission.backfill.is_some().then_some(submission.snapshot));
+        self.entry.backfill.extend(submission.backfill);
+        Ok(())
+    }
+
+    /// The last write after the snapshot to anything that the submission depends on. It depends on
+    /// the definition of every table that it touches, whether it says so or not.
+    fn conflict(&self, submission: &Submission) -> Option<Position> {
+        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
+        if submission.reads.is_empty() && submission.changes.is_empty() {
+            return None;
+        }
+        if snapshot < self.history.writes_known_after() {
+            return Some(self.history.writes_known_after());
+        }
+        let spans = || self.after(snapshot);
+        // An object that is missing was dropped since, unless it is the submission's own creation.
+        let missing = || spans().map(|span| span.catalog).max();
+        let schema = |table: TableId| match catalog.table(table) {
+            Some(_) => spans().find_map(|span| span.schemas.get(&table).copied()),
+            None => missing(),
+        };
+        let any_row = |table: TableId| spans().find_map(|span| span.tables.get(&table).copied());
+
+        let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
+        let mut last = None;
+        for read in &submission.reads {
+            let (table, written) = match read {
+                Read::Schema(table) => (Some(*table), None),
+                Read::Table(table) => (Some(*table), any_row(*table)),
+                Read::Key(index, key) => match catalog.index(*index).map(|index| index.table) {
+                    None => (None, missing()),
+                    Some(table) if key.is_empty() => (Some(table), any_row(table)),
+                    Some(table) => {
+                        let token = Token::new(*index, key.as_bytes());
+                        (Some(table), spans().find_map(|span| span.written(table, token)))
+                    }
+                },
+            };
+            tables.extend(table);
+            last = last.max(written);
+        }
+        tables.dedup();
+        tables.into_iter().filter_map(schema).chain(last).max().filter(|&at| at > snapshot)
+    }
+
+    /// Refuses a page unless it is known exactly which of its rows were written since the scan.
+    fn check_scan(&self, page: &BackfillPage, submission: &Submission) -> Result<(), Refusal> {
+        let index = self.checker.state.catalog.index(page.index).ok_or_else(|| {
+            Refusal::Rejected(Error::new(SqlState::SERIALIZATION_FAILURE, "the index is gone"))
+        })?;
+        let shed = self.after(submission.snapshot).filter(|span| span.tokens.is_none());
+        let blurred = shed.filter_map(|span| span.tables.get(&index.table).copied());
+        match blurred.chain([self.history.writes_known_after()]).max() {
+            Some(at) if at > submission.snapshot => Err(Refusal::Conflict { at }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes out of each page the rows that the stream has put in its index already. This comes
+    /// last, because all of an entry's changes are applied before its pages.
+    fn drop_overtaken_rows(&mut self) {
+        let catalog = &self.checker.state.catalog;
+        let mut pages = std::mem::take(&mut self.entry.backfill);
+        if !pages.is_empty() && self.span.tokens.is_none() {
+            // The changes that came after a page were too many to keep, but here they are needed.
+            self.span.tokens = Some(Default::default());
+            self.span.write(&self.entry.changes, catalog, usize::MAX);
+        }
+        for (page, &snapshot) in pages.iter_mut().zip(&self.scanned_at) {
+            let index = catalog.index(page.index).expect("the page was checked");
+            let table = catalog.table(index.table).expect("an index has a table");
+            let primary = catalog.primary_key(table);
+            page.rows.retain(|row| {
+                let token = Token::new(primary.id, key_of(row, table, primary).as_bytes());
+                let written = self.after(snapshot).find_map(|span| span.written(table.id, token));
+                written.is_none_or(|at| at <= snapshot)
+            });
+        }
+        self.entry.backfill = pages;
+    }
+}

@@ -1,0 +1,123 @@
+//! What the committed entries wrote, in bounded memory.
+//!
+//! History fades in steps. Recent spans know each key and each verdict. When keys take too much
+//! room the oldest are shed first, so a bulk load cannot push out verdicts. After a minute only
+//! the last write to each table is known, which still lets a long transaction on quiet tables commit.
+
+use std::collections::VecDeque;
+
+use weir_cluster::{Entry, SubmissionId};
+use weir_plan::Catalog;
+use weir_types::Position;
+
+use super::span::Span;
+use crate::protocol::Refusal;
+
+const WINDOW_MICROS: i64 = 60_000_000;
+
+/// A span is closed when it has this share of the time or the room.
+const SPANS: usize = 16;
+
+/// Twice the interval of an idle log. An outage, or a jump of the clock, ages nothing further.
+const MAX_STEP_MICROS: i64 = 200_000;
+
+/// With the slack of a hash table.
+const TOKEN_BYTES: u64 = 48;
+const VERDICT_BYTES: u64 = 64;
+
+pub struct History {
+    /// Nothing is known of this position and those before it.
+    start: Position,
+    /// All that is left of the spans that have expired.
+    faded: Span,
+    /// Oldest first, each with the age of the log when it was opened.
+    spans: VecDeque<(i64, Span)>,
+    age_micros: i64,
+    max_tokens: usize,
+    max_verdicts: usize,
+}
+
+impl History {
+    /// The history of a log that is known only after `start`.
+    pub fn new(start: Position, memory_bytes: u64) -> Self {
+        Self {
+            start,
+            faded: Span { last: start, ..Span::default() },
+            spans: VecDeque::new(),
+            age_micros: 0,
+            max_tokens: (memory_bytes / 3 * 2 / TOKEN_BYTES) as usize,
+            max_verdicts: (memory_bytes / 3 / VERDICT_BYTES) as usize,
+        }
+    }
+
+    /// Records the next entry, stamped `step_micros` after the last, which took the catalog from
+    /// `before` to `after`.
+    pub fn record(
+        &mut self,
+        entry: &Entry,
+        refused: &[(SubmissionId, Refusal)],
+        step_micros: i64,
+        [before, after]: [&Catalog; 2],
+    ) {
+        let position = self.last().next();
+        self.age_micros += step_micros.min(MAX_STEP_MICROS);
+        if self.spans.back().is_none_or(|(opened, span)| self.is_full(*opened, span)) {
+            self.fade(after);
+            self.spans.push_back((self.age_micros, Span::new(position)));
+        }
+        let (_, span) = self.spans.back_mut().expect("one is open");
+        span.last = position;
+        span.edit(before, after);
+        span.write(&entry.changes, after, self.max_tokens);
+        span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
+        span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
+    }
+
+    /// The last position recorded.
+    pub fn last(&self) -> Position {
+        self.spans.back().map_or(self.faded.last, |(_, span)| span.last)
+    }
+
+    /// Every write after this position is known, if only by its table.
+    pub(super) fn writes_known_after(&self) -> Position {
+        self.start
+    }
+
+    /// Every verdict after this position is known.
+    pub(super) fn verdicts_known_after(&self) -> Position {
+        self.faded.last
+    }
+
+    pub(super) fn max_tokens(&self) -> usize {
+        self.max_tokens
+    }
+
+    pub(super) fn newest_first(&self) -> impl Iterator<Item = &Span> + Clone {
+        self.spans.iter().rev().map(|(_, span)| span).chain([&self.faded])
+    }
+
+    fn is_full(&self, opened: i64, span: &Span) -> bool {
+        self.age_micros - opened >= WINDOW_MICROS / SPANS as i64
+            || span.tokens.is_none()
+            || span.token_count() >= self.max_tokens / SPANS
+            || span.verdicts.len() >= self.max_verdicts / SPANS
+    }
+
+    fn fade(&mut self, catalog: &Catalog) {
+        let (mut tokens, mut verdicts, mut kept) = (0, 0, 0);
+        for (opened, span) in self.spans.iter_mut().rev() {
+            tokens += span.token_count();
+            verdicts += span.verdicts.len();
+            if self.age_micros - *opened > WINDOW_MICROS || verdicts > self.max_verdicts {
+                break;
+            }
+            if tokens > self.max_tokens {
+                span.tokens = None;
+            }
+            kept += 1;
+        }
+        for (_, span) in self.spans.drain(..self.spans.len() - kept) {
+            self.faded.absorb(span, catalog);
+        }
+    }
+}

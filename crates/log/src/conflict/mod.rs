@@ -1,0 +1,16 @@
+//! The conflict check: a plain state machine, with no I/O and no clock.
+//!
+//! A transaction is accepted only if nothing that it read was written after its snapshot, so it
+//! could as well have run alone at its position. When the check cannot be sure, it refuses.
+//!
+//! Every voter keeps a [`History`] of the committed entries, so a new leader has it ready. The
+//! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
+
+mod checker;
+mod history;
+mod span;
+#[cfg(test)]
+mod tests;
+
+pub use checker::{Checker, Proposal};
+pub use history::History;

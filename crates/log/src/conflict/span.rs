@@ -1,0 +1,110 @@
+//! What a stretch of the log wrote, and the verdicts that it gave.
+//!
+//! A change writes a token for each leading-column prefix of each index of its table, for the row
+//! before and the row after. A keyed read is one such token, so it meets exactly the changes that
+//! would have altered its result, inserts included. A span may shed its tokens to save memory, and
+//! then any write to a table meets every read of it.
+
+use weir_cluster::SubmissionId;
+use weir_plan::{Catalog, Index, Table};
+use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::protocol::Verdict;
+
+/// Stands for the rows with certain values in the leading columns of an index.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Token([u64; 2]);
+
+impl Token {
+    pub fn new(index: IndexId, prefix: &[u8]) -> Self {
+        let hash = xxh3_128_with_seed(prefix, u64::from(index.0));
+        Self([hash as u64, (hash >> 64) as u64])
+    }
+}
+
+/// The key of a row in an index of its table.
+pub fn key_of(row: &PackedRow, table: &Table, index: &Index) -> Key {
+    row.key_or(&index.columns, |column| table.columns[column].missing.clone())
+}
+
+/// Each map gives the last position at which its key was written.
+#[derive(Default)]
+pub struct Span {
+    /// The last position that this span covers.
+    pub last: Position,
+    /// The last position at which the catalog changed in any way.
+    pub catalog: Position,
+    pub schemas: HashMap<TableId, Position>,
+    pub tables: HashMap<TableId, Position>,
+    /// `None` once they have been shed.
+    pub tokens: Option<HashMap<Token, Position>>,
+    pub verdicts: HashMap<SubmissionId, Verdict>,
+}
+
+impl Span {
+    pub fn new(position: Position) -> Self {
+        Self { last: position, tokens: Some(HashMap::default()), ..Self::default() }
+    }
+
+    pub fn token_count(&self) -> usize {
+        self.tokens.as_ref().map_or(0, HashMap::len)
+    }
+
+    /// When `token` of `table` was last written, or may have been.
+    pub fn written(&self, table: TableId, token: Token) -> Option<Position> {
+        let any_row = *self.tables.get(&table)?;
+        self.tokens.as_ref().map_or(Some(any_row), |tokens| tokens.get(&token).copied())
+    }
+
+    /// Records changes at the last position, shedding the tokens rather than exceed `max_tokens`.
+    pub fn write(&mut self, changes: &[Change], catalog: &Catalog, max_tokens: usize) {
+        for run in changes.chunk_by(|a, b| a.table == b.table) {
+            let table = catalog.table(run[0].table).expect("accepted changes have a table");
+            let indexes = catalog.indexes_of(table.id);
+            self.tables.insert(table.id, self.last);
+            for row in run.iter().flat_map(|change| change.before.iter().chain(&change.after)) {
+                self.tokens.take_if(|tokens| tokens.len() > max_tokens);
+                let Some(tokens) = &mut self.tokens else { break };
+                for index in indexes {
+                    let (key, mut end) = (key_of(row, table, index), 0);
+                    for column in key.columns() {
+                        end += column.len();
+                        tokens.insert(Token::new(index.id, &key.as_bytes()[..end]), self.last);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Records, at the last position, each table whose writers must now act differently.
+    ///
+    /// Views and plain indexes ask nothing of a writer. Those that read through an index that is
+    /// dropped are refused because the index is gone, which spares the table's other writers.
+    pub fn edit(&mut self, before: &Catalog, after: &Catalog) {
+        if before.version() == after.version() {
+            return;
+        }
+        self.catalog = self.last;
+        let mut altered = Vec::new();
+        altered.extend(before.tables().filter(|t| after.table(t.id) != Some(t)).map(|t| t.id));
+        let new_unique = after.indexes().filter(|i| i.unique && before.index(i.id) != Some(i));
+        altered.extend(new_unique.map(|index| index.table));
+        for table in after.tables() {
+            let old = before.table(table.id).map_or(&[][..], |old| &old.foreign_keys);
+            let new = table.foreign_keys.iter().filter(|key| !old.contains(key));
+            altered.extend(new.filter_map(|key| Some(after.index(key.references)?.table)));
+        }
+        self.schemas.extend(altered.into_iter().map(|table| (table, self.last)));
+    }
+
+    /// Extends this span, which has no tokens or verdicts, over the one that follows it.
+    pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
+        self.last = next.last;
+        self.catalog = self.catalog.max(next.catalog);
+        for (ours, theirs) in [(&mut self.schemas, next.schemas), (&mut self.tables, next.tables)] {
+            ours.extend(theirs);
+            ours.retain(|&table, _| catalog.table(table).is_some());
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The conflict check, without a network.

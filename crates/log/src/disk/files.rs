@@ -1,0 +1,113 @@
+//! A [`LogDisk`] on a directory of real files.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::{io, ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_net::Host;
+
+use super::LogDisk;
+
+const SEGMENT_BYTES: u64 = 16 << 20;
+const SUFFIX: &str = ".log";
+
+/// A directory of segment files.
+pub struct FileDisk {
+    host: Host,
+    directory: Arc<Path>,
+}
+
+impl FileDisk {
+    /// Uses `directory`, creating it if need be.
+    pub fn open(host: Host, directory: impl Into<PathBuf>) -> io::Result<Self> {
+        let directory = std::path::absolute(directory.into())?;
+        let missing = directory.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&directory)?;
+        // A new directory can be lost with all that is in it, until the one that names it is synced.
+        directory.ancestors().take(missing + 1).try_for_each(sync_directory)?;
+        Ok(Self { host, directory: directory.into() })
+    }
+
+    async fn with_file<T: Send + 'static>(
+        &self,
+        segment: u64,
+        work: impl FnOnce(&Path, &Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let directory = self.directory.clone();
+        let path = directory.join(format!("{segment:012}{SUFFIX}"));
+        self.host.blocking(move || work(&path, &directory)).await
+    }
+}
+
+#[async_trait]
+impl LogDisk for FileDisk {
+    fn segment_bytes(&self) -> u64 {
+        SEGMENT_BYTES
+    }
+
+    async fn list(&self) -> io::Result<Vec<(u64, u64)>> {
+        let directory = self.directory.clone();
+        let list = move || {
+            let mut segments = Vec::new();
+            for file in fs::read_dir(directory)? {
+                let file = file?;
+                let name = file.file_name();
+                let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
+                if let Some(number) = number {
+                    segments.push((number, file.metadata()?.len()));
+                }
+            }
+            segments.sort_unstable();
+            Ok(segments)
+        };
+        self.host.blocking(list).await
+    }
+
+    async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.with_file(segment, move |path, _| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+            Ok(bytes)
+        })
+        .await
+    }
+
+    async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
+        self.with_file(segment, move |path, directory| {
+            let file = File::options().write(true).create(end == 0).truncate(false).open(path)?;
+            file.write_all_at(&bytes, end)?;
+            file.sync_data().map_err(failed_sync)?;
+            if end == 0 { sync_directory(directory) } else { Ok(()) }
+        })
+        .await
+    }
+
+    async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {
+        self.with_file(segment, move |path, _| {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(length)?;
+            file.sync_all().map_err(failed_sync)
+        })
+        .await
+    }
+
+    async fn remove(&self, segment: u64) -> io::Result<()> {
+        self.with_file(segment, |path, directory| {
+            fs::remove_file(path)?;
+            sync_directory(directory)
+        })
+        .await
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all().map_err(failed_sync)
+}
+
+/// Hides the error's kind: the kernel may have dropped the pages, so it must never be retried.
+fn failed_sync(error: io::Error) -> io::Error {
+    io::Error::other(format!("fsync failed: {error}"))
+}

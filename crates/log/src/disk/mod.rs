@@ -1,0 +1,38 @@
+//! Where a voter keeps its log: numbered files that only grow, until they are removed whole.
+//!
+//! A change is durable when its call returns. A crash during an append may leave any part of it.
+
+mod files;
+mod simulated;
+
+use std::{io, ops::Range};
+
+use async_trait::async_trait;
+
+pub use files::FileDisk;
+pub use simulated::SimulatedDisk;
+
+/// A voter's disk.
+#[async_trait]
+pub trait LogDisk: Send + Sync + 'static {
+    /// The size at which a segment should be closed, and the next begun.
+    fn segment_bytes(&self) -> u64;
+
+    /// Each segment's number and length, in order.
+    async fn list(&self) -> io::Result<Vec<(u64, u64)>>;
+
+    /// Exactly these bytes of a segment.
+    async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// Writes at `end`, the segment's length, creating it if that is zero.
+    ///
+    /// After [`io::ErrorKind::StorageFull`] the same call may be made again. After any other
+    /// error nothing is known about the disk.
+    async fn append(&self, segment: u64, end: u64, bytes: bytes::Bytes) -> io::Result<()>;
+
+    /// Shortens a segment, and makes what remains of it durable.
+    async fn cut(&self, segment: u64, length: u64) -> io::Result<()>;
+
+    /// Removes a segment.
+    async fn remove(&self, segment: u64) -> io::Result<()>;
+}

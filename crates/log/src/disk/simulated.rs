@@ -1,0 +1,115 @@
+//! A [`LogDisk`] in memory, with a real disk's ways of failing.
+//!
+//! An append takes simulated time. If its task is dropped meanwhile, as in a crash, it is lost or
+//! torn: some prefix stays, perhaps followed by zeros.
+
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::LogDisk;
+
+/// Small, so that a short simulation closes and removes many segments.
+const SEGMENT_BYTES: u64 = 8 << 10;
+const SYNC_MS: Range<u64> = 1..5;
+
+/// A disk that outlives the node on it. Clones are the same disk.
+#[derive(Clone)]
+pub struct SimulatedDisk(Arc<Mutex<Contents>>);
+
+#[derive(Clone)]
+struct Contents {
+    segments: BTreeMap<u64, Vec<u8>>,
+    random: StdRng,
+    fault: Option<io::ErrorKind>,
+}
+
+impl SimulatedDisk {
+    /// An empty disk, whose delays and tears follow from `seed`.
+    pub fn new(seed: u64) -> Self {
+        let random = StdRng::seed_from_u64(seed);
+        Self(Arc::new(Mutex::new(Contents { segments: BTreeMap::new(), random, fault: None })))
+    }
+
+    /// Another disk, holding what this one would after a crash now.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// Goes back to what an earlier [`copy`](Self::copy) holds.
+    pub fn restore(&self, copy: &Self) {
+        let segments = copy.0.lock().segments.clone();
+        self.0.lock().segments = segments;
+    }
+
+    /// Loses everything.
+    pub fn wipe(&self) {
+        self.0.lock().segments.clear();
+    }
+
+    /// Makes appends fail with this kind of error, or work again.
+    pub fn set_fault(&self, fault: Option<io::ErrorKind>) {
+        self.0.lock().fault = fault;
+    }
+
+    /// The space in use.
+    pub fn bytes(&self) -> usize {
+        self.0.lock().segments.values().map(Vec::len).sum()
+    }
+}
+
+#[async_trait]
+impl LogDisk for SimulatedDisk {
+    fn segment_bytes(&self) -> u64 {
+        SEGMENT_BYTES
+    }
+
+    async fn list(&self) -> io::Result<Vec<(u64, u64)>> {
+        let contents = self.0.lock();
+        Ok(contents.segments.iter().map(|(&number, file)| (number, file.len() as u64)).collect())
+    }
+
+    async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let contents = self.0.lock();
+        let file = contents.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
+        let bytes = file.get(range.start as usize..range.end as usize);
+        Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
+        let delay_ms = {
+            let contents = &mut *self.0.lock();
+            if let Some(fault) = contents.fault {
+                return Err(fault.into());
+            }
+            let file = contents.segments.entry(segment).or_default();
+            assert_eq!(file.len() as u64, end, "an append goes at the end of its segment");
+            file.extend_from_slice(&bytes[..contents.random.random_range(0..=bytes.len())]);
+            if contents.random.random() {
+                file.resize(end as usize + bytes.len(), 0);
+            }
+            contents.random.random_range(SYNC_MS)
+        };
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        let mut contents = self.0.lock();
+        let file = contents.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        file.truncate(end as usize);
+        file.extend_from_slice(&bytes);
+        Ok(())
+    }
+
+    async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {
+        let mut contents = self.0.lock();
+        let file = contents.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        file.truncate(length as usize);
+        Ok(())
+    }
+
+    async fn remove(&self, segment: u64) -> io::Result<()> {
+        self.0.lock().segments.remove(&segment);
+        Ok(())
+    }
+}

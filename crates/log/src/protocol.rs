@@ -1,0 +1,193 @@
+//! What a worker asks of the node above it in the tree, be that another worker or a voter.
+//!
+//! Every request may be repeated, to the same node or another, without harm.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use weir_cluster::{ClusterState, Report, Submission, SubmissionId};
+use weir_net::{Address, Request};
+use weir_types::{Error, Position, SqlState};
+
+use crate::encoded::Encoded;
+
+/// The most that one transaction may change and read, as encoded.
+pub const MAX_SUBMISSION_BYTES: usize = 64 << 20;
+
+/// A message or an entry is closed once it holds this much.
+pub const BATCH_BYTES: usize = 1 << 20;
+
+/// The longest that a node holds a [`Confirm`] or a [`Fetch`] with nothing to say. The leader
+/// speaks more often than this, so a longer silence means trouble.
+pub const HOLD: Duration = Duration::from_millis(150);
+
+/// Why a submission has no position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Something that it read has changed. It had no effect.
+    Conflict {
+        /// A retry needs a snapshot at least this new.
+        at: Position,
+    },
+    /// It is too large, or one of its commands cannot be applied. It had no effect.
+    Rejected(Error),
+    /// No leader could be reached. It had no effect.
+    Unavailable,
+    /// It may have taken effect, or may yet.
+    Unknown,
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Conflict { .. } => Error::new(
+                SqlState::SERIALIZATION_FAILURE,
+                "could not serialize access due to concurrent update",
+            )
+            .with_hint("The transaction might succeed if retried."),
+            Refusal::Rejected(error) => error,
+            Refusal::Unavailable => {
+                Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker cannot reach the log")
+                    .with_hint("Retry, on another worker if possible.")
+            }
+            Refusal::Unknown => Error::new(
+                SqlState::STATEMENT_COMPLETION_UNKNOWN,
+                "lost contact with the log: the write may or may not have taken effect",
+            ),
+        }
+    }
+}
+
+/// What became of a submission.
+pub type Verdict = Result<Position, Refusal>;
+
+/// Asks for the entries after a position, waiting a little if there are none.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    pub after: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Fetched {
+    /// Consecutive entries, perhaps none, and the last position that the node has.
+    Entries { entries: Vec<Encoded>, head: Position },
+    /// From a worker: they have left its window.
+    Forgotten,
+    /// From a voter: they have left the log, which now starts here.
+    Start { position: Position, time: i64, state: Arc<ClusterState> },
+}
+
+impl Request for Fetch {
+    const METHOD: &'static str = "log.fetch";
+    type Reply = Fetched;
+}
+
+/// Asks for a proof of freshness that is begun after this request arrives.
+#[derive(Serialize, Deserialize)]
+pub struct Confirm {
+    /// Whether someone is waiting, so that the next periodic proof would come too late.
+    pub urgent: bool,
+    /// News of the sender and the workers below it.
+    pub beats: Vec<Beat>,
+}
+
+/// A worker's sign of life.
+#[derive(Serialize, Deserialize)]
+pub struct Beat {
+    pub report: Report,
+    /// The head of its stream.
+    pub received: Position,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Confirmed {
+    /// Nothing after `position` was committed by `waited` after the request arrived.
+    Proof { position: Position, waited: Duration, everywhere: Position },
+    /// From a voter: this other one leads, and was heard from a moment ago.
+    Redirect(Address),
+    /// The node is alive, but no proof came.
+    Pending,
+}
+
+impl Request for Confirm {
+    const METHOD: &'static str = "log.confirm";
+    const CONTROL: bool = true;
+    type Reply = Confirmed;
+}
+
+/// Asks for the verdicts on some submissions. `None` means that the caller must ask again.
+#[derive(Serialize, Deserialize)]
+pub struct Submit(pub Vec<Envelope>);
+
+impl Request for Submit {
+    const METHOD: &'static str = "log.submit";
+    type Reply = Vec<Option<Verdict>>;
+}
+
+/// A submission, with what must be known about it without decoding it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    pub id: SubmissionId,
+    /// A position committed before the first copy was sent. Any verdict on it comes later.
+    pub born: Position,
+    pub has_commands: bool,
+    pub submission: Encoded,
+}
+
+impl Envelope {
+    pub fn new(submission: &Submission, born: Position) -> Self {
+        let has_commands = !submission.commands.is_empty();
+        Self { id: submission.id, born, has_commands, submission: Encoded::of(submission) }
+    }
+}
+
+/// A submission in a queue. Dropping it tells whoever sent it to ask again.
+pub struct Ticket {
+    pub envelope: Envelope,
+    pub verdict: oneshot::Sender<Verdict>,
+}
+
+impl Ticket {
+    /// Waits for room in `queue`, and gives what will bring the verdict.
+    pub async fn take(
+        envelope: Envelope,
+        queue: &mpsc::Sender<Self>,
+    ) -> oneshot::Receiver<Verdict> {
+        let (verdict, receiver) = oneshot::channel();
+        let _ = queue.send(Self { envelope, verdict }).await;
+        receiver
+    }
+
+    /// Makes a batch of this ticket and those that are waiting behind it.
+    pub fn gather(self, queue: &mut mpsc::Receiver<Self>) -> Vec<Self> {
+        let mut bytes = self.envelope.submission.size();
+        let mut batch = vec![self];
+        while bytes < BATCH_BYTES
+            && let Ok(ticket) = queue.try_recv()
+        {
+            bytes += ticket.envelope.submission.size();
+            batch.push(ticket);
+        }
+        batch
+    }
+}
+
+impl Submit {
+    /// Answers the request by putting each submission in the queue chosen for it.
+    pub async fn answer<'a>(
+        self,
+        queue_for: impl Fn(&Envelope) -> &'a mpsc::Sender<Ticket>,
+    ) -> Vec<Option<Verdict>> {
+        let mut receivers = Vec::with_capacity(self.0.len());
+        for envelope in self.0 {
+            let queue = queue_for(&envelope);
+            receivers.push(Ticket::take(envelope, queue).await);
+        }
+        let mut verdicts = Vec::with_capacity(receivers.len());
+        for receiver in receivers {
+            verdicts.push(receiver.await.ok());
+        }
+        verdicts
+    }
+}

@@ -1,0 +1,266 @@
+//! A worker's connection to the log.
+//!
+//! Every worker sees the same entries at the same positions, and only committed ones. It also
+//! serves the workers below it in the tree, exactly as a voter serves those at the top.
+
+mod downlink;
+mod route;
+mod uplink;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+use weir_cluster::{ClusterState, Progress, Report, Submission, SubmissionId};
+use weir_net::{Address, Endpoint, Host};
+use weir_types::{Error, Position, Result, SqlState};
+
+use crate::encoded::process;
+use crate::freshness::Proofs;
+use crate::protocol::{
+    Beat, Confirm, Envelope, Fetch, HOLD, MAX_SUBMISSION_BYTES, Refusal, Submit, Ticket, Verdict,
+};
+use route::Route;
+use window::Window;
+pub use window::{Follower, Gap, Step};
+
+const QUEUED_SUBMISSIONS: usize = 4096;
+
+/// While there is a proof this recent, there is a leader to send to.
+const IN_TOUCH: Duration = Duration::from_secs(1);
+
+/// How long to wait for a leader before giving up, when that is known to have no effect.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long to wait for a leader before calling an outcome unknown.
+const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
+
+/// The longest that [`Stream::everywhere`] waits for a silent worker.
+const MAX_SPREAD: Duration = Duration::from_secs(10);
+const SPREAD_POLL: Duration = Duration::from_millis(3);
+
+/// About what a row adds to a submission, to tell beforehand whether encoding it will take long.
+const TYPICAL_ROW_BYTES: usize = 128;
+
+/// How a worker joins the log.
+#[derive(Clone, Debug)]
+pub struct StreamConfig {
+    /// Where the voters are.
+    pub voters: Vec<Address>,
+    /// The worker's zone.
+    pub zone: String,
+    /// The memory for recent entries. One large entry can exceed it.
+    pub window_bytes: usize,
+}
+
+/// A worker's connection to the log. Clones share everything.
+#[derive(Clone)]
+pub struct Stream(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    endpoint: Endpoint,
+    window: Arc<Window>,
+    has_follower: AtomicBool,
+    proofs: Proofs,
+    route: Mutex<Route>,
+    parent: watch::Sender<Option<Address>>,
+    complaints: Mutex<BTreeMap<Address, String>>,
+    news: Mutex<News>,
+    submissions: mpsc::Sender<Ticket>,
+    origin: u64,
+    sequence: AtomicU64,
+    position: Gauge,
+    received_bytes: Counter,
+    parent_changes: Counter,
+}
+
+/// The reports that the next request will carry up.
+struct News {
+    own: Report,
+    last_sent: Option<Instant>,
+    from_below: BTreeMap<Address, Beat>,
+}
+
+impl Stream {
+    /// Follows the log after the position in `from`, or from its beginning.
+    ///
+    /// The stream stops a window's length from there until its [`follower`](Self::follower) is
+    /// taken, and either used or dropped.
+    pub fn start(
+        host: Host,
+        endpoint: Endpoint,
+        config: StreamConfig,
+        from: Option<(Position, ClusterState)>,
+    ) -> Self {
+        let (position, state) = from.unwrap_or_default();
+        let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
+        let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let route = Mutex::new(Route::new(address.clone(), config.voters));
+        let own = Report { address, zone: config.zone, incarnation, progress: Progress::default() };
+        let shared = Arc::new(Shared {
+            window: Arc::new(Window::new(position, Arc::new(state), config.window_bytes)),
+            has_follower: AtomicBool::new(false),
+            proofs: Proofs::default(),
+            route,
+            parent: watch::Sender::new(None),
+            complaints: Mutex::default(),
+            news: Mutex::new(News { own, last_sent: None, from_below: BTreeMap::new() }),
+            submissions,
+            origin: host.random(),
+            sequence: AtomicU64::new(0),
+            position: host.metric("stream_position", "The last position received"),
+            received_bytes: host.metric("stream_bytes", "Bytes of entries received"),
+            parent_changes: host.metric("stream_parent_changes", "Moves to another source"),
+            host,
+            endpoint,
+        });
+        shared.note_head();
+        shared.serve_children();
+        tokio::spawn(shared.clone().confirm_periodically());
+        tokio::spawn(shared.clone().confirm_on_demand());
+        tokio::spawn(shared.clone().fetch_entries());
+        tokio::spawn(shared.clone().forward_submissions(queue));
+        Self(shared)
+    }
+
+    /// The last step received.
+    pub fn head(&self) -> Arc<Step> {
+        self.0.window.head()
+    }
+
+    /// Waits until `position` has been received, and gives the head.
+    pub async fn wait_for(&self, position: Position) -> Arc<Step> {
+        self.0.window.wait_for(position).await
+    }
+
+    /// The steps that follow `position`, at least one. Safe to cancel.
+    pub async fn after(&self, position: Position) -> Result<Vec<Arc<Step>>, Gap> {
+        self.0.window.after(position).await
+    }
+
+    /// The reader that misses nothing after the position that the stream was started from.
+    ///
+    /// # Panics
+    /// If it has been taken already.
+    pub fn follower(&self) -> Follower {
+        assert!(!self.0.has_follower.swap(true, Ordering::Relaxed), "a stream has one follower");
+        Follower(self.0.window.clone())
+    }
+
+    /// An answer true at or after this position reflects every write acknowledged more than
+    /// `max_staleness` ago. `None` means that no position is known to.
+    pub fn required(&self, max_staleness: Duration) -> Option<Position> {
+        self.0.proofs.required(max_staleness)
+    }
+
+    /// Waits for the next proof of freshness, after which [`required`](Self::required) may differ.
+    pub async fn next_proof(&self) {
+        self.0.proofs.next().await;
+    }
+
+    /// A position that covers everything acknowledged or seen, anywhere, before this call.
+    pub async fn latest(&self) -> Result<Position> {
+        let proof = timeout(PATIENCE, self.0.proofs.begun_later(true)).await;
+        Ok(proof.map_err(|_| Refusal::Unavailable)?.position)
+    }
+
+    /// Waits until every worker has received the committed `position`, or could no longer serve a
+    /// read without it. A staleness bound raised beyond ten seconds is not waited out.
+    pub async fn everywhere(&self, position: Position) {
+        let spread = async {
+            while self.0.proofs.begun_later(true).await.everywhere < position {
+                sleep(SPREAD_POLL).await;
+            }
+        };
+        let _ = timeout(self.head().state.settings.max_staleness.min(MAX_SPREAD), spread).await;
+    }
+
+    /// Sets what this worker tells the leader about its store, from now on.
+    pub fn report(&self, progress: Progress) {
+        self.0.news.lock().own.progress = progress;
+    }
+
+    /// An id that no other submission has.
+    pub fn next_id(&self) -> SubmissionId {
+        let sequence = self.0.sequence.fetch_add(1, Ordering::Relaxed);
+        SubmissionId { origin: self.0.origin, sequence }
+    }
+
+    /// Appends `submission` to the log at most once, through any change of leader, and gives its
+    /// position. It waits for as long as there is a leader, however loaded.
+    pub async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
+        let shared = &self.0;
+        if !shared.proofs.any_within(IN_TOUCH) {
+            timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
+        }
+        let proved = shared.proofs.newest().map(|proof| proof.position);
+        let born = self.head().position.max(proved.unwrap_or_default());
+        let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
+        let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;
+        if envelope.submission.size() > MAX_SUBMISSION_BYTES {
+            return Err(Refusal::Rejected(too_large(envelope.submission.size())));
+        }
+        tokio::select! {
+            biased;
+            verdict = shared.insist(envelope) => verdict,
+            () = shared.out_of_touch() => Err(Refusal::Unknown),
+        }
+    }
+}
+
+impl Shared {
+    async fn insist(&self, envelope: Envelope) -> Verdict {
+        loop {
+            match Ticket::take(envelope.clone(), &self.submissions).await.await {
+                Ok(verdict) => return verdict,
+                Err(_) if self.submissions.is_closed() => return Err(Refusal::Unknown),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn out_of_touch(&self) {
+        sleep(PATIENCE_IN_DOUBT).await;
+        while self.proofs.any_within(PATIENCE_IN_DOUBT) {
+            sleep(IN_TOUCH).await;
+        }
+    }
+
+    fn serve_children(self: &Arc<Self>) {
+        let shared = self.clone();
+        self.endpoint.serve(move |Fetch { after }| {
+            let window = shared.window.clone();
+            async move {
+                let _ = timeout(HOLD, window.wait_for(after.next())).await;
+                window.relay(after)
+            }
+        });
+        let shared = self.clone();
+        self.endpoint.serve(move |Confirm { urgent, beats }| {
+            let by_address = beats.into_iter().map(|beat| (beat.report.address.clone(), beat));
+            shared.news.lock().from_below.extend(by_address);
+            let shared = shared.clone();
+            async move { shared.proofs.answer(urgent).await }
+        });
+        let queue = self.submissions.clone();
+        self.endpoint.serve(move |request: Submit| {
+            let queue = queue.clone();
+            async move { request.answer(|_| &queue).await }
+        });
+    }
+}
+
+fn too_large(bytes: usize) -> Error {
+    let (size, limit) = (bytes.div_ceil(1 << 20), MAX_SUBMISSION_BYTES >> 20);
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction is too large")
+        .with_detail(format!(
+            "Its changes and reads take {size} MiB, and the limit is {limit} MiB."
+        ))
+        .with_hint("Split it into several transactions.")
+}

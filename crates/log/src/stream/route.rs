@@ -1,0 +1,57 @@
+//! Whom a worker should ask next: its nearest ancestor that has not just failed it, or else the
+//! voter most likely to lead. A wrong choice costs time, never a wrong answer.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tokio::time::Instant;
+use weir_cluster::Placement;
+use weir_net::Address;
+
+/// Long enough for the placement to drop a dead parent, and for the voters to replace a leader.
+const SHUN: Duration = Duration::from_secs(3);
+
+pub struct Route {
+    me: Address,
+    /// The first is the best guess at the leader.
+    voters: Vec<Address>,
+    shunned_until: BTreeMap<Address, Instant>,
+}
+
+impl Route {
+    pub fn new(me: Address, voters: Vec<Address>) -> Self {
+        assert!(!voters.is_empty(), "a cluster has a voter");
+        Self { me, voters, shunned_until: BTreeMap::new() }
+    }
+
+    pub fn is_voter(&self, peer: &Address) -> bool {
+        self.voters.contains(peer)
+    }
+
+    pub fn choose(&mut self, placement: &Placement) -> Address {
+        let now = Instant::now();
+        self.shunned_until.retain(|_, until| *until > now);
+        let lineage =
+            std::iter::successors(placement.worker_at(&self.me), |&w| placement.parent(w));
+        let ancestors = lineage.skip(1).map(|worker| placement.address(worker));
+        let mut candidates = ancestors.chain(&self.voters);
+        let welcome = candidates.find(|peer| !self.shunned_until.contains_key(peer));
+        welcome.unwrap_or(&self.voters[0]).clone()
+    }
+
+    /// Avoids `peer` for a while.
+    pub fn shun(&mut self, peer: &Address) {
+        self.shunned_until.insert(peer.clone(), Instant::now() + SHUN);
+        self.pass_over(peer);
+    }
+
+    /// Tries the other voters before this one.
+    pub fn pass_over(&mut self, voter: &Address) {
+        self.voters.sort_by_key(|other| other == voter);
+    }
+
+    /// Tries this voter before the others.
+    pub fn prefer(&mut self, voter: &Address) {
+        self.shunned_until.remove(voter);
+        self.voters.sort_by_key(|other| other != voter);
+    }
+}

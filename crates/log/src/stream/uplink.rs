@@ -1,0 +1,164 @@
+//! What goes up the tree: requests for proofs with reports aboard, and submissions.
+//!
+//! The periodic request for a proof doubles as the failure detector. The *parent* is whoever last
+//! answered one with a proof; entries are fetched from it and submissions sent to it. So a node is
+//! left only once a better one is found, and a hiccup abandons no long transfer.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
+use weir_cluster::Report;
+use weir_net::{Address, CallError};
+
+use super::Shared;
+use crate::freshness::Proof;
+use crate::protocol::{Beat, Confirm, Confirmed, HOLD, Submit, Ticket};
+
+/// Periodic requests, and a worker's own reports, are at least this far apart.
+const MIN_INTERVAL: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(15);
+
+/// Bounds on the time allowed for a reply to travel, on top of [`HOLD`].
+const MIN_SLACK: Duration = Duration::from_millis(100);
+const MAX_SLACK: Duration = Duration::from_secs(2);
+
+/// A live parent is left when proofs have stopped for this long. An election takes less, so it
+/// does not send the whole tree to the voters.
+const STARVING: Duration = Duration::from_millis(650);
+
+/// With this many calls awaiting verdicts, further submissions gather into a batch.
+const SUBMITS_IN_FLIGHT: usize = 4;
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Shared {
+    pub(super) async fn confirm_periodically(self: Arc<Self>) {
+        let mut slack = MIN_SLACK;
+        loop {
+            let peer = self.route.lock().choose(&self.window.head().state.placement);
+            let sent = Instant::now();
+            let reply = self.confirm(&peer, false, HOLD + slack).await;
+            let resume = match reply {
+                Ok(Confirmed::Proof { waited, .. }) => {
+                    slack = (sent.elapsed().saturating_sub(waited) * 2).clamp(MIN_SLACK, MAX_SLACK);
+                    self.route.lock().prefer(&peer);
+                    self.adopt(peer);
+                    sent + MIN_INTERVAL
+                }
+                Ok(Confirmed::Redirect(leader)) => {
+                    self.route.lock().prefer(&leader);
+                    continue;
+                }
+                Ok(Confirmed::Pending) => {
+                    let mut route = self.route.lock();
+                    if route.is_voter(&peer) {
+                        route.pass_over(&peer);
+                    } else if !self.proofs.any_within(STARVING) {
+                        route.shun(&peer);
+                    }
+                    sent + RETRY_PAUSE
+                }
+                Err(error) => {
+                    if let CallError::Refused(reason) = &error {
+                        self.complain(&peer, reason);
+                    }
+                    if error == CallError::TimedOut {
+                        slack = (slack * 5 / 4).min(MAX_SLACK);
+                    }
+                    self.route.lock().shun(&peer);
+                    sent + RETRY_PAUSE
+                }
+            };
+            sleep_until(resume).await;
+        }
+    }
+
+    pub(super) async fn confirm_on_demand(self: Arc<Self>) {
+        loop {
+            self.proofs.demanded().await;
+            // If this fails, those who wait are served by the next periodic proof.
+            self.with_parent(async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await)
+                .await;
+        }
+    }
+
+    async fn confirm(
+        &self,
+        peer: &Address,
+        urgent: bool,
+        timeout: Duration,
+    ) -> Result<Confirmed, CallError> {
+        let request = Confirm { urgent, beats: self.take_beats() };
+        let sent = Instant::now();
+        let reply = self.endpoint.call(peer, request, timeout).await?;
+        if let Confirmed::Proof { position, waited, everywhere } = reply {
+            self.proofs.add(Proof {
+                position,
+                as_of: (sent + waited).min(Instant::now()),
+                everywhere,
+            });
+        }
+        Ok(reply)
+    }
+
+    fn take_beats(&self) -> Vec<Beat> {
+        let received = self.window.head().position;
+        let mut news = self.news.lock();
+        let mut beats: Vec<Beat> = std::mem::take(&mut news.from_below).into_values().collect();
+        if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
+            news.last_sent = Some(Instant::now());
+            beats.push(Beat { report: Report::clone(&news.own), received });
+        }
+        beats
+    }
+
+    fn adopt(&self, peer: Address) {
+        if self.parent.borrow().as_ref() != Some(&peer) {
+            tracing::debug!(parent = %peer, "following the log through a new node");
+            self.parent_changes.inc();
+            self.parent.send_replace(Some(peer));
+        }
+    }
+
+    /// Says, once, why a node turned this one away: it may well belong to another cluster.
+    fn complain(&self, peer: &Address, reason: &str) {
+        if self.complaints.lock().insert(peer.clone(), reason.into()).as_deref() != Some(reason) {
+            tracing::warn!("{peer} refuses this worker: {reason}");
+        }
+    }
+
+    /// Sends submissions on, once each. Only the worker that made one sends it again.
+    pub(super) async fn forward_submissions(self: Arc<Self>, mut queue: mpsc::Receiver<Ticket>) {
+        let slots = Arc::new(Semaphore::new(SUBMITS_IN_FLIGHT));
+        while let (slot, Some(first)) = (slots.clone().acquire_owned().await, queue.recv().await) {
+            let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));
+            let (envelopes, senders): (Vec<_>, Vec<_>) = batch.unzip();
+            let shared = self.clone();
+            tokio::spawn(async move {
+                let endpoint = &shared.endpoint;
+                let call =
+                    async |parent| endpoint.call(&parent, Submit(envelopes), SUBMIT_TIMEOUT).await;
+                let verdicts =
+                    shared.with_parent(call).await.and_then(Result::ok).unwrap_or_default();
+                if verdicts.iter().all(Option::is_none) {
+                    sleep(RETRY_PAUSE).await;
+                }
+                for (sender, verdict) in senders.into_iter().zip(verdicts) {
+                    verdict.map(|verdict| sender.send(verdict));
+                }
+                drop(slot);
+            });
+        }
+    }
+
+    /// Runs `call` against the parent, once there is one, unless another takes its place first.
+    pub(super) async fn with_parent<T>(&self, call: impl AsyncFnOnce(Address) -> T) -> Option<T> {
+        let mut parents = self.parent.subscribe();
+        let parent = parents.wait_for(Option::is_some).await.ok()?.clone()?;
+        tokio::select! {
+            biased;
+            outcome = call(parent) => Some(outcome),
+            _ = parents.changed() => None,
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The most recent steps of the stream, in bounded memory.
+//!
+//! Steps leave from the old end, whoever may still want them, with one exception: they wait for the
+//! [`Follower`]. When it falls a whole window behind, the window is full and takes no more.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use tokio::sync::watch;
+use weir_cluster::{ClusterState, Entry};
+use weir_types::Position;
+
+use crate::encoded::Encoded;
+use crate::protocol::{BATCH_BYTES, Fetched};
+
+/// An entry is held both encoded and decoded, which takes about this many times its encoding.
+const EXPANSION: usize = 3;
+const STEP_OVERHEAD_BYTES: usize = 512;
+
+/// One position of the log.
+#[derive(Debug)]
+pub struct Step {
+    /// Where it is.
+    pub position: Position,
+    /// What happened there. It is empty in the step that a stream starts or restarts from.
+    pub entry: Entry,
+    /// The state after the entry.
+    pub state: Arc<ClusterState>,
+}
+
+/// The steps that were asked for are no longer held.
+#[derive(Debug, thiserror::Error)]
+#[error("the stream no longer holds the entries up to position {}", restart.position)]
+pub struct Gap {
+    /// The oldest step after which it can go on.
+    pub restart: Arc<Step>,
+}
+
+/// A step, with its entry as it came.
+pub(super) struct Slot {
+    pub step: Arc<Step>,
+    pub encoded: Encoded,
+}
+
+impl Slot {
+    fn bytes(&self) -> usize {
+        self.encoded.size() * EXPANSION + STEP_OVERHEAD_BYTES
+    }
+}
+
+struct Steps {
+    /// Consecutive and never empty. The first only marks where the window starts.
+    slots: VecDeque<Slot>,
+    /// The size of all but the first.
+    bytes: usize,
+}
+
+impl Steps {
+    fn starting_at(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
+        let step = Arc::new(Step { position, entry: Entry { time, ..Entry::default() }, state });
+        Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0 }
+    }
+
+    fn head(&self) -> &Arc<Step> {
+        &self.slots.back().expect("a window is never empty").step
+    }
+
+    /// One batch of the slots after `position`.
+    fn after(&self, position: Position) -> Result<impl Iterator<Item = &Slot>, Gap> {
+        let first = &self.slots[0].step;
+        let gap = || Gap { restart: first.clone() };
+        let skipped = position.0.checked_sub(first.position.0).ok_or_else(gap)? as usize + 1;
+        let mut bytes = 0;
+        Ok(self.slots.range(skipped.min(self.slots.len())..).take_while(move |slot| {
+            let fits = bytes < BATCH_BYTES * EXPANSION;
+            bytes += slot.bytes();
+            fits
+        }))
+    }
+}
+
+pub(super) struct Window {
+    steps: watch::Sender<Steps>,
+    /// The last position handed to the follower.
+    followed: watch::Sender<Position>,
+    max_bytes: usize,
+}
+
+impl Window {
+    pub fn new(position: Position, state: Arc<ClusterState>, max_bytes: usize) -> Self {
+        let steps = watch::Sender::new(Steps::starting_at(position, 0, state));
+        Self { steps, followed: watch::Sender::new(position), max_bytes }
+    }
+
+    pub fn head(&self) -> Arc<Step> {
+        self.steps.borrow().head().clone()
+    }
+
+    pub async fn wait_for(&self, position: Position) -> Arc<Step> {
+        let mut steps = self.steps.subscribe();
+        let steps = steps.wait_for(|steps| steps.head().position >= position).await;
+        steps.expect("the window holds the sender").head().clone()
+    }
+
+    pub async fn after(&self, position: Position) -> Result<Vec<Arc<Step>>, Gap> {
+        self.wait_for(position.next()).await;
+        Ok(self.steps.borrow().after(position)?.map(|slot| slot.step.clone()).collect())
+    }
+
+    /// What to tell a child that has everything up to `position`.
+    pub fn relay(&self, position: Position) -> Fetched {
+        let steps = self.steps.borrow();
+        steps.after(position).map_or(Fetched::Forgotten, |slots| Fetched::Entries {
+            entries: slots.map(|slot| slot.encoded.clone()).collect(),
+            head: steps.head().position,
+        })
+    }
+
+    /// Drops old steps until the window is within its bound, waiting for the follower if need be.
+    pub async fn make_room(&self) {
+        let mut followed = self.followed.subscribe();
+        loop {
+            let followed_to = *followed.borrow_and_update();
+            let mut dropped = Vec::new();
+            self.steps.send_if_modified(|steps| {
+                while steps.bytes > self.max_bytes && steps.slots[0].step.position < followed_to {
+                    dropped.push(steps.slots.pop_front());
+                    steps.bytes -= steps.slots[0].bytes();
+                }
+                false
+            });
+            if self.steps.borrow().bytes <= self.max_bytes {
+                return;
+            }
+            let _ = followed.changed().await;
+        }
+    }
+
+    pub fn extend(&self, slots: Vec<Slot>) {
+        self.steps.send_modify(|steps| {
+            steps.bytes += slots.iter().map(Slot::bytes).sum::<usize>();
+            steps.slots.extend(slots);
+        });
+    }
+
+    /// Jumps forward, over entries that no one has any more.
+    pub fn restart(&self, position: Position, time: i64, state: Arc<ClusterState>) {
+        self.steps.send_replace(Steps::starting_at(position, time, state));
+    }
+}
+
+/// The one reader that the stream waits for. Dropping it lets the stream run free.
+pub struct Follower(pub(super) Arc<Window>);
+
+impl Follower {
+    /// The next steps, at least one. Safe to cancel.
+    ///
+    /// There is a gap only when the voters themselves have dropped the entries. The next call then
+    /// goes on after [`Gap::restart`].
+    pub async fn next(&mut self) -> Result<Vec<Arc<Step>>, Gap> {
+        let position = *self.0.followed.borrow();
+        let steps = self.0.after(position).await;
+        self.0.followed.send_replace(match &steps {
+            Ok(steps) => steps.last().map_or(position, |step| step.position),
+            Err(gap) => gap.restart.position,
+        });
+        steps
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.followed.send_replace(Position(u64::MAX));
+    }
+}

@@ -1,0 +1,130 @@
+//! What the records on disk add up to, and where each entry is among them.
+//!
+//! The same [`Contents::apply`] runs when a record is written and when it is read back after a
+//! restart, so the two cannot disagree.
+
+use std::{collections::VecDeque, io, ops::Range};
+
+use super::record::{HEADER, Record, check_header, damaged};
+use super::types::{Checkpoint, LogId, Vote};
+use crate::LogDisk;
+
+/// A place on the disk. Later records have greater places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub id: LogId,
+    pub place: Place,
+    pub length: u32,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    pub vote: Option<Vote>,
+    /// `None` only on a disk that has never been part of a cluster.
+    pub base: Option<Checkpoint>,
+    base_segment: u64,
+    /// The last entry dropped. It is at or before the base.
+    pub purged: Option<LogId>,
+    /// The entries that follow it.
+    slots: VecDeque<Slot>,
+    pub first_segment: u64,
+    /// Where the next record goes.
+    pub end: Place,
+}
+
+impl Contents {
+    /// Reads a disk, cutting off a torn tail.
+    pub async fn recover(disk: &dyn LogDisk) -> io::Result<Self> {
+        let segments = disk.list().await?;
+        let first_segment = segments.first().map_or(0, |&(number, _)| number);
+        let mut contents = Self { first_segment, ..Self::default() };
+        for (expected, &(segment, length)) in (first_segment..).zip(&segments) {
+            if segment != expected {
+                return Err(damaged(expected));
+            }
+            contents.replay(segment, &disk.read(segment, 0..length).await?)?;
+            let (intact, is_last) =
+                (contents.end.offset, segments.last() == Some(&(segment, length)));
+            if intact < length && !is_last {
+                return Err(damaged(segment));
+            } else if intact < length {
+                tracing::warn!("cutting {} torn bytes from the end of the log", length - intact);
+            }
+            if is_last {
+                // Even a whole tail may be only in the page cache of a process that was killed.
+                disk.cut(segment, intact).await?;
+            }
+        }
+        let follows =
+            |purged: LogId| contents.slots.front().is_none_or(|s| s.id.index == purged.index + 1);
+        let is_whole = contents.purged.map_or(contents.slots.is_empty(), follows);
+        if is_whole { Ok(contents) } else { Err(damaged(first_segment.saturating_sub(1))) }
+    }
+
+    fn replay(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
+        self.end = Place { segment, offset: 0 };
+        if check_header(bytes)? {
+            self.end.offset = HEADER.len() as u64;
+            while let Some((record, length)) = Record::decode(&bytes[self.end.offset as usize..])? {
+                self.apply(&record, length);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in a record of `length` bytes that is at the end of the disk.
+    pub fn apply(&mut self, record: &Record, length: usize) {
+        match record {
+            Record::Entry(entry) => {
+                let (id, length) = (entry.log_id, length as u32);
+                let last = self.slots.back().map(|slot| slot.id.index);
+                assert!(last.is_none_or(|last| id.index == last + 1), "the log has no holes");
+                self.slots.push_back(Slot { id, place: self.end, length });
+            }
+            Record::Vote(vote) => self.vote = Some(*vote),
+            Record::Truncate(from) => self.slots.truncate(self.count_before(*from)),
+            Record::Base(base) => {
+                (self.base, self.base_segment) = (Some(base.clone()), self.end.segment)
+            }
+            Record::Purge(id) => {
+                self.slots.drain(..self.count_before(id.index + 1));
+                self.purged = Some(*id);
+            }
+        }
+        self.end.offset += length as u64;
+    }
+
+    fn count_before(&self, index: u64) -> usize {
+        let first = self.slots.front().map_or(index, |slot| slot.id.index);
+        (index.saturating_sub(first) as usize).min(self.slots.len())
+    }
+
+    /// The entries held among these indexes.
+    pub fn slots(&self, indexes: Range<u64>) -> impl Iterator<Item = &Slot> {
+        let start = self.count_before(indexes.start);
+        self.slots.range(start..self.count_before(indexes.end).max(start))
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.slots.back().map(|slot| slot.id).or(self.purged)
+    }
+
+    /// The greatest id in the log, counting the last one dropped, that is not above `id`.
+    pub fn at_most(&self, id: LogId) -> Option<LogId> {
+        let held = self.slots.partition_point(|slot| slot.id <= id).checked_sub(1);
+        held.map(|slot| self.slots[slot].id).or(self.purged.filter(|purged| *purged <= id))
+    }
+
+    /// The segments before this one hold nothing that is still needed.
+    pub fn first_needed_segment(&self) -> u64 {
+        self.slots
+            .front()
+            .map_or(self.base_segment, |slot| slot.place.segment.min(self.base_segment))
+    }
+}

@@ -1,0 +1,174 @@
+//! What a voter does for as long as it leads: it sequences, proves freshness and runs the
+//! [`Controller`]. Nothing here outlasts the term.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_cluster::{Controller, Status, Submission, SubmissionId};
+use weir_net::{Address, Host};
+use weir_types::Position;
+
+use super::Member;
+use super::sequencer::{Queues, Sequencer};
+use super::types::LeaderId;
+use crate::freshness::{Proof, Proofs};
+use crate::protocol::{Confirm, Confirmed, Envelope, Submit, Ticket, Verdict};
+
+const PROOF_INTERVAL: Duration = Duration::from_millis(100);
+const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const QUEUED_SUBMISSIONS: usize = 16_384;
+
+/// A leader with no proof this recent has lost its majority.
+const IN_TOUCH: Duration = Duration::from_secs(1);
+
+/// What the controller asks of the sequencer.
+#[derive(Clone, Copy, Default)]
+pub struct Policy {
+    pub workers: u32,
+    pub slow_writers: bool,
+    pub floor: Position,
+}
+
+pub struct Leadership {
+    pub id: LeaderId,
+    pub host: Host,
+    pub member: Member,
+    commands: mpsc::Sender<Ticket>,
+    writes: mpsc::Sender<Ticket>,
+    proofs: Proofs,
+    /// The origin of the controller's clock.
+    elected: Instant,
+    controller: Mutex<Controller>,
+    policy: Mutex<Policy>,
+    /// How far each worker has received the stream.
+    received: Mutex<BTreeMap<Address, Position>>,
+}
+
+impl Leadership {
+    pub fn new(id: LeaderId, host: Host, member: Member) -> (Self, Queues) {
+        let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let leadership = Self {
+            id,
+            host,
+            member,
+            commands,
+            writes,
+            proofs: Proofs::default(),
+            elected: Instant::now(),
+            controller: Mutex::new(Controller::new(Duration::ZERO)),
+            policy: Mutex::default(),
+            received: Mutex::default(),
+        };
+        (leadership, Queues { commands: queued_commands, writes: queued_writes })
+    }
+
+    /// Leads until it is dropped.
+    pub async fn run(&self, queues: Queues) {
+        tokio::join!(biased; self.sequence(queues), self.prove(), self.control());
+    }
+
+    pub fn policy(&self) -> Policy {
+        *self.policy.lock()
+    }
+
+    pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
+        request
+            .answer(|envelope| if envelope.has_commands { &self.commands } else { &self.writes })
+            .await
+    }
+
+    pub async fn confirm(&self, request: Confirm) -> Confirmed {
+        for beat in request.beats {
+            let mut received = self.received.lock();
+            let known = received.entry(beat.report.address.clone()).or_default();
+            *known = beat.received.max(*known);
+            self.controller.lock().observe(beat.report, self.elected.elapsed());
+        }
+        self.proofs.answer(request.urgent).await
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        let applied = self.member.ledger.applied();
+        let is_sure = self.proofs.any_within(IN_TOUCH) && applied.id.leader_id == self.id;
+        is_sure.then(|| {
+            self.controller.lock().status(
+                &applied.state,
+                applied.position(),
+                self.elected.elapsed(),
+            )
+        })
+    }
+
+    async fn sequence(&self, mut queues: Queues) {
+        loop {
+            if let Some(sequencer) = Sequencer::start(self).await {
+                sequencer.run(&mut queues).await;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
+    async fn prove(&self) {
+        loop {
+            let as_of = Instant::now();
+            match self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await {
+                Ok((committed, _)) => {
+                    let (position, everywhere) = (Position(committed.index()), self.everywhere());
+                    self.proofs.add(Proof { position, as_of, everywhere });
+                    let _ = timeout_at(as_of + PROOF_INTERVAL, self.proofs.demanded()).await;
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    fn everywhere(&self) -> Position {
+        let applied = self.member.ledger.applied();
+        if applied.id.leader_id != self.id {
+            // The placement may be out of date.
+            return Position(0);
+        }
+        let received = self.received.lock();
+        let members = applied.state.placement.workers.values();
+        let positions =
+            members.map(|member| received.get(&member.address).copied().unwrap_or_default());
+        positions.min().unwrap_or_default()
+    }
+
+    async fn control(&self) {
+        loop {
+            sleep(CONTROL_INTERVAL).await;
+            // The verdict is of no interest: a command is given again until it shows in the state.
+            if let Some(submission) = self.tick()
+                && self.proofs.any_within(IN_TOUCH)
+            {
+                let envelope = Envelope::new(&submission, submission.snapshot);
+                drop(Ticket::take(envelope, &self.commands).await);
+            }
+        }
+    }
+
+    /// Renews the policy, and gives what the controller wants appended.
+    fn tick(&self) -> Option<Submission> {
+        let applied = Some(self.member.ledger.applied()).filter(|a| a.id.leader_id == self.id)?;
+        let (state, now) = (&applied.state, self.elected.elapsed());
+        let mut controller = self.controller.lock();
+        let command = controller.tick(state, applied.position(), now);
+        let policy = Policy {
+            workers: state.placement.up_workers().len() as u32,
+            slow_writers: controller.should_slow_writers(),
+            floor: controller.truncation_limit(state, now),
+        };
+        *self.policy.lock() = policy;
+        self.member.metrics.slowing_writers.set(policy.slow_writers.into());
+        let commands = vec![command?];
+        let id = SubmissionId { origin: self.host.random(), sequence: 0 };
+        Some(Submission { commands, ..Submission::new(id, applied.position()) })
+    }
+}

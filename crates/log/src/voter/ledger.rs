@@ -1,0 +1,217 @@
+//! What the committed entries add up to at a voter: Raft's state machine.
+//!
+//! It lives in memory, and is rebuilt after a restart from the log's base. The base is Raft's
+//! snapshot too. It is not the newest state but an old checkpoint, so that a worker which has
+//! fallen off the log can start over from exactly where the log now begins.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{io, sync::Arc, time::Duration};
+
+use futures::{Stream, TryStreamExt};
+use openraft::EntryPayload;
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::time::{Instant, timeout};
+use weir_cluster::Entry;
+use weir_net::Host;
+use weir_types::Position;
+
+use super::storage::Storage;
+use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types};
+use crate::conflict::{History, Proposal};
+use crate::encoded::{Encoded, process};
+use crate::protocol::{Fetched, HOLD};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The newest checkpoints never become the base. So the log reaches back further than a submission
+/// is retried in an outage, and a voter that restarts still knows every verdict that matters.
+const CHECKPOINTS_KEPT: usize = 4;
+const MAX_CHECKPOINTS: usize = 64;
+
+/// Clones are the same ledger.
+#[derive(Clone)]
+pub struct Ledger(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    storage: Storage,
+    applied: watch::Sender<Checkpoint>,
+    history: Arc<tokio::sync::Mutex<History>>,
+    history_bytes: u64,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// The entries that stand in at positions with no proposal of their own.
+    blanks: BTreeMap<Position, Encoded>,
+    /// Candidates for the next base, oldest first.
+    checkpoints: VecDeque<(Instant, Checkpoint)>,
+    floor: Position,
+}
+
+/// The proposal in `entry`, unless it is Raft's own blank or has slipped to another position.
+fn proposal_of(entry: RaftEntry) -> Option<Proposal> {
+    match entry.payload {
+        EntryPayload::Normal(proposal) if proposal.position.0 == entry.log_id.index => {
+            Some(proposal)
+        }
+        _ => None,
+    }
+}
+
+impl Ledger {
+    pub fn new(host: Host, storage: Storage, history_bytes: u64) -> Self {
+        let base = storage.contents().base.clone().expect("a voter that has caught up has a base");
+        let history = Arc::new(History::new(base.position(), history_bytes).into());
+        let (applied, notes) = (watch::Sender::new(base), Mutex::default());
+        Self(Arc::new(Shared { host, storage, applied, history, history_bytes, notes }))
+    }
+
+    pub fn applied(&self) -> Checkpoint {
+        self.0.applied.borrow().clone()
+    }
+
+    /// While this is held, nothing more is applied.
+    pub async fn history(&self) -> OwnedMutexGuard<History> {
+        self.0.history.clone().lock_owned().await
+    }
+
+    /// What to tell a worker that has everything up to `after`.
+    pub async fn fetch(&self, after: Position) -> Fetched {
+        let mut applied = self.0.applied.subscribe();
+        let _ = timeout(HOLD, applied.wait_for(|applied| applied.position() > after)).await.is_ok();
+        let head = applied.borrow().position();
+        // A read that fails, or starts late, has lost a race with truncation.
+        let read = self.0.storage.read(after.0 + 1..head.0 + 1).await.unwrap_or_default();
+        let notes = self.0.notes.lock();
+        let contents = self.0.storage.contents();
+        if let (Some(purged), Some(base)) = (contents.purged, &contents.base)
+            && after.0 < purged.index
+        {
+            let (position, time, state) = (base.position(), base.time, base.state.clone());
+            return Fetched::Start { position, time, state };
+        }
+        let entries = read.into_iter().map_while(|entry| {
+            let blank = notes.blanks.get(&Position(entry.log_id.index)).cloned();
+            proposal_of(entry).map(|proposal| proposal.entry).or(blank)
+        });
+        Fetched::Entries { entries: entries.collect(), head }
+    }
+
+    /// The checkpoint that the log could now start from, if there is a newer one than its base.
+    pub fn next_base(&self) -> Option<Checkpoint> {
+        let notes = self.0.notes.lock();
+        let old_enough = notes.checkpoints.iter().rev().skip(CHECKPOINTS_KEPT).map(|(_, c)| c);
+        old_enough.into_iter().find(|checkpoint| checkpoint.position() <= notes.floor).cloned()
+    }
+
+    async fn apply_entry(&self, entry: RaftEntry) {
+        let id = entry.log_id;
+        let proposal = proposal_of(entry);
+        let bytes = proposal.as_ref().map_or(0, |proposal| proposal.entry.size());
+        let (ledger, mut history) = (self.clone(), self.history().await);
+        process(&self.0.host, bytes, move || ledger.record(&mut history, id, proposal)).await;
+    }
+
+    fn record(&self, history: &mut History, id: LogId, proposal: Option<Proposal>) {
+        let before = self.applied();
+        assert_eq!(id.index, before.id.index + 1, "entries are applied in order");
+        let entry = match &proposal {
+            Some(proposal) => proposal.entry.decode().expect("a committed entry is intact"),
+            None => Entry { time: before.time, ..Entry::default() },
+        };
+        let mut after = Checkpoint { id, time: entry.time, ..before.clone() };
+        if entry.alters_state() {
+            Arc::make_mut(&mut after.state).apply(&entry);
+        }
+        self.0.notes.lock().add(&after, &entry, proposal.as_ref());
+        let catalogs = [before.state.catalog.clone(), after.state.catalog.clone()];
+        self.0.applied.send_replace(after);
+        let refused = proposal.map(|proposal| proposal.refused).unwrap_or_default();
+        history.record(&entry, &refused, entry.time - before.time, [&catalogs[0], &catalogs[1]]);
+    }
+
+    async fn save_base(&self, base: &Checkpoint) {
+        self.0.storage.save_base(base);
+        self.0.storage.flush().await;
+        let purged = self.0.storage.contents().purged.map_or(0, |purged| purged.index);
+        let mut notes = self.0.notes.lock();
+        notes.checkpoints.retain(|(_, checkpoint)| checkpoint.id > base.id);
+        notes.blanks.retain(|position, _| position.0 > purged);
+    }
+}
+
+impl Notes {
+    fn add(&mut self, applied: &Checkpoint, entry: &Entry, proposal: Option<&Proposal>) {
+        match proposal {
+            Some(proposal) => self.floor = proposal.floor,
+            None => _ = self.blanks.insert(applied.position(), Encoded::of(entry)),
+        }
+        if self.checkpoints.back().is_none_or(|(at, _)| at.elapsed() >= CHECKPOINT_INTERVAL) {
+            if self.checkpoints.len() == MAX_CHECKPOINTS {
+                self.checkpoints.remove(MAX_CHECKPOINTS / 2);
+            }
+            self.checkpoints.push_back((Instant::now(), applied.clone()));
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for Ledger {
+    type SnapshotData = Checkpoint;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let applied = self.applied();
+        Ok((Some(applied.id), applied.membership()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.apply_entry(entry).await;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        base: Checkpoint,
+    ) -> io::Result<()> {
+        self.save_base(&base).await;
+        *self.history().await = History::new(base.position(), self.0.history_bytes);
+        // Dropped before the base shows as applied, or a worker could be served the entries that it
+        // replaces, which may never have been committed.
+        self.0.storage.start_from(&base);
+        self.0.applied.send_replace(base);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.0.storage.contents().base.clone().map(Checkpoint::into_snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Ledger {
+    type SnapshotData = Checkpoint;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        if let Some(base) = self.next_base() {
+            self.save_base(&base).await;
+        }
+        Ok(self.get_current_snapshot().await?.expect("a ledger's log has a base"))
+    }
+}

@@ -1,0 +1,284 @@
+//! A node that keeps the log.
+//!
+//! Nothing is acknowledged, or shown to a worker, before a majority of the voters have synced it.
+//! A voter first [recovers](recovery), then runs Raft, and [leads](leadership) when elected.
+
+mod contents;
+mod leadership;
+mod ledger;
+mod peers;
+mod record;
+mod recovery;
+mod sequencer;
+pub(crate) mod standing;
+mod storage;
+mod types;
+
+use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::{io, time::Duration};
+
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::time::{Instant, sleep, timeout};
+use weir_net::{Address, Endpoint, Host, Request};
+use weir_types::Position;
+
+use crate::LogDisk;
+use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, Submit};
+use leadership::Leadership;
+use ledger::Ledger;
+use peers::Peers;
+use storage::Storage;
+use types::{LeaderId, Raft, Runtime};
+
+/// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
+const LEADER_ALIVE: Duration = Duration::from_millis(120);
+const LEADER_POLL: Duration = Duration::from_millis(10);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The history of the conflict check gets one part in this many of the node's memory.
+const HISTORY_DIVISOR: u64 = 3;
+
+/// A running voter. It runs until its runtime ends, and panics if its disk fails.
+#[derive(Clone)]
+pub struct Voter(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    endpoint: Endpoint,
+    /// Sorted.
+    voters: Arc<[Address]>,
+    id: u64,
+    storage: Storage,
+    /// Why recovery has not ended yet.
+    obstacle: Mutex<String>,
+    forced: AtomicBool,
+    founding: Mutex<()>,
+    /// Set when recovery ends.
+    member: OnceLock<Member>,
+    leadership: Mutex<Option<Arc<Leadership>>>,
+    leader_heard: Mutex<Option<(u64, Instant)>>,
+}
+
+/// The parts of a voter that has caught up.
+#[derive(Clone)]
+struct Member {
+    raft: Raft,
+    ledger: Ledger,
+    metrics: Metrics,
+}
+
+#[derive(Clone)]
+struct Metrics {
+    position: Gauge,
+    term: Gauge,
+    leading: Gauge,
+    slowing_writers: Gauge,
+    entries: Counter,
+    submissions: Counter,
+    conflicts: Counter,
+}
+
+impl Metrics {
+    fn register(host: &Host) -> Self {
+        Self {
+            position: host.metric("log_position", "The last position known to be committed"),
+            term: host.metric("log_term", "The Raft term, which grows with each election"),
+            leading: host.metric("log_leading", "1 while this voter leads"),
+            slowing_writers: host.metric("log_slowing_writers", "1 while writes wait for workers"),
+            entries: host.metric("log_entries", "Entries proposed by this voter"),
+            submissions: host.metric("log_submissions", "Submissions checked by this voter"),
+            conflicts: host.metric("log_conflicts", "Submissions refused for a conflict"),
+        }
+    }
+}
+
+impl Voter {
+    /// Starts the voter at `endpoint`'s address, which must be among `voters`, to live within
+    /// `memory_bytes`. It returns once the disk is read, without waiting for any peer.
+    pub async fn start(
+        host: Host,
+        endpoint: Endpoint,
+        disk: Box<dyn LogDisk>,
+        mut voters: Vec<Address>,
+        memory_bytes: u64,
+    ) -> io::Result<Self> {
+        let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidInput, message);
+        voters.sort();
+        voters.dedup();
+        let me = endpoint.address();
+        let id = voters.binary_search(me).map_err(|_| invalid(format!("{me} is not a voter")))?;
+        let storage = Storage::open(disk).await?;
+        if let Some(base) = &storage.contents().base {
+            if *base.voters != voters {
+                return Err(invalid(format!("this log belongs to the voters {:?}", base.voters)));
+            }
+            endpoint.join_cluster(base.cluster);
+        }
+        let shared = Arc::new(Shared {
+            host,
+            endpoint,
+            voters: voters.into(),
+            id: id as u64,
+            storage,
+            obstacle: Mutex::new("it has just started".into()),
+            forced: AtomicBool::new(false),
+            founding: Mutex::new(()),
+            member: OnceLock::new(),
+            leadership: Mutex::default(),
+            leader_heard: Mutex::default(),
+        });
+        shared.serve_standing();
+        shared.serve_recovery();
+        shared.serve_raft();
+        shared.serve_workers();
+        tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));
+        Ok(Self(shared))
+    }
+
+    /// Whether this voter has caught up, and either leads a majority or follows a live leader.
+    pub fn is_ready(&self) -> bool {
+        let heard =
+            self.0.leader_heard.lock().is_some_and(|(_, at)| at.elapsed() < HAND_OVER_TIMEOUT);
+        heard || self.0.leadership().is_some_and(|leadership| leadership.status().is_some())
+    }
+
+    /// Prepares to stop: if this voter leads, it passes that on, so that writes pause for moments
+    /// instead of an election timeout. It will not stand again.
+    pub async fn hand_over(&self) {
+        let Some(Member { raft, .. }) = self.0.member.get() else { return };
+        raft.runtime_config().elect(false);
+        let replication = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let others = replication.into_iter().filter(|(id, _)| *id != self.0.id);
+        let Some((heir, _)) = others.max_by_key(|(_, matched)| *matched) else { return };
+        let began = Instant::now();
+        if raft.trigger().transfer_leader(heir).await.is_ok() {
+            let succeeded = || self.0.leader_heard.lock().is_some_and(|(_, at)| at >= began);
+            while !succeeded() && began.elapsed() < HAND_OVER_TIMEOUT {
+                sleep(LEADER_POLL).await;
+            }
+        }
+    }
+}
+
+impl Shared {
+    async fn run(self: Arc<Self>, memory_bytes: u64) {
+        let metrics = Metrics::register(&self.host);
+        self.recover().await;
+        let storage = self.storage.clone();
+        let ledger =
+            Ledger::new(self.host.clone(), storage.clone(), memory_bytes / HISTORY_DIVISOR);
+        let peers = Peers::new(self.endpoint.clone(), self.voters.clone());
+        let raft = Raft::new(self.id, types::config(), peers, storage, ledger.clone()).await;
+        let raft = raft.unwrap_or_else(|error| panic!("the log cannot start: {error}"));
+        tracing::info!("this voter has caught up");
+        let member = self.member.get_or_init(|| Member { raft, ledger, metrics });
+        tokio::join!(biased; self.lead_when_elected(member), member.keep_house());
+    }
+
+    async fn lead_when_elected(&self, member: &Member) {
+        loop {
+            let id = member.until_leading(|leading| leading.is_some()).await.expect("it leads");
+            tracing::info!("leading the log in term {}", id.term);
+            let (leadership, queues) = Leadership::new(id, self.host.clone(), member.clone());
+            let leadership = Arc::new(leadership);
+            *self.leadership.lock() = Some(leadership.clone());
+            member.metrics.leading.set(1);
+            tokio::select! {
+                biased;
+                _ = member.until_leading(|leading| leading != Some(id)) => {}
+                () = leadership.run(queues) => {}
+            }
+            tracing::info!("no longer leading the log");
+            *self.leadership.lock() = None;
+            member.metrics.leading.set(0);
+        }
+    }
+
+    fn leadership(&self) -> Option<Arc<Leadership>> {
+        self.leadership.lock().clone()
+    }
+
+    fn serve<R: Request, F>(
+        self: &Arc<Self>,
+        handle: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let shared = self.clone();
+        self.endpoint.serve(move |request| handle(shared.clone(), request));
+    }
+
+    fn serve_workers(self: &Arc<Self>) {
+        self.serve(|voter, Fetch { after }| async move {
+            match voter.member.get() {
+                Some(member) => member.ledger.fetch(after).await,
+                None => Fetched::Entries { entries: Vec::new(), head: Position(0) },
+            }
+        });
+        self.serve(|voter, request: Submit| async move {
+            match voter.leadership() {
+                Some(leadership) => leadership.submit(request).await,
+                None => vec![None; request.0.len()],
+            }
+        });
+        self.serve(|voter, request: Confirm| async move {
+            match timeout(HOLD, voter.find_leader()).await {
+                Ok(Ok(leadership)) => leadership.confirm(request).await,
+                Ok(Err(leader)) => Confirmed::Redirect(leader),
+                Err(_) => Confirmed::Pending,
+            }
+        });
+    }
+
+    /// Waits until this voter leads, or knows another that does.
+    async fn find_leader(&self) -> Result<Arc<Leadership>, Address> {
+        loop {
+            if let Some(leadership) = self.leadership() {
+                return Ok(leadership);
+            }
+            let heard = self.leader_heard.lock().filter(|(_, at)| at.elapsed() < LEADER_ALIVE);
+            if let Some((leader, _)) = heard {
+                return Err(self.voters[leader as usize].clone());
+            }
+            sleep(LEADER_POLL).await;
+        }
+    }
+}
+
+impl Member {
+    /// Waits until `wanted` holds of the term that this voter leads in, if any.
+    async fn until_leading(&self, wanted: impl Fn(Option<LeaderId>) -> bool) -> Option<LeaderId> {
+        let mut server = self.raft.server_metrics();
+        loop {
+            let leading = {
+                let server = server.borrow_watched();
+                server.state.is_leader().then_some(server.vote.leader_id)
+            };
+            if wanted(leading) {
+                return leading;
+            }
+            if server.changed().await.is_err() {
+                // Housekeeping says why.
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+
+    /// Truncates the log when it can, and stops the node if Raft has stopped.
+    async fn keep_house(&self) {
+        loop {
+            sleep(HOUSEKEEPING_INTERVAL).await;
+            let mut alive = self.raft.with_raft_state(|_| ()).await;
+            if alive.is_ok() && self.ledger.next_base().is_some() {
+                alive = self.raft.trigger().snapshot().await;
+            }
+            alive.unwrap_or_else(|error| panic!("the log has stopped: {error}"));
+            let applied = self.ledger.applied().id;
+            self.metrics.position.set(applied.index as i64);
+            self.metrics.term.set(applied.leader_id.term as i64);
+        }
+    }
+}

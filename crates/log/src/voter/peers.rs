@@ -1,0 +1,236 @@
+//! Raft's messages between voters.
+//!
+//! A voter that has not caught up answers none of them, so it neither votes nor counts. Heartbeats
+//! and votes have a connection of their own, where no large entry can hold them up.
+
+use std::{io, sync::Arc, time::Duration};
+
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::impls::EmptyNode;
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use weir_net::{Address, Endpoint, Request};
+
+use super::Shared;
+use super::types::{Checkpoint, LogId, Snapshot, Types, Vote};
+
+const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Generous, for a very large entry or a slow disk. The network notices a dead peer sooner.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+const APPENDS_IN_FLIGHT: usize = 8;
+
+/// Requests start in the order sent, so one waits only moments for the one before it.
+const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Appended = Result<Option<LogId>, StreamAppendError<Types>>;
+
+#[derive(Serialize, Deserialize)]
+struct Append {
+    request: AppendEntriesRequest<Types>,
+    /// It was sent without waiting for the reply to the one before it.
+    pipelined: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat(AppendEntriesRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+struct Canvass {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Install(Vote, Checkpoint);
+
+#[derive(Serialize, Deserialize)]
+struct HandOver(TransferLeaderRequest<Types>);
+
+/// Each reply is `None` from a voter that takes no part yet.
+macro_rules! requests {
+    ($($request:ty: $method:literal, control $control:literal -> $reply:ty;)*) => {$(
+        impl Request for $request {
+            const METHOD: &'static str = $method;
+            const CONTROL: bool = $control;
+            type Reply = Option<$reply>;
+        }
+    )*};
+}
+
+requests! {
+    Append: "log.append", control false -> Appended;
+    Heartbeat: "log.heartbeat", control true -> Appended;
+    Canvass: "log.canvass", control true -> VoteResponse<Types>;
+    Install: "log.install", control false -> SnapshotResponse<Types>;
+    HandOver: "log.hand_over", control true -> TransferLeaderResponse<Types>;
+}
+
+impl Shared {
+    pub(super) fn serve_raft(self: &Arc<Self>) {
+        self.serve(|voter, Append { request, pipelined }| async move {
+            if pipelined {
+                timeout(REORDER_TIMEOUT, voter.storage.reached(request.prev_log_id)).await.ok()?;
+            }
+            voter.append(request).await
+        });
+        self.serve(|voter, Heartbeat(request)| async move { voter.append(request).await });
+        self.serve(|voter, Canvass { request, is_pre_vote }| async move {
+            let raft = &voter.member.get()?.raft;
+            if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await }.ok()
+        });
+        self.serve(|voter, Install(vote, base)| async move {
+            voter.member.get()?.raft.install_full_snapshot(vote, base.into_snapshot()).await.ok()
+        });
+        self.serve(|voter, HandOver(request)| async move {
+            voter.member.get()?.raft.handle_transfer_leader(request).await.ok()
+        });
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
+        let leader = request.vote.leader_id.node_id;
+        let appended = self.member.get()?.raft.append_entries(request).await.ok()?;
+        if appended.is_ok() {
+            *self.leader_heard.lock() = Some((leader, Instant::now()));
+        }
+        Some(appended.map_err(Into::into))
+    }
+}
+
+/// Makes the connections to the other voters.
+pub struct Peers {
+    endpoint: Endpoint,
+    voters: Arc<[Address]>,
+    candidacy: Arc<Candidacy>,
+}
+
+/// This voter's latest bid to lead, and when it first asked anyone for a vote.
+type Candidacy = Mutex<Option<(Vote, Instant)>>;
+
+/// No vote counts that comes later than this after a candidate's first request. Recovery relies on it.
+pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(1);
+
+impl Peers {
+    pub fn new(endpoint: Endpoint, voters: Arc<[Address]>) -> Self {
+        Self { endpoint, voters, candidacy: Arc::default() }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Peer {
+        let address = self.voters[target as usize].clone();
+        Peer { endpoint: self.endpoint.clone(), address, candidacy: self.candidacy.clone() }
+    }
+}
+
+pub struct Peer {
+    endpoint: Endpoint,
+    address: Address,
+    candidacy: Arc<Candidacy>,
+}
+
+fn unreachable(reason: impl ToString) -> Unreachable<Types> {
+    Unreachable::new(&io::Error::other(reason.to_string()))
+}
+
+impl Peer {
+    async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
+    where
+        R: Request<Reply = Option<T>>,
+    {
+        let reply =
+            self.endpoint.call(&self.address, request, timeout).await.map_err(unreachable)?;
+        reply.ok_or_else(|| unreachable("it is catching up"))
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Checkpoint;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call(Heartbeat(request), CONTROL_TIMEOUT).await?.map_err(Into::into))
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<
+        's,
+        Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>,
+    >
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let peer = &*self;
+        let calls = requests.enumerate().map(move |(earlier, request)| async move {
+            let pipelined = earlier > 0;
+            let appended = if request.entries.is_empty() && !pipelined {
+                peer.call(Heartbeat(request), CONTROL_TIMEOUT).await
+            } else {
+                peer.call(Append { request, pipelined }, TRANSFER_TIMEOUT).await
+            };
+            Ok(appended?.map_err(Into::into))
+        });
+        std::future::ready(Ok(calls.buffered(APPENDS_IN_FLIGHT).boxed())).boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let began = {
+            let mut candidacy = self.candidacy.lock();
+            candidacy.take_if(|(vote, _)| *vote < request.vote);
+            candidacy.get_or_insert((request.vote, Instant::now())).1
+        };
+        let response =
+            self.call(Canvass { request, is_pre_vote: false }, CANDIDACY_LIFETIME).await?;
+        let in_time = began.elapsed() <= CANDIDACY_LIFETIME;
+        if in_time { Ok(response) } else { Err(unreachable("its vote came too late").into()) }
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Canvass { request, is_pre_vote: true }, CONTROL_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            response = self.call(Install(vote, snapshot.snapshot), TRANSFER_TIMEOUT) => Ok(response?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(HandOver(request), CONTROL_TIMEOUT).await?)
+    }
+}

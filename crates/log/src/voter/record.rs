@@ -1,0 +1,72 @@
+//! The format of the log on disk.
+//!
+//! A segment is a header that names the format, then records: a length, a checksum and a body.
+//! Nothing is ever overwritten. Even taking entries back is a record.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::types::{Checkpoint, LogId, RaftEntry, Vote};
+
+/// The last byte is the version of the format.
+pub const HEADER: &[u8; 8] = b"weirlog1";
+const PREFIX_BYTES: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Entry(RaftEntry),
+    Vote(Vote),
+    /// The entries from this index on are taken back.
+    Truncate(u64),
+    /// The state that the log starts from, or is about to.
+    Base(Checkpoint),
+    /// The entries up to this one are dropped.
+    Purge(LogId),
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes =
+            postcard::to_extend(self, vec![0; PREFIX_BYTES]).expect("it can be encoded");
+        let (prefix, body) = bytes.split_at_mut(PREFIX_BYTES);
+        let length = u32::try_from(body.len()).expect("a submission's size is limited");
+        prefix[..4].copy_from_slice(&length.to_le_bytes());
+        prefix[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        bytes
+    }
+
+    /// The record that `bytes` start with, and its length. `None` if it is torn or damaged.
+    pub fn decode(bytes: &[u8]) -> io::Result<Option<(Self, usize)>> {
+        let intact_body = || {
+            let (length, rest) = bytes.split_first_chunk()?;
+            let (checksum, rest) = rest.split_first_chunk()?;
+            let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+            // Zeros, as a crash leaves them, would pass for an empty record.
+            (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
+        };
+        let Some(body) = intact_body() else { return Ok(None) };
+        let record = postcard::from_bytes(body).map_err(|_| unknown_format())?;
+        Ok(Some((record, PREFIX_BYTES + body.len())))
+    }
+}
+
+/// Whether a segment's header is whole, as opposed to torn.
+pub fn check_header(segment: &[u8]) -> io::Result<bool> {
+    let could_be_ours =
+        segment.iter().zip(HEADER).all(|(&found, &ours)| found == ours || found == 0);
+    if could_be_ours { Ok(segment.starts_with(HEADER)) } else { Err(unknown_format()) }
+}
+
+fn unknown_format() -> io::Error {
+    let message = "the log is in a format that this version of Weir does not know";
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+pub fn damaged(segment: u64) -> io::Error {
+    let message = format!(
+        "segment {segment} of the log is damaged or missing; \
+         start this voter on an empty directory, and it will copy the log from the others"
+    );
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

@@ -1,0 +1,184 @@
+//! How a voter that has just started earns the right to take part.
+//!
+//! It cannot tell a restart from a disk that was rolled back or emptied, and Raft is safe only if
+//! a voter keeps every promise that it made: each entry acknowledged, each vote given. So it stays
+//! silent, surveys the others, and adopts the highest vote and the most up-to-date log that it
+//! finds. It goes ahead on either of two kinds of survey, all of it made after it started.
+//!
+//! **Everyone answered.** Each old promise was made to one of them. An acknowledged entry is in the
+//! log of the leader that asked, or of a later one, or was rightly overwritten; a vote is no higher
+//! than the vote of the candidate that got it. And an entry that was committed is on a majority of
+//! disks, so unless those all lost it, it is in the most up-to-date log. This is the way back from
+//! a full power loss, and the only way with three voters or fewer.
+//!
+//! **A majority of caught-up voters answered, and the highest vote among them is for an elected
+//! leader who is one of them.** Such a majority knows of every election ever won, so that leader is
+//! the latest. Its log has everything that is committed, or that an earlier leader could still
+//! commit, and everything that this voter acknowledged to it. A mere majority would not do: a leader
+//! outside it might hold an old acknowledgement, and complete its count after the survey.
+//!
+//! A candidate outside the majority might likewise hold an old vote. But votes count only for
+//! [`CANDIDACY_LIFETIME`], and this kind of survey is made only after waiting that out. By then the
+//! candidate has lost, or has won with the vote of someone in the majority, who says so.
+//!
+//! Either way, what the earlier life promised is true again, or void, before the new one speaks.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use weir_net::{Address, Request};
+
+use super::Shared;
+use super::peers::CANDIDACY_LIFETIME;
+use super::record::Record;
+use super::standing::{Inquire, Standing};
+use super::types::{Checkpoint, LogId, RaftEntry};
+
+/// With room for clocks that run at different rates.
+const QUARANTINE: Duration = CANDIDACY_LIFETIME.saturating_add(Duration::from_millis(200));
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Asks a voter for what follows an entry in its log.
+#[derive(Serialize, Deserialize)]
+struct CopyLog {
+    after: Option<LogId>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Copied {
+    Entries(Vec<RaftEntry>),
+    /// It does not have that entry. This is the greatest that it has below it.
+    Diverged(LogId),
+    /// It has nothing that old.
+    Base(Checkpoint),
+}
+
+impl Request for CopyLog {
+    const METHOD: &'static str = "log.copy";
+    type Reply = Option<Copied>;
+}
+
+/// Whether the answers of some of the other voters are enough to go ahead on.
+fn suffices(answers: &[Standing], voters: usize, quarantined: bool) -> bool {
+    let caught_up = || answers.iter().filter(|answer| answer.applied.is_some());
+    let highest =
+        answers.iter().filter_map(|answer| answer.vote).reduce(|a, b| if a < b { b } else { a });
+    let has_leader = highest.is_some_and(|vote| {
+        vote.committed && caught_up().any(|a| a.id == vote.leader_id.node_id && a.vote == highest)
+    });
+    answers.len() + 1 == voters || (quarantined && caught_up().count() > voters / 2 && has_leader)
+}
+
+impl Shared {
+    pub(super) fn serve_recovery(self: &Arc<Self>) {
+        self.serve(|voter, CopyLog { after }| async move { voter.copy_out(after).await });
+    }
+
+    /// Returns once this voter may take part.
+    pub(super) async fn recover(&self) {
+        let started = Instant::now();
+        while let Err(obstacle) = self.try_to_recover(started.elapsed() >= QUARANTINE).await {
+            if *self.obstacle.lock() != obstacle {
+                tracing::info!("this voter takes no part yet: {obstacle}");
+                *self.obstacle.lock() = obstacle;
+            }
+            sleep(SURVEY_PAUSE).await;
+        }
+    }
+
+    async fn try_to_recover(&self, quarantined: bool) -> Result<(), String> {
+        let (answers, missing) = self.survey().await;
+        if !suffices(&answers, self.voters.len(), quarantined) && !self.is_forced() {
+            return Err(format!(
+                "to be sure that it has lost nothing, it needs {}",
+                missing.join(" or ")
+            ));
+        }
+        let ours = self.standing();
+        let mut clusters = answers.iter().chain([&ours]).filter_map(|answer| answer.cluster);
+        let cluster = clusters.next().ok_or("the cluster has not been created: run `weir init`")?;
+        if clusters.any(|other| other != cluster) {
+            return Err("the other voters belong to different clusters".into());
+        }
+        // The vote comes first: no log may be ahead of its voter's vote.
+        for vote in answers.iter().filter_map(|answer| answer.vote) {
+            if self.storage.contents().vote < Some(vote) {
+                self.storage.write(Record::Vote(vote));
+            }
+        }
+        let best = answers.iter().max_by_key(|answer| answer.last);
+        if let Some(best) = best.filter(|best| best.last > ours.last) {
+            let source = &self.voters[best.id as usize];
+            *self.obstacle.lock() = format!("it is copying the log from {source}");
+            self.copy_in(source, best.last)
+                .await
+                .ok_or(format!("could not copy the log from {source}"))?;
+        }
+        self.storage.flush().await;
+        self.endpoint.join_cluster(cluster);
+        Ok(())
+    }
+
+    /// The answers of the other voters, and the names of those that gave none and why.
+    async fn survey(&self) -> (Vec<Standing>, Vec<String>) {
+        let others = self.voters.iter().filter(|voter| *voter != self.endpoint.address());
+        let calls = others.map(async |voter| {
+            match self.endpoint.call(voter, Inquire, SURVEY_TIMEOUT).await {
+                Ok(answer) if answer.voters == self.voters => Ok(answer),
+                Ok(_) => Err(format!("{voter} (which lists other voters)")),
+                Err(error) => Err(format!("{voter} ({error})")),
+            }
+        });
+        let (mut answers, mut missing) = (Vec::new(), Vec::new());
+        for reply in join_all(calls).await {
+            match reply {
+                Ok(answer) => answers.push(answer),
+                Err(name) => missing.push(name),
+            }
+        }
+        (answers, missing)
+    }
+
+    /// Makes this log a copy of the one at `source`, at least up to `target`.
+    ///
+    /// The entries taken back on the way conflict with a more up-to-date log, so they were never
+    /// committed, and a crash halfway loses nothing.
+    async fn copy_in(&self, source: &Address, target: Option<LogId>) -> Option<()> {
+        let mut after = self.storage.contents().last();
+        while after < target {
+            match self.endpoint.call(source, CopyLog { after }, COPY_TIMEOUT).await.ok()?? {
+                Copied::Diverged(theirs) => {
+                    after = Some(self.storage.contents().at_most(theirs)?);
+                    continue;
+                }
+                Copied::Base(base) => self.storage.start_from(&base),
+                Copied::Entries(entries) => {
+                    self.storage.write(Record::Truncate(entries.first()?.log_id.index));
+                    entries.into_iter().for_each(|entry| self.storage.write(Record::Entry(entry)));
+                }
+            }
+            self.storage.flush().await;
+            after = self.storage.contents().last();
+        }
+        Some(())
+    }
+
+    async fn copy_out(&self, after: Option<LogId>) -> Option<Copied> {
+        let nearest = || after.and_then(|after| self.storage.contents().at_most(after));
+        let Some(id) = nearest() else {
+            return self.storage.contents().base.clone().map(Copied::Base);
+        };
+        if Some(id) != after {
+            return Some(Copied::Diverged(id));
+        }
+        let entries = self.storage.read(id.index + 1..u64::MAX).await.ok()?;
+        // The log may have been truncated meanwhile, from either end.
+        let last = entries.last()?.log_id;
+        let unchanged = nearest() == after && self.storage.contents().at_most(last) == Some(last);
+        unchanged.then_some(Copied::Entries(entries))
+    }
+}

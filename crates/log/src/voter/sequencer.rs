@@ -1,0 +1,130 @@
+//! The leader's loop that turns queued submissions into entries, and entries into verdicts.
+//!
+//! Several entries are in flight at once, each checked on top of the last. Two fences keep a
+//! checker from outliving what it assumes: Raft takes a proposal only in the term that it was made
+//! in, and a proposal is void anywhere but at the position that it was checked for. After any
+//! surprise the sequencer drops its tickets, which their workers send again, and starts afresh.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use openraft::impls::ProgressResponder;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+use weir_types::Position;
+
+use super::leadership::Leadership;
+use super::types::LogId;
+use crate::conflict::{Checker, Proposal};
+use crate::encoded::{Encoded, process};
+use crate::protocol::{Refusal, Ticket, Verdict};
+
+const ENTRIES_IN_FLIGHT: usize = 8;
+
+/// Keeps time moving for views, and shows the workers that the stream is alive.
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Every entry costs every worker a message, so a larger cluster gets fewer, fuller ones.
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The submissions that wait for the sequencer.
+pub struct Queues {
+    /// Each gets an entry to itself, and none waits for slow workers: it may be what cures them.
+    pub commands: mpsc::Receiver<Ticket>,
+    pub writes: mpsc::Receiver<Ticket>,
+}
+
+pub struct Sequencer<'a> {
+    leadership: &'a Leadership,
+    checker: Arc<Mutex<Checker>>,
+    /// Each gives out the verdicts of one entry, or `None` if it did not commit in its place.
+    in_flight: FuturesOrdered<BoxFuture<'static, Option<()>>>,
+    last_proposed: Instant,
+}
+
+impl<'a> Sequencer<'a> {
+    /// Waits until all that is in the log has been applied, and nothing more is on its way there.
+    pub async fn start(leadership: &'a Leadership) -> Option<Self> {
+        let (entry, nowhere) = (Encoded::default(), Position(0));
+        let barrier = Proposal { position: nowhere, entry, refused: Vec::new(), floor: nowhere };
+        let id = send(leadership, barrier).await?.await?;
+        let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
+        let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.time, end.state)));
+        Some(Self {
+            leadership,
+            checker,
+            in_flight: FuturesOrdered::new(),
+            last_proposed: Instant::now(),
+        })
+    }
+
+    /// Returns when an entry has gone astray.
+    pub async fn run(mut self, queues: &mut Queues) -> Option<()> {
+        loop {
+            let policy = self.leadership.policy();
+            let interval = (INTERVAL_PER_WORKER * policy.workers).clamp(MIN_INTERVAL, MAX_INTERVAL);
+            let next_due = self.last_proposed + interval;
+            // A timer cannot wait less than the least interval, which would slow a lone client.
+            let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
+            let is_due = is_idle || Instant::now() >= next_due;
+            let has_room = self.in_flight.len() < ENTRIES_IN_FLIGHT;
+            let tickets = tokio::select! {
+                biased;
+                Some(settled) = self.in_flight.next() => { settled?; continue }
+                ticket = queues.commands.recv(), if has_room => vec![ticket?],
+                ticket = queues.writes.recv(), if has_room && is_due && !policy.slow_writers => {
+                    ticket?.gather(&mut queues.writes)
+                }
+                () = sleep_until(next_due), if has_room && !is_due => continue,
+                () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
+            };
+            self.propose(tickets, policy.floor).await?;
+        }
+    }
+
+    async fn propose(&mut self, tickets: Vec<Ticket>, floor: Position) -> Option<()> {
+        let Leadership { host, member, .. } = self.leadership;
+        self.last_proposed = Instant::now();
+        let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
+            tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
+        let bytes = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
+        let (checker, history) = (self.checker.clone(), member.ledger.history().await);
+        let now = host.wall_clock_micros();
+        let check = move || checker.lock().propose(&history, &envelopes, now, floor);
+        let (proposal, verdicts) = process(host, bytes, check).await;
+
+        let metrics = &member.metrics;
+        let conflicts =
+            proposal.refused.iter().filter(|(_, r)| matches!(r, Refusal::Conflict { .. }));
+        metrics.conflicts.inc_by(conflicts.count() as u64);
+        metrics.submissions.inc_by(verdicts.len() as u64);
+        metrics.entries.inc();
+
+        let position = proposal.position;
+        let committed = send(self.leadership, proposal).await?;
+        let settle = async move {
+            committed.await.filter(|id| id.index == position.0)?;
+            for (sender, verdict) in senders.into_iter().zip(verdicts) {
+                verdict.map(|verdict| sender.send(verdict));
+            }
+            Some(())
+        };
+        self.in_flight.push_back(settle.boxed());
+        Some(())
+    }
+}
+
+/// Hands `proposal` to Raft, behind all handed over before it. What comes back tells where it was
+/// committed, once it has been applied.
+async fn send(
+    leadership: &Leadership,
+    proposal: Proposal,
+) -> Option<impl Future<Output = Option<LogId>> + use<>> {
+    let (responder, outcome) = ProgressResponder::complete_only();
+    let write = leadership.member.raft.write(proposal).with_leader(leadership.id);
+    write.responder(responder).await.ok()?;
+    Some(async { Some(outcome.await.ok()?.ok()?.log_id) })
+}

@@ -1,0 +1,99 @@
+//! What a voter says about itself, and what an operator may ask of it. It answers in any state.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use serde::{Deserialize, Serialize};
+use weir_cluster::Status;
+use weir_net::{Address, Request};
+use weir_types::Position;
+
+use super::Shared;
+use super::types::{Checkpoint, LogId, Vote};
+
+/// Asks a voter how it stands.
+#[derive(Serialize, Deserialize)]
+pub struct Inquire;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub id: u64,
+    pub voters: Arc<[Address]>,
+    /// `None` if its disk is blank.
+    pub cluster: Option<u64>,
+    pub vote: Option<Vote>,
+    /// The end of its log, durable or not.
+    pub last: Option<LogId>,
+    /// `None` until it has caught up.
+    pub applied: Option<Position>,
+    /// Why it has not caught up, if it has not.
+    pub obstacle: String,
+}
+
+impl Request for Inquire {
+    const METHOD: &'static str = "log.inquire";
+    const CONTROL: bool = true;
+    type Reply = Standing;
+}
+
+/// Asks for the state of the workers. Only a leader that a majority follows gives it.
+#[derive(Serialize, Deserialize)]
+pub struct Inspect;
+
+impl Request for Inspect {
+    const METHOD: &'static str = "log.inspect";
+    type Reply = Option<Status>;
+}
+
+/// Gives a blank voter position zero of a new cluster, which the others then copy as they recover.
+/// Any real log is more up to date, so even a stray one of these can overwrite nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    pub cluster: u64,
+}
+
+impl Request for Found {
+    const METHOD: &'static str = "log.found";
+    type Reply = ();
+}
+
+/// Tells a recovering voter to make do with the voters that answer.
+#[derive(Serialize, Deserialize)]
+pub struct Force;
+
+impl Request for Force {
+    const METHOD: &'static str = "log.force";
+    type Reply = ();
+}
+
+impl Shared {
+    pub(super) fn serve_standing(self: &Arc<Self>) {
+        self.serve(|voter, Inquire| async move { voter.standing() });
+        self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
+        self.serve(|voter, Force| async move { voter.forced.store(true, Ordering::Relaxed) });
+        self.serve(|voter, Found { cluster }| async move {
+            let _one_at_a_time = voter.founding.lock();
+            if voter.storage.contents().base.is_none() {
+                voter.storage.start_from(&Checkpoint::founding(cluster, voter.voters.clone()));
+            }
+        });
+    }
+
+    pub(super) fn is_forced(&self) -> bool {
+        self.forced.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        let applied = self.member.get().map(|member| member.ledger.applied().position());
+        let obstacle = self.obstacle.lock().clone();
+        let contents = self.storage.contents();
+        Standing {
+            id: self.id,
+            voters: self.voters.clone(),
+            cluster: contents.base.as_ref().map(|base| base.cluster),
+            vote: contents.vote,
+            last: contents.last(),
+            applied,
+            obstacle,
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! A voter's durable log.
+//!
+//! A change shows at once in memory and reaches the disk later, in order. One task writes, and
+//! whatever gathers during one fsync shares the next. A full disk delays it. Any other failure
+//! stops the node, because what the disk holds is then unknown.
+
+use std::ops::{Bound, Range, RangeBounds};
+use std::{collections::VecDeque, fmt::Debug, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+
+use super::contents::{Contents, Place, Slot};
+use super::record::{HEADER, Record, damaged};
+use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
+use crate::{LogDisk, protocol::BATCH_BYTES};
+
+const CACHE_BYTES: usize = 8 << 20;
+const CACHE_ENTRIES: usize = 8192;
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+
+/// Clones are the same log.
+#[derive(Clone)]
+pub struct Storage(Arc<Shared>);
+
+struct Shared {
+    disk: Box<dyn LogDisk>,
+    state: Mutex<State>,
+    has_work: Notify,
+    has_grown: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    contents: Contents,
+    /// The newest entries written, by their place: at least all that are not yet on the disk.
+    cache: VecDeque<(Slot, RaftEntry)>,
+    cache_bytes: usize,
+    jobs: Vec<Job>,
+    /// To be called once the jobs are done.
+    callbacks: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+enum Job {
+    Append(Place, Vec<u8>),
+    Remove(u64),
+}
+
+impl Storage {
+    pub async fn open(disk: Box<dyn LogDisk>) -> io::Result<Self> {
+        let contents = Contents::recover(&*disk).await?;
+        let base = contents.base.clone();
+        let state = Mutex::new(State { contents, ..State::default() });
+        let storage = Self(Arc::new(Shared {
+            disk,
+            state,
+            has_work: Notify::new(),
+            has_grown: Notify::new(),
+        }));
+        // The last life may have ended between saving a base and dropping what it replaces.
+        base.inspect(|base| storage.start_from(base));
+        tokio::spawn(storage.clone().write_behind());
+        Ok(storage)
+    }
+
+    pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
+        MutexGuard::map(self.0.state.lock(), |state| &mut state.contents)
+    }
+
+    pub fn write(&self, record: Record) {
+        let bytes = record.encode();
+        self.0.state.lock().push(record, bytes, self.0.disk.segment_bytes());
+        self.0.has_work.notify_one();
+        self.0.has_grown.notify_waiters();
+    }
+
+    /// Waits until everything written so far is durable.
+    pub async fn flush(&self) {
+        let (sender, flushed) = oneshot::channel();
+        self.when_durable(move || _ = sender.send(()));
+        flushed.await.expect("the storage holds its callbacks");
+    }
+
+    fn when_durable(&self, callback: impl FnOnce() + Send + 'static) {
+        self.0.state.lock().callbacks.push(Box::new(callback));
+        self.0.has_work.notify_one();
+    }
+
+    /// Saves `base`, unless there is one as new.
+    pub fn save_base(&self, base: &Checkpoint) {
+        let bytes = Record::Base(base.clone()).encode();
+        let mut state = self.0.state.lock();
+        if state.contents.base.as_ref().is_none_or(|old| old.id < base.id) {
+            state.push(Record::Base(base.clone()), bytes, self.0.disk.segment_bytes());
+            self.0.has_work.notify_one();
+        }
+    }
+
+    /// Makes the log start at `base`. Later entries stay only if they follow from it.
+    pub fn start_from(&self, base: &Checkpoint) {
+        self.save_base(base);
+        if self.contents().at_most(base.id) != Some(base.id) {
+            self.write(Record::Truncate(0));
+        }
+        self.drop_through(base.id);
+    }
+
+    fn drop_through(&self, id: LogId) {
+        if self.contents().purged < Some(id) {
+            self.write(Record::Purge(id));
+            let state = &mut *self.0.state.lock();
+            let needed = state.contents.first_needed_segment();
+            state.jobs.extend((state.contents.first_segment..needed).map(Job::Remove));
+            state.contents.first_segment = needed;
+            self.0.has_work.notify_one();
+        }
+    }
+
+    /// Waits until the log, durable or not, has `id` or something later.
+    pub async fn reached(&self, id: Option<LogId>) {
+        loop {
+            let grown = self.0.has_grown.notified();
+            if self.contents().last() >= id {
+                return;
+            }
+            grown.await;
+        }
+    }
+
+    /// One batch from the first of the entries that are held among `indexes`.
+    pub async fn read(&self, indexes: Range<u64>) -> io::Result<Vec<RaftEntry>> {
+        let slots = {
+            let state = self.0.state.lock();
+            let mut slots = state.batch(indexes);
+            if let Some(entries) = slots.iter().map(|slot| state.cached(slot)).collect() {
+                return Ok(entries);
+            }
+            let segment = slots[0].place.segment;
+            let on_disk =
+                |slot: &Slot| slot.place.segment == segment && state.cached(slot).is_none();
+            slots.truncate(slots.partition_point(on_disk));
+            slots
+        };
+        let (first, last) = (slots[0].place, slots[slots.len() - 1]);
+        let range = first.offset..last.place.offset + u64::from(last.length);
+        let bytes = self.0.disk.read(first.segment, range).await?;
+        let decode = |slot: &Slot| match Record::decode(
+            &bytes[(slot.place.offset - first.offset) as usize..],
+        ) {
+            Ok(Some((Record::Entry(entry), _))) if entry.log_id == slot.id => entry,
+            _ => panic!("{}", damaged(first.segment)),
+        };
+        Ok(slots.iter().map(decode).collect())
+    }
+
+    async fn write_behind(self) {
+        loop {
+            self.0.has_work.notified().await;
+            let (jobs, callbacks, end) = {
+                let state = &mut *self.0.state.lock();
+                (
+                    std::mem::take(&mut state.jobs),
+                    std::mem::take(&mut state.callbacks),
+                    state.contents.end,
+                )
+            };
+            for job in jobs {
+                let done = match job {
+                    Job::Append(place, bytes) => self.append_patiently(place, bytes.into()).await,
+                    Job::Remove(segment) => self.0.disk.remove(segment).await,
+                };
+                done.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
+            }
+            callbacks.into_iter().for_each(|callback| callback());
+            self.0.state.lock().trim_cache(end);
+        }
+    }
+
+    async fn append_patiently(&self, place: Place, bytes: Bytes) -> io::Result<()> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        loop {
+            match self.0.disk.append(place.segment, place.offset, bytes.clone()).await {
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                    tracing::error!("the log's disk is full; waiting for space");
+                    tokio::time::sleep(FULL_DISK_PAUSE).await;
+                }
+                done => return done,
+            }
+        }
+    }
+}
+
+impl State {
+    fn push(&mut self, record: Record, bytes: Vec<u8>, segment_bytes: u64) {
+        let end = &mut self.contents.end;
+        if end.offset >= segment_bytes {
+            *end = Place { segment: end.segment + 1, offset: 0 };
+        }
+        if end.offset == 0 {
+            self.queue(HEADER.to_vec());
+            self.contents.end.offset = HEADER.len() as u64;
+        }
+        let (place, length) = (self.contents.end, bytes.len());
+        self.queue(bytes);
+        self.contents.apply(&record, length);
+        match (record, self.contents.vote) {
+            (Record::Entry(entry), _) => {
+                self.cache
+                    .push_back((Slot { id: entry.log_id, place, length: length as u32 }, entry));
+                self.cache_bytes += length;
+            }
+            // Segments before the base's are removed, and the vote must outlive them.
+            (Record::Base(_), Some(vote)) => {
+                self.push(Record::Vote(vote), Record::Vote(vote).encode(), segment_bytes);
+            }
+            _ => {}
+        }
+    }
+
+    fn queue(&mut self, bytes: Vec<u8>) {
+        let end = self.contents.end;
+        match self.jobs.last_mut() {
+            Some(Job::Append(place, earlier)) if place.segment == end.segment => {
+                earlier.extend(bytes)
+            }
+            _ => self.jobs.push(Job::Append(end, bytes)),
+        }
+    }
+
+    fn batch(&self, indexes: Range<u64>) -> Vec<Slot> {
+        let mut bytes = 0;
+        let fits = |slot: &Slot| {
+            let had_room = bytes < BATCH_BYTES;
+            bytes += slot.length as usize;
+            had_room
+        };
+        self.contents.slots(indexes).copied().take_while(fits).collect()
+    }
+
+    fn cached(&self, slot: &Slot) -> Option<RaftEntry> {
+        let found = self.cache.binary_search_by_key(&slot.place, |(cached, _)| cached.place);
+        Some(self.cache[found.ok()?].1.clone())
+    }
+
+    fn trim_cache(&mut self, durable: Place) {
+        // The newest stays whatever its size: followers and workers are about to ask for it.
+        while (self.cache_bytes > CACHE_BYTES || self.cache.len() > CACHE_ENTRIES)
+            && self.cache.len() > 1
+            && let Some((slot, _)) = self.cache.pop_front_if(|(slot, _)| slot.place < durable)
+        {
+            self.cache_bytes -= slot.length as usize;
+        }
+    }
+}
+
+fn half_open(range: impl RangeBounds<u64>) -> Range<u64> {
+    let bound = |bound: Bound<&u64>, included: u64, unbounded: u64| match bound {
+        Bound::Included(index) => index + included,
+        Bound::Excluded(index) => index + 1 - included,
+        Bound::Unbounded => unbounded,
+    };
+    bound(range.start_bound(), 0, 0)..bound(range.end_bound(), 1, u64::MAX)
+}
+
+impl RaftLogReader<Types> for Storage {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        self.entries_stream(range).await.collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Reads a batch at a time, so that replaying a long log takes little memory.
+    async fn entries_stream<R>(
+        &mut self,
+        range: R,
+    ) -> impl Stream<Item = io::Result<RaftEntry>> + Send
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let batches =
+            stream::try_unfold((self.clone(), half_open(range)), async |(storage, rest)| {
+                let entries = storage.read(rest.clone()).await?;
+                let next = entries.last().map(|last| last.log_id.index + 1..rest.end);
+                io::Result::Ok(next.map(|next| (stream::iter(entries).map(Ok), (storage, next))))
+            });
+        futures::TryStreamExt::try_flatten(batches).boxed()
+    }
+
+    async fn limited_get_log_entries(
+        &mut self,
+        start: u64,
+        end: u64,
+    ) -> io::Result<Vec<RaftEntry>> {
+        self.read(start..end).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.contents().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Storage {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = self.contents();
+        Ok(LogState { last_purged_log_id: contents.purged, last_log_id: contents.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(Record::Vote(*vote));
+        self.flush().await;
+        Ok(())
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = RaftEntry> + Send,
+        I::IntoIter: Send,
+    {
+        entries.into_iter().for_each(|entry| self.write(Record::Entry(entry)));
+        self.when_durable(move || callback.io_completed(Ok(())));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write(Record::Truncate(last.map_or(0, |last| last.index + 1)));
+        Ok(())
+    }
+
+    async fn purge(&mut self, id: LogId) -> io::Result<()> {
+        self.drop_through(id);
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! Our instance of openraft's types, and its timing.
+//!
+//! The voters never change: a voter is its address, and is replaced by starting an empty one there.
+//! So the membership is not in the log, and a voter's id is its rank among the sorted addresses.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use openraft::impls::{EmptyNode, TokioRuntime};
+use openraft::type_config::alias;
+use openraft::{Config, Membership, SnapshotPolicy, StoredMembership};
+use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
+use weir_cluster::ClusterState;
+use weir_net::Address;
+use weir_types::Position;
+
+use crate::conflict::Proposal;
+
+/// Tokio, with election timeouts drawn from a seed.
+pub type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub Types: D = Proposal, R = (), NodeId = u64, Node = EmptyNode, AsyncRuntime = Runtime
+);
+
+pub type Raft = openraft::Raft<Types, super::ledger::Ledger>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type LeaderId = alias::CommittedLeaderIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type RaftEntry = alias::EntryOf<Types>;
+pub type Snapshot = alias::SnapshotOf<Types, Checkpoint>;
+
+/// A follower stands for election after the leader's lease (the maximum) and then its own timeout:
+/// 400 to 500 ms of silence, or eight missed heartbeats. With a proof up to 100 ms old when the
+/// leader dies, that leaves 400 ms of the staleness bound for the vote and for finding the winner.
+pub fn config() -> Arc<Config> {
+    let config = Config {
+        heartbeat_interval: 50,
+        election_timeout_min: 150,
+        election_timeout_max: 250,
+        enable_pre_vote: Some(true),
+        install_snapshot_timeout: 10_000,
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 0,
+        backoff: Some("50ms 50ms 50ms".into()),
+        api_channel_size: Some(1024),
+        notification_channel_size: Some(1024),
+        // A voter that replays a long log must go on answering heartbeats.
+        enable_unbounded_state_machine_buffer: Some(true),
+        // What a voter lost it regains before it answers, but a false alarm must not stop the leader.
+        allow_log_reversion: Some(true),
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("the timing is consistent"))
+}
+
+/// What the log adds up to at one position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Chosen by `weir init`, before the first entry.
+    pub cluster: u64,
+    /// Sorted.
+    pub voters: Arc<[Address]>,
+    pub id: LogId,
+    pub time: i64,
+    pub state: Arc<ClusterState>,
+}
+
+impl Checkpoint {
+    /// Position zero of a new cluster.
+    pub fn founding(cluster: u64, voters: Arc<[Address]>) -> Self {
+        let id = LogId::new(LeaderId { term: 0, node_id: 0 }, 0);
+        Self { cluster, voters, id, time: 0, state: Arc::default() }
+    }
+
+    pub fn position(&self) -> Position {
+        Position(self.id.index)
+    }
+
+    pub fn membership(&self) -> alias::StoredMembershipOf<Types> {
+        let ids: BTreeSet<u64> = (0..self.voters.len() as u64).collect();
+        let founding = Self::founding(self.cluster, self.voters.clone()).id;
+        StoredMembership::new(Some(founding), Membership::new_with_defaults(vec![ids], []))
+    }
+
+    pub fn into_snapshot(self) -> Snapshot {
+        let (last_log_id, last_membership) = (Some(self.id), self.membership());
+        let meta = alias::SnapshotMetaOf::<Types> { last_log_id, last_membership };
+        Snapshot { meta, snapshot: self }
+    }
+}
