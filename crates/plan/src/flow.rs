@@ -4,13 +4,13 @@
 //! reads and lives in the catalog, so every worker runs the same one. Operators that are equal
 //! compute the same function, which is what lets views share them.
 //!
-//! No expression in a flow has parameters or is volatile, or reads the clock.
+//! No expression in a flow has parameters or is volatile, and only a [`Window`] reads the clock.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{Aggregate, Expr, SortKey};
+use weir_expr::{Aggregate, Comparison, Expr, SortKey};
 use weir_types::{IndexId, Key, Row, ShardId, TableId, Value};
 
 use crate::{JoinKind, Numbering, Selection, TableFunction};
@@ -99,6 +99,8 @@ pub enum Operator {
     },
     /// A finer key made from a coarser one.
     Narrow(Narrow),
+    /// A filter that moves with the log's clock.
+    Window(Window),
 }
 
 /// Rows of a table, found through an index.
@@ -110,6 +112,8 @@ pub struct Leaf {
     pub index: IndexId,
     /// What the key means.
     pub by: LeafKey,
+    /// The columns of the key, in the order that the index has them.
+    pub index_order: Vec<usize>,
     /// What becomes of a key's rows. A reduction yields rows as the operator of its kind would.
     pub selection: Arc<Selection>,
 }
@@ -177,6 +181,19 @@ pub struct Narrow {
     pub matches: Vec<(usize, usize)>,
 }
 
+/// The rows for which `value comparison bound` is true at the time of the graph's position.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Window {
+    /// The rows to test.
+    pub input: Arc<Operator>,
+    /// A function of the row alone.
+    pub value: Expr,
+    /// How the two must compare.
+    pub comparison: Comparison,
+    /// A function of the time alone.
+    pub bound: Expr,
+}
+
 impl Operator {
     /// The operator's inputs, left to right.
     pub fn inputs(&self) -> Vec<&Arc<Operator>> {
@@ -186,7 +203,8 @@ impl Operator {
             | Operator::FlatMap { input, .. }
             | Operator::Aggregate { input, .. }
             | Operator::TopK { input, .. }
-            | Operator::Narrow(Narrow { input, .. }) => vec![input],
+            | Operator::Narrow(Narrow { input, .. })
+            | Operator::Window(Window { input, .. }) => vec![input],
             Operator::Union(inputs) => inputs.iter().collect(),
             Operator::Join(Join { left, right, .. }) => vec![left, right],
         }
@@ -200,7 +218,8 @@ impl Operator {
             | Operator::FlatMap { input, .. }
             | Operator::Aggregate { input, .. }
             | Operator::TopK { input, .. }
-            | Operator::Narrow(Narrow { input, .. }) => vec![input],
+            | Operator::Narrow(Narrow { input, .. })
+            | Operator::Window(Window { input, .. }) => vec![input],
             Operator::Union(inputs) => inputs.iter_mut().collect(),
             Operator::Join(Join { left, right, .. }) => vec![left, right],
         }

@@ -1,0 +1,173 @@
+//! Makes operators, folding each into its input where that saves work.
+//!
+//! Whatever can be folded into a leaf is done at the store on a miss, and never held as rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_expr::{Aggregate, Expr};
+use weir_plan::{Cut, Leaf, Narrow, Operator, Plan, Reduce, Selection, Top, Window};
+use weir_types::{Row, Value};
+
+use super::admit::as_window;
+
+/// The operator for a plan's filter, projection or function, over the one for its input.
+pub(super) fn row_by_row(plan: &Plan, input: Arc<Operator>) -> Arc<Operator> {
+    match plan {
+        Plan::Filter { predicate, .. } => filter(input, plan.width(), predicate),
+        Plan::Project { input: source, exprs } => project(input, source.width(), exprs.clone()),
+        Plan::FlatMap { function, .. } => {
+            Arc::new(Operator::FlatMap { input, function: function.clone() })
+        }
+        _ => unreachable!("an operator that treats each row by itself"),
+    }
+}
+
+fn filter(input: Arc<Operator>, width: usize, predicate: &Expr) -> Arc<Operator> {
+    let tests = predicate.conjuncts();
+    let timeless: Vec<_> = tests.iter().filter(|test| !test.uses_now()).copied().cloned().collect();
+    let input = match timeless.is_empty() {
+        true => input,
+        false => map(input, Some(Expr::and(timeless)), columns(width)),
+    };
+    tests.into_iter().filter_map(as_window).fold(input, |input, (value, comparison, bound)| {
+        let (value, bound) = (value.clone(), bound.clone());
+        Arc::new(Operator::Window(Window { input, value, comparison, bound }))
+    })
+}
+
+pub(super) fn project(input: Arc<Operator>, width: usize, exprs: Vec<Expr>) -> Arc<Operator> {
+    if exprs == columns(width) { input } else { map(input, None, exprs) }
+}
+
+pub(super) fn columns(width: usize) -> Vec<Expr> {
+    (0..width).map(Expr::Column).collect()
+}
+
+fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Operator> {
+    let after = |first: &Option<Expr>, columns: &[Expr]| {
+        let second = filter.as_ref().map(|filter| filter.substitute(columns));
+        let filter = match (first.clone(), second) {
+            // `AND` would let the second fail on a row for which the first is NULL.
+            (Some(first), Some(second)) if second.can_fail() => {
+                Some(Expr::when(first, second, Expr::FALSE))
+            }
+            (Some(first), Some(second)) => Some(Expr::and([first, second])),
+            (first, second) => first.or(second),
+        };
+        (filter, project.iter().map(|expr| expr.substitute(columns)).collect())
+    };
+    if let Some((leaf, columns)) = unreduced(&input).filter(|(_, c)| is_cheap(c, &filter, &project))
+    {
+        let (filter, project) = after(&leaf.selection.filter, columns);
+        return reselect(leaf, Selection { filter, project: Some(project), reduce: Reduce::Rows });
+    }
+    Arc::new(match &*input {
+        Operator::Map { input, filter: first, project: columns }
+            if is_cheap(columns, &filter, &project) =>
+        {
+            let (filter, project) = after(first, columns);
+            Operator::Map { input: input.clone(), filter, project }
+        }
+        _ => Operator::Map { input, filter, project },
+    })
+}
+
+/// Whether `columns` can be written into what reads them without making it much bigger. A stack of
+/// projections that each use a column twice would otherwise double at every step.
+fn is_cheap(columns: &[Expr], filter: &Option<Expr>, project: &[Expr]) -> bool {
+    const MAX_NODES: usize = 1000;
+    let mut sizes = vec![0; columns.len()];
+    for (size, column) in sizes.iter_mut().zip(columns) {
+        column.visit(&mut |_| *size += 1);
+    }
+    let mut growth = 0;
+    for expr in filter.iter().chain(project) {
+        expr.visit(&mut |node| growth += node.as_column().map_or(0, |column| sizes[column] - 1));
+    }
+    growth <= MAX_NODES
+}
+
+pub(super) fn aggregate(
+    input: Arc<Operator>,
+    group: &[usize],
+    aggregates: &[Aggregate],
+) -> Arc<Operator> {
+    let Some((leaf, columns)) = unreduced(&input) else {
+        let (group, aggregates) = (group.to_vec(), aggregates.to_vec());
+        return Arc::new(Operator::Aggregate { input, group, aggregates });
+    };
+    // Leaving out the unused columns lets views that select different ones share the leaf.
+    let read = aggregates.iter().flat_map(Aggregate::columns);
+    let used = Vec::from_iter(group.iter().copied().chain(read).collect::<BTreeSet<_>>());
+    let renumber = |column: usize| used.partition_point(|&other| other < column);
+    let reduce = Reduce::Aggregate {
+        group: group.iter().copied().map(renumber).collect(),
+        aggregates: aggregates.iter().map(|aggregate| aggregate.map_columns(renumber)).collect(),
+    };
+    let project = Some(used.iter().map(|&column| columns[column].clone()).collect());
+    reselect(leaf, Selection { filter: leaf.selection.filter.clone(), project, reduce })
+}
+
+/// Top-k within each key. `partition` need not name columns that all rows of a key share.
+pub(super) fn top_k(mut input: Arc<Operator>, partition: Vec<usize>, cut: Cut) -> Arc<Operator> {
+    if let Some((leaf, _)) = unreduced(&input)
+        && let Some(limit) = cut.limit
+        && partition.is_empty()
+        && !cut.with_ties
+    {
+        let reduce =
+            Reduce::First { order: cut.order.clone(), limit: limit.saturating_add(cut.offset) };
+        input = reselect(leaf, Selection { reduce, ..Selection::clone(&leaf.selection) });
+    } else if cut.limit.is_some() {
+        return Arc::new(Operator::TopK { input, partition, cut });
+    }
+    match cut {
+        Cut { offset: 0, numbering: None, .. } => input,
+        _ => Arc::new(Operator::TopK { input, partition, cut }),
+    }
+}
+
+pub(super) fn cut(top: &Top) -> Cut {
+    let count = |expr: &Option<Expr>| usize::try_from(expr.as_ref()?.as_literal()?.as_int()?).ok();
+    Cut {
+        order: top.order.clone(),
+        offset: count(&top.offset).unwrap_or(0),
+        limit: count(&top.limit),
+        with_ties: top.with_ties,
+        numbering: top.numbering,
+    }
+}
+
+pub(super) fn constant(rows: &[Vec<Expr>]) -> Arc<Operator> {
+    let value = |expr: &Expr| Value::clone(expr.as_literal().expect("an admitted constant"));
+    let rows = rows.iter().map(|row| row.iter().map(value).collect::<Row>());
+    Arc::new(Operator::Constant(rows.collect()))
+}
+
+/// Gives `input` a key of `arity` columns, unless that is the key that it has.
+pub(super) fn narrow(
+    input: Arc<Operator>,
+    arity: usize,
+    coarse: Vec<usize>,
+    matches: Vec<(usize, usize)>,
+) -> Arc<Operator> {
+    if matches.is_empty() && coarse.iter().copied().eq(0..arity) {
+        return input;
+    }
+    Arc::new(Operator::Narrow(Narrow { input, coarse, matches }))
+}
+
+/// The leaf that `operator` is, and its columns, if it still yields a row for each of the table's.
+fn unreduced(operator: &Operator) -> Option<(&Leaf, &[Expr])> {
+    match operator {
+        Operator::Leaf(leaf) if leaf.selection.reduce == Reduce::Rows => {
+            Some((leaf, leaf.selection.project.as_ref()?))
+        }
+        _ => None,
+    }
+}
+
+fn reselect(leaf: &Leaf, selection: Selection) -> Arc<Operator> {
+    Arc::new(Operator::Leaf(Leaf { selection: Arc::new(selection), ..leaf.clone() }))
+}

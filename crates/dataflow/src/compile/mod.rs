@@ -1,0 +1,80 @@
+//! From a view's plan to its flow.
+//!
+//! The plan is checked (`admit`) and reshaped so that the store can do the heavy reductions
+//! (`rewrite`). Then the view's key is traced down to indexes (`trace`, `chain`). If that fails, the
+//! plan is cut into partitions and a merge (`whole`), which never fails.
+
+mod admit;
+mod build;
+mod chain;
+mod rewrite;
+mod trace;
+mod unique;
+mod whole;
+
+use std::sync::Arc;
+
+use weir_plan::{Catalog, Flow, LeafKey, Operator, Plan};
+use weir_types::{IndexId, Notice, Result, TableId};
+
+use self::trace::{By, Tracer};
+
+/// Stands for an index that does not exist yet. Many flows are tried and dropped, and only the one
+/// that is chosen may have indexes made for it.
+const WANTED_INDEX: IndexId = IndexId(0);
+
+/// A flow, and what its author should be told about it.
+#[derive(Clone, Debug)]
+pub struct Compiled {
+    /// The flow.
+    pub flow: Flow,
+    /// Says so if the view has a key and must be kept whole even so.
+    pub notices: Vec<Notice>,
+}
+
+/// Plans how to keep `plan`, in which views are inlined, up to date for reads by the columns `key`.
+///
+/// Ready indexes are used where they serve. For any other, `index_for` is given a table and columns,
+/// perhaps more than once, and must name an index that leads with those columns in that order.
+pub fn compile(
+    plan: &Plan,
+    key: &[usize],
+    catalog: &Catalog,
+    index_for: &mut dyn FnMut(TableId, &[usize]) -> IndexId,
+) -> Result<Compiled> {
+    let mut plan = plan.clone();
+    admit::admit(&mut plan)?;
+    rewrite::rewrite(&mut plan, catalog);
+
+    let mut tracer = Tracer::new(catalog);
+    let mut notices = Vec::new();
+    if !key.is_empty() {
+        if let Some(mut root) = tracer.trace(&plan, &By::Key(key.to_vec())) {
+            name_indexes(&mut root, index_for);
+            return Ok(Compiled { flow: Flow::Keyed(root), notices });
+        }
+        notices.push(Notice::new(
+            "the view's key does not narrow down every table that it reads, so all of it is kept in memory",
+        ));
+    }
+    let (mut partitions, all) = whole::cut(&plan, &mut tracer);
+    partitions.iter_mut().for_each(|partition| name_indexes(partition, index_for));
+    let merge =
+        build::narrow(all, key.len(), Vec::new(), key.iter().copied().enumerate().collect());
+    Ok(Compiled { flow: Flow::Whole { partitions, merge }, notices })
+}
+
+fn name_indexes(
+    operator: &mut Arc<Operator>,
+    index_for: &mut dyn FnMut(TableId, &[usize]) -> IndexId,
+) {
+    match Arc::make_mut(operator) {
+        Operator::Leaf(leaf) if leaf.index == WANTED_INDEX => {
+            leaf.index = match &leaf.by {
+                LeafKey::Columns(columns) => index_for(leaf.table, columns),
+                LeafKey::Shard(column) => index_for(leaf.table, &[*column]),
+            };
+        }
+        other => other.inputs_mut().into_iter().for_each(|input| name_indexes(input, index_for)),
+    }
+}

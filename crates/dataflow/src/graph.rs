@@ -1,0 +1,248 @@
+//! The graph as its owner sees it: changes, replies and reads go in; answers and upqueries come out.
+//!
+//! Every call runs to the end, so between calls each complete key equals its query at the graph's
+//! position. Calls that name an output that has been removed find nothing and do nothing.
+
+use std::sync::Arc;
+
+use weir_expr::SortKey;
+use weir_plan::{Catalog, Found, Operator, Table};
+use weir_types::{Change, HashMap, Key, PackedRow, Position, Value};
+
+use crate::delta::Delta;
+use crate::map::Weigh;
+use crate::network::{Network, NodeId, Port, Reader};
+use crate::operators::Leaf;
+use crate::output::{Answer, OutputId, Outputs};
+use crate::upquery::{Upquery, UpqueryId};
+
+/// Operators, the keys that they hold, and the one position that those are true at.
+pub struct Graph {
+    network: Network,
+    outputs: Outputs,
+    shards: u16,
+    /// For each merge of a whole view, a key that is held for good to keep the merge computed.
+    anchors: HashMap<OutputId, (NodeId, Key)>,
+    fed: Vec<(usize, Delta)>,
+    evictions: u64,
+}
+
+/// How big a [`Graph`] is, and how busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The memory that held keys take, in all operators. Shared rows count once for each holder.
+    pub bytes: usize,
+    /// The keys held for reading.
+    pub held_keys: usize,
+    /// The operators running. One that views share counts once.
+    pub operators: usize,
+    /// The keys ever evicted.
+    pub evictions: u64,
+    /// The upqueries ever handed out.
+    pub upqueries: u64,
+    /// Those of them not yet answered or retried.
+    pub upqueries_outstanding: usize,
+}
+
+impl Graph {
+    /// An empty graph at `position`, whose entry bears `time`, over a store of `shards` shards.
+    pub fn new(position: Position, time: i64, shards: u16) -> Graph {
+        let mut outputs = Outputs::default();
+        outputs.position = position;
+        let mut network = Network::default();
+        network.set_time(time);
+        Graph {
+            network,
+            outputs,
+            shards,
+            anchors: HashMap::default(),
+            fed: Vec::new(),
+            evictions: 0,
+        }
+    }
+
+    /// The position of the last entry applied.
+    pub fn position(&self) -> Position {
+        self.outputs.position
+    }
+
+    /// Makes `operator` readable, with its answers sorted by `order`. Any part of it that is running
+    /// already is shared, state and all.
+    pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {
+        let id = self.outputs.next_id();
+        let root = self.network.attach(operator, Reader::Output(id));
+        self.outputs.add(root, order.to_vec());
+        if operator.operators().any(|operator| matches!(operator, Operator::Exchange(_))) {
+            // All keys of a merge are narrowed from the same one, so holding any will do.
+            let anchor = match &**operator {
+                Operator::Narrow(narrow) => Key::of(narrow.matches.iter().map(|_| Value::Null)),
+                _ => Key::EMPTY,
+            };
+            self.network.hold(root, &anchor);
+            self.anchors.insert(id, (root, anchor));
+        }
+        id
+    }
+
+    /// Drops an output with its keys, pinned or not, and the operators that only it used.
+    pub fn remove(&mut self, output: OutputId) {
+        if let Some((root, anchor)) = self.anchors.remove(&output) {
+            self.network.release(root, &anchor);
+        }
+        if let Some(root) = self.outputs.remove(output, &mut self.network) {
+            self.network.detach(root, Reader::Output(output));
+        }
+    }
+
+    /// Moves to `position`, whose entry bears `time`. `changes` are all those since the graph's own
+    /// position, in order, and `catalog` is the one in force after them.
+    pub fn advance(
+        &mut self,
+        position: Position,
+        time: i64,
+        changes: &[Change],
+        catalog: &Catalog,
+    ) {
+        assert!(position >= self.position(), "a graph never goes back");
+        self.outputs.position = position;
+        self.network.set_time(time);
+
+        let mut leaves = Vec::new();
+        for change in changes {
+            if self.network.routes.reads(change.table)
+                && let Some(table) = catalog.table(change.table)
+            {
+                for (row, diff) in [(&change.before, -1), (&change.after, 1)] {
+                    let Some(row) = row else { continue };
+                    self.network.routes.find(table, row, self.shards, &mut leaves);
+                    if !leaves.is_empty() {
+                        self.deliver(&unpack(table, row), diff, leaves.drain(..));
+                    }
+                }
+            }
+        }
+        for (exchange, delta) in self.fed.drain(..) {
+            if let Some(id) = self.network.find(&Operator::Exchange(exchange)) {
+                self.network.inbox(id, Port::Input, &Key::EMPTY).delta.add(delta);
+            }
+        }
+        self.network.settle(&mut self.outputs);
+    }
+
+    fn deliver(&mut self, row: &[Value], diff: i64, leaves: impl Iterator<Item = (NodeId, Key)>) {
+        for (id, key) in leaves {
+            if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, row) {
+                self.network.inbox(id, Port::Input, &key).delta.push(outcome, diff);
+            }
+        }
+    }
+
+    /// The answer for `key`, if it is held and complete.
+    pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Answer> {
+        self.outputs.read(output, key)
+    }
+
+    /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.
+    pub fn pin(&mut self, output: OutputId, key: &Key) {
+        self.outputs.pin(output, key, &mut self.network);
+    }
+
+    /// Undoes one [`Graph::pin`]. The key stays held until it is evicted.
+    pub fn unpin(&mut self, output: OutputId, key: &Key) {
+        self.outputs.unpin(output, key);
+    }
+
+    /// Whether `key` is held or watched, and waits for nothing.
+    pub fn is_complete(&self, output: OutputId, key: &Key) -> bool {
+        self.outputs.is_complete(output, key)
+    }
+
+    /// The pinned or watched keys that are complete now and, since the last call, have become so or
+    /// were already so when pinned.
+    pub fn take_completed(&mut self) -> Vec<(OutputId, Key)> {
+        self.outputs.take_completed()
+    }
+
+    /// What to ask the store. More may be waiting for room, so call it again after any reply.
+    pub fn take_upqueries(&mut self) -> Vec<Upquery> {
+        let at = self.position();
+        let mut upqueries = Vec::new();
+        while let Some((leaf, key)) = self.network.upqueries.dequeue() {
+            if self.network.is_running(leaf) {
+                let ask = |leaf: &mut Leaf, network: &mut Network| leaf.ask(&key, at, network);
+                upqueries.extend(self.network.with(leaf, ask));
+            }
+        }
+        upqueries
+    }
+
+    /// Answers an upquery with what was true at exactly its position, however long ago that was.
+    /// A second answer, or one for a key that has since been evicted, is ignored.
+    pub fn reply(&mut self, id: UpqueryId, found: Found) {
+        let Some((leaf, key)) = self.asker(id) else { return };
+        let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, found, network);
+        let update = self.network.with(leaf, fill);
+        self.network.send(leaf, &key, update, &mut self.outputs);
+        self.network.settle(&mut self.outputs);
+    }
+
+    /// Gives up on an upquery. If its key is still wanted it is asked again, at the position then.
+    pub fn retry(&mut self, id: UpqueryId) {
+        if let Some((leaf, key)) = self.asker(id) {
+            self.network.with(leaf, |leaf: &mut Leaf, network| leaf.ask_again(&key, network));
+        }
+    }
+
+    /// Closes an upquery, and finds the cell that still waits for it.
+    fn asker(&mut self, id: UpqueryId) -> Option<(NodeId, Key)> {
+        let (leaf, key) = self.network.upqueries.close(id)?;
+        let waits =
+            self.network.is_running(leaf) && self.network.get::<Leaf>(leaf).awaits(&key, id);
+        waits.then_some((leaf, key))
+    }
+
+    /// Evicts keys until [`Stats::bytes`] is at most `bytes`, or none that is left may go.
+    pub fn evict_to(&mut self, bytes: usize) {
+        self.evictions += self.outputs.evict_to(bytes, &mut self.network);
+    }
+
+    /// Holds `key` until [`Graph::unwatch`], and records its changes for [`Graph::take_delta`].
+    pub fn watch(&mut self, output: OutputId, key: &Key) {
+        self.outputs.watch(output, key, &mut self.network);
+    }
+
+    /// Stops watching `key`, if it is watched.
+    pub fn unwatch(&mut self, output: OutputId, key: &Key) {
+        self.outputs.unwatch(output, key, &mut self.network);
+    }
+
+    /// How a watched key has changed since the last call, or since it was empty. The deltas taken
+    /// add up to the key's query whenever the last was taken while [`Graph::is_complete`].
+    pub fn take_delta(&mut self, output: OutputId, key: &Key) -> Delta {
+        self.outputs.take_delta(output, key)
+    }
+
+    /// Adds a partition's delta to an exchange, as part of the next [`Graph::advance`].
+    pub fn feed(&mut self, exchange: usize, delta: Delta) {
+        self.fed.push((exchange, delta));
+    }
+
+    /// Its size and its counters. Takes constant time.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            bytes: self.network.weight() + self.outputs.weight(),
+            held_keys: self.outputs.held_keys(),
+            operators: self.network.len(),
+            evictions: self.evictions,
+            upqueries: self.network.upqueries.issued(),
+            upqueries_outstanding: self.network.upqueries.outstanding(),
+        }
+    }
+}
+
+/// A row with a value for every column, those added since it was written included.
+fn unpack(table: &Table, row: &PackedRow) -> Vec<Value> {
+    let mut values: Vec<_> = PackedRow::values_of(row.as_bytes()).collect();
+    values.extend(table.columns.iter().skip(values.len()).map(|column| column.missing.clone()));
+    values
+}

@@ -1,0 +1,304 @@
+//! Leaves: a key's rows of one table, as a selection boils them down.
+//!
+//! A new cell is a hole until the store has answered. From the position at which it asks, it keeps
+//! the changes to its key; the reply is true at that position, so reply and changes together are
+//! true now. This is the only place where anything from another position enters the graph.
+//!
+//! A leaf of the first `k` rows keeps a prefix a little longer than `k`. When deletes shorten the
+//! prefix below `k` and more rows may exist, it becomes a hole again: the next row is never guessed.
+
+use std::sync::Arc;
+
+use weir_plan::{Cut, Found, LeafKey, Lookup, Reduce, Selection, Target, total_order};
+use weir_types::{Key, Position, Result, Row, ShardId, Value};
+
+use super::aggregate::{Grouping, Groups};
+use super::top_k::Ranking;
+use super::unary::Fold;
+use crate::cell::{Cell, Cells, pick};
+use crate::delta::{Backlog, Delta, Update};
+use crate::map::{Bag, Weigh};
+use crate::network::{Inbox, Network, Node, NodeId, Port};
+use crate::upquery::{Upquery, UpqueryId};
+
+pub(crate) struct Leaf {
+    id: NodeId,
+    spec: weir_plan::Leaf,
+    /// What the store is asked, which for a prefix is more than is shown.
+    question: Arc<Selection>,
+    shape: Shape,
+    cells: Cells<State>,
+}
+
+#[derive(Default)]
+struct State {
+    held: Held,
+    /// Present from when an upquery is handed out until it is answered or given up.
+    asked: Option<Box<Asked>>,
+}
+
+struct Asked {
+    id: UpqueryId,
+    /// The changes since the position at which it was asked.
+    changes: Backlog,
+}
+
+/// How a leaf reduces its rows.
+enum Shape {
+    Rows,
+    Groups(Grouping),
+    Prefix { cut: Arc<Cut>, capacity: usize },
+}
+
+/// What it has reduced them to.
+#[derive(Default)]
+enum Held {
+    #[default]
+    Nothing,
+    Rows(Bag<Row>),
+    Groups(Groups),
+    Prefix(Box<Prefix>),
+}
+
+/// The first rows of a bag.
+struct Prefix {
+    rows: Ranking,
+    /// Whether the bag may have more.
+    truncated: bool,
+}
+
+impl Prefix {
+    fn update(
+        &mut self,
+        cut: &Arc<Cut>,
+        capacity: usize,
+        mut changes: Vec<(Row, i64)>,
+        out: &mut Delta,
+    ) {
+        if self.truncated {
+            let (last, copies) = self.rows.last().expect("a short prefix is asked for again");
+            changes.retain_mut(|(row, diff)| {
+                // Other copies of the last row may lie beyond the prefix.
+                if row == last {
+                    *diff = (*diff).max(-copies);
+                }
+                total_order(&cut.order, row, last).is_le()
+            });
+        }
+        self.rows.update(cut, changes, out);
+        self.truncated |= self.rows.len() > capacity;
+        self.rows.truncate(cut, capacity);
+    }
+}
+
+impl Shape {
+    /// What a reply comes to. Its rows and failures are added to `out`.
+    fn load(&self, found: Found, out: &mut Delta) -> Held {
+        out.errors.extend(found.errors);
+        let held = match self {
+            Shape::Rows => {
+                let mut rows = Bag::Empty;
+                found.rows.iter().for_each(|row| rows.add(row, 1));
+                Held::Rows(rows)
+            }
+            Shape::Groups(_) => {
+                let mut groups = Groups::Empty;
+                for group in found.groups {
+                    groups.update(&group.key(), |slot| *slot = Some(group));
+                }
+                Held::Groups(groups)
+            }
+            Shape::Prefix { cut, capacity } => {
+                let (mut rows, truncated) = (Ranking::default(), found.rows.len() >= *capacity);
+                let changes = found.rows.into_iter().map(|row| (row, 1)).collect();
+                rows.update(cut, changes, &mut Delta::default());
+                Held::Prefix(Box::new(Prefix { rows, truncated }))
+            }
+        };
+        out.add(self.result(&held));
+        held
+    }
+
+    fn result(&self, held: &Held) -> Delta {
+        let rows = match (self, held) {
+            (Shape::Groups(grouping), Held::Groups(groups)) => return grouping.result(groups),
+            (Shape::Prefix { cut, .. }, Held::Prefix(prefix)) => {
+                prefix.rows.kept(cut).0.into_iter().map(|row| (row, 1)).collect()
+            }
+            (_, Held::Rows(rows)) => rows.counts().collect(),
+            _ => Vec::new(),
+        };
+        Delta { rows, errors: Vec::new() }
+    }
+
+    /// Applies changes to the selected rows. The result has a hole if they leave too little known.
+    fn update(&self, held: &mut Held, changes: Delta) -> Update {
+        let mut out = Update::from(Delta { rows: Vec::new(), errors: changes.errors });
+        match (self, held) {
+            (Shape::Rows, Held::Rows(rows)) => {
+                changes.rows.iter().for_each(|(row, diff)| rows.add(row, *diff));
+                out.delta.rows = changes.rows;
+            }
+            (Shape::Groups(grouping), Held::Groups(groups)) => {
+                grouping.update(groups, changes.rows, &mut out.delta);
+            }
+            (Shape::Prefix { cut, capacity }, Held::Prefix(prefix)) => {
+                prefix.update(cut, *capacity, changes.rows, &mut out.delta);
+                let needed = cut.limit.unwrap_or(usize::MAX).max(1);
+                out.holes = i64::from(prefix.truncated && prefix.rows.len() < needed);
+            }
+            _ => unreachable!("a complete cell has its leaf's shape"),
+        }
+        out
+    }
+}
+
+impl Leaf {
+    pub fn new(id: NodeId, spec: weir_plan::Leaf) -> Leaf {
+        let mut question = spec.selection.clone();
+        let shape = match spec.selection.reduce.clone() {
+            Reduce::Rows => Shape::Rows,
+            Reduce::Aggregate { group, aggregates } => {
+                Shape::Groups(Grouping { group, aggregates })
+            }
+            Reduce::First { order, limit } => {
+                // Enough to spare that a run of deletes asks again only now and then.
+                let capacity = limit.saturating_add(limit / 2 + 4);
+                Arc::make_mut(&mut question).reduce =
+                    Reduce::First { order: order.clone(), limit: capacity };
+                let cut = Arc::new(Cut { order, limit: Some(limit), ..Cut::default() });
+                Shape::Prefix { cut, capacity }
+            }
+        };
+        Leaf { id, spec, question, shape, cells: Cells::Empty }
+    }
+
+    /// What a changed row of the table, whose key is `key`, means to this leaf, if anything.
+    pub fn select(&self, key: &Key, row: &[Value]) -> Option<Result<Row>> {
+        let cell = self.cells.get(key)?;
+        // An upquery that has yet to be handed out will see the change for itself.
+        let matters = cell.is_complete() || cell.state.asked.is_some();
+        matters.then(|| self.spec.selection.select(row).transpose())?
+    }
+
+    /// The upquery for `key`, unless it no longer needs one.
+    pub fn ask(&mut self, key: &Key, at: Position, network: &mut Network) -> Option<Upquery> {
+        self.cells.get(key).filter(|cell| !cell.is_complete() && cell.state.asked.is_none())?;
+        let id = network.upqueries.issue(self.id, key);
+        let asked = Some(Box::new(Asked { id, changes: Backlog::default() }));
+        self.cells.update(key, |cell| cell.state.asked = asked);
+
+        let target = match self.spec.by {
+            LeafKey::Columns(_) => Target::Key(pick(key, self.spec.index_order.iter().copied())),
+            LeafKey::Shard(_) => {
+                let shard = key.values()[0].as_int().and_then(|shard| shard.try_into().ok());
+                Target::Shard(ShardId(shard.expect("a partition is keyed by a shard's number")))
+            }
+        };
+        let lookup = Lookup { index: self.spec.index, target, selection: self.question.clone() };
+        Some(Upquery { id, at, lookup })
+    }
+
+    pub fn awaits(&self, key: &Key, id: UpqueryId) -> bool {
+        self.cells.get(key).and_then(|cell| cell.state.asked.as_ref()).is_some_and(|a| a.id == id)
+    }
+
+    pub fn ask_again(&mut self, key: &Key, network: &mut Network) {
+        self.cells.update(key, |cell| cell.state.asked = None);
+        network.upqueries.enqueue(self.id, key);
+    }
+
+    /// Replaces what a waiting cell has with the store's reply, rolled forward.
+    pub fn fill(&mut self, key: &Key, found: Found, network: &mut Network) -> Update {
+        let stale = self.contents(key, network);
+        let mut out = Update::default();
+        out.inherit(&stale, -1);
+        out.delta.rows = stale.delta.rows.into_iter().map(|(row, n)| (row, -n)).collect();
+        self.cells.update(key, |cell| {
+            let mut asked = cell.state.asked.take().expect("a cell that asked");
+            cell.state.held = self.shape.load(found, &mut out.delta);
+            out.add(self.shape.update(&mut cell.state.held, asked.changes.take()));
+            let out = cell.pass(out);
+            if !cell.is_complete() {
+                network.upqueries.enqueue(self.id, key);
+            }
+            out
+        })
+    }
+}
+
+impl Node for Leaf {
+    fn hold(&mut self, key: &Key, network: &mut Network) -> Update {
+        self.cells.update(key, |cell| {
+            if !cell.hold() {
+                return cell.contents(self.shape.result(&cell.state.held).rows);
+            }
+            network.routes.record(self.id, &self.spec, key, 1);
+            network.upqueries.enqueue(self.id, key);
+            cell.pass(Update { holes: 1, ..Update::default() })
+        })
+    }
+
+    fn release(&mut self, key: &Key, network: &mut Network) {
+        if self.cells.update(key, Cell::release) {
+            network.routes.record(self.id, &self.spec, key, -1);
+        }
+    }
+
+    fn contents(&self, key: &Key, _: &Network) -> Update {
+        let cell = self.cells.get(key).expect("a held key");
+        cell.contents(self.shape.result(&cell.state.held).rows)
+    }
+
+    fn wants(&self, _: Port, key: &Key) -> Option<bool> {
+        Some(self.cells.contains(key))
+    }
+
+    fn apply(&mut self, inbox: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
+        let apply = |(key, update): (Key, Update)| {
+            let out = self.cells.update(&key, |cell| {
+                if let Some(asked) = &mut cell.state.asked {
+                    asked.changes.add(update.delta);
+                    return Update::default();
+                }
+                let out = self.shape.update(&mut cell.state.held, update.delta);
+                cell.pass(out)
+            });
+            if out.holes > 0 {
+                network.upqueries.enqueue(self.id, &key);
+            }
+            (key, out)
+        };
+        inbox.input.into_iter().map(apply).collect()
+    }
+}
+
+impl Weigh for Leaf {
+    fn weight(&self) -> usize {
+        self.cells.weight()
+    }
+}
+
+impl Weigh for State {
+    fn weight(&self) -> usize {
+        let held = match &self.held {
+            Held::Nothing => 0,
+            Held::Rows(rows) => rows.weight(),
+            Held::Groups(groups) => groups.weight(),
+            Held::Prefix(prefix) => prefix.weight(),
+        };
+        held + self.asked.weight()
+    }
+}
+
+impl Weigh for Asked {
+    fn weight(&self) -> usize {
+        self.changes.weight()
+    }
+}
+
+impl Weigh for Prefix {
+    fn weight(&self) -> usize {
+        self.rows.weight()
+    }
+}

@@ -1,0 +1,333 @@
+//! The ends of the graph: answers ready to be served, and changes ready to be sent on.
+//!
+//! An answer is a shared, sorted slice. Changes to a long one wait in a backlog, and are merged in
+//! when it is next read or when they are many: no change sorts it again, and few copy it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use weir_expr::SortKey;
+use weir_plan::total_order;
+use weir_types::{Key, Position, Result, Row};
+
+use crate::cell::Cells;
+use crate::delta::{Backlog, Delta, Update};
+use crate::eviction::{Clock, MAX_CREDIT, Plea};
+use crate::map::{BLOCK_OVERHEAD, Weigh};
+use crate::network::{Network, NodeId};
+
+/// A backlog is merged as soon as it has an entry for each this many rows of the answer.
+const ROWS_PER_DEFERRED_CHANGE: usize = 8;
+
+/// Names an operator that was added to a graph. Never reused within it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OutputId(u32);
+
+/// What a key is, and over which positions that is known to be so.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The rows, in the reader's order with ties broken by the whole row; or why there are none.
+    pub rows: Result<Arc<[Row]>>,
+    /// The answer is true at this position.
+    pub since: Position,
+    /// And at every one up to this, the graph's own.
+    pub upto: Position,
+}
+
+/// A key held for reading.
+#[derive(Default)]
+struct Sorted {
+    rows: Arc<[Row]>,
+    rows_weight: usize,
+    backlog: Option<Box<Backlog>>,
+    since: Position,
+    pins: u32,
+    credit: u8,
+}
+
+impl Sorted {
+    fn add(&mut self, changes: Vec<(Row, i64)>, order: &[SortKey]) {
+        let waiting = changes.len() + self.backlog.as_ref().map_or(0, |backlog| backlog.len());
+        if waiting * ROWS_PER_DEFERRED_CHANGE >= self.rows.len() {
+            self.merge(changes, order);
+        } else {
+            self.backlog.get_or_insert_default().add(Delta { rows: changes, errors: Vec::new() });
+        }
+    }
+
+    /// Brings `rows` up to date with the backlog and with `changes`, which are consolidated.
+    fn merge(&mut self, mut changes: Vec<(Row, i64)>, order: &[SortKey]) {
+        if let Some(mut backlog) = self.backlog.take() {
+            backlog.add(Delta { rows: changes, errors: Vec::new() });
+            changes = backlog.take().rows;
+        }
+        changes.sort_unstable_by(|a, b| total_order(order, &a.0, &b.0));
+        let mut merged = Vec::with_capacity(self.rows.len() + changes.len());
+        let mut rest = &self.rows[..];
+        for (row, diff) in changes {
+            let before = rest.partition_point(|other| total_order(order, other, &row).is_lt());
+            merged.extend_from_slice(&rest[..before]);
+            rest = &rest[before..];
+            let copies = diff.unsigned_abs() as usize;
+            let weight = copies * (size_of::<Row>() + row.weight());
+            if diff > 0 {
+                self.rows_weight += weight;
+                merged.extend(std::iter::repeat_n(row, copies));
+            } else {
+                assert_eq!(rest.get(copies - 1), Some(&row), "a retracted row is there");
+                self.rows_weight -= copies * size_of::<Row>();
+                self.rows_weight -= rest[..copies].iter().map(Row::weight).sum::<usize>();
+                rest = &rest[copies..];
+            }
+        }
+        merged.extend_from_slice(rest);
+        self.rows = merged.into();
+    }
+}
+
+impl Weigh for Sorted {
+    fn weight(&self) -> usize {
+        2 * size_of::<usize>() + BLOCK_OVERHEAD + self.rows_weight + self.backlog.weight()
+    }
+}
+
+struct Output {
+    root: NodeId,
+    order: Vec<SortKey>,
+    answers: Cells<Sorted>,
+    watches: Cells<Backlog>,
+}
+
+impl Output {
+    /// Applies a change to a key's answer, and says whether that completed it for a waiting reader.
+    fn change_answer(&mut self, key: &Key, mut update: Update, position: Position) -> bool {
+        update.delta.consolidate();
+        self.answers.update(key, |cell| {
+            let mut update = cell.pass(update);
+            if !update.is_empty() {
+                cell.state.since = position;
+            }
+            if !update.delta.rows.is_empty() {
+                cell.state.add(update.take_rows(), &self.order);
+            }
+            update.holes < 0 && cell.state.pins > 0
+        })
+    }
+
+    /// Records a change to a watched key, and says whether that completed it.
+    fn change_watch(&mut self, key: &Key, update: Update) -> bool {
+        self.watches.update(key, |cell| {
+            let update = cell.pass(update);
+            cell.state.add(update.delta);
+            update.holes < 0
+        })
+    }
+
+    fn is_awaited(&self, key: &Key) -> bool {
+        self.watches.contains(key) || self.answers.get(key).is_some_and(|cell| cell.state.pins > 0)
+    }
+
+    fn is_complete(&self, key: &Key) -> bool {
+        let answer = self.answers.get(key).map(|cell| cell.is_complete());
+        answer.or_else(|| self.watches.get(key).map(|cell| cell.is_complete())).unwrap_or(false)
+    }
+}
+
+impl Weigh for Output {
+    fn weight(&self) -> usize {
+        self.answers.weight() + self.watches.weight()
+    }
+}
+
+/// Every output of a graph. Calls that name one that was removed do nothing.
+#[derive(Default)]
+pub(crate) struct Outputs {
+    outputs: Vec<Option<Box<Output>>>,
+    clock: Clock,
+    completed: BTreeSet<(OutputId, Key)>,
+    outputs_weight: usize,
+    /// The position that every complete key is true at.
+    pub position: Position,
+}
+
+impl Outputs {
+    pub fn next_id(&self) -> OutputId {
+        OutputId(self.outputs.len().try_into().expect("fewer than 2^32 outputs"))
+    }
+
+    pub fn add(&mut self, root: NodeId, order: Vec<SortKey>) {
+        let output = Output { root, order, answers: Cells::Empty, watches: Cells::Empty };
+        self.outputs.push(Some(Box::new(output)));
+    }
+
+    /// Lets go of all the output's keys, and gives the node that it read.
+    pub fn remove(&mut self, id: OutputId, network: &mut Network) -> Option<NodeId> {
+        let output = self.outputs[id.0 as usize].take()?;
+        self.outputs_weight -= output.weight();
+        self.clock.forget(id);
+        for key in output.answers.keys().chain(output.watches.keys()) {
+            network.release(output.root, key);
+        }
+        Some(output.root)
+    }
+
+    pub fn held_keys(&self) -> usize {
+        self.clock.len()
+    }
+
+    pub fn read(&mut self, id: OutputId, key: &Key) -> Option<Answer> {
+        let cell = self.outputs[id.0 as usize].as_mut()?.answers.get_mut(key)?;
+        if !cell.is_complete() {
+            return None;
+        }
+        if cell.state.backlog.is_some() {
+            self.change(id, |output| {
+                output.answers.update(key, |cell| cell.state.merge(Vec::new(), &output.order));
+            });
+            return self.read(id, key);
+        }
+        // The reads that waited for a fill are no sign that the key will be wanted again.
+        if cell.state.pins == 0 {
+            cell.state.credit = MAX_CREDIT.min(cell.state.credit + 1);
+        }
+        let rows = cell.error().map_or_else(|| Ok(cell.state.rows.clone()), |e| Err(e.clone()));
+        Some(Answer { rows, since: cell.state.since, upto: self.position })
+    }
+
+    pub fn pin(&mut self, id: OutputId, key: &Key, network: &mut Network) {
+        let position = self.position;
+        let is_new = self.change(id, |output| {
+            let is_new = !output.answers.contains(key);
+            output.answers.update(key, |cell| {
+                cell.state.pins += 1;
+                if is_new {
+                    cell.hold();
+                    cell.state.since = position;
+                }
+            });
+            if is_new {
+                output.change_answer(key, network.hold(output.root, key), position);
+            }
+            is_new
+        });
+        if is_new == Some(true) {
+            self.clock.admit(id, key);
+        }
+        self.announce_if_complete(id, key);
+    }
+
+    pub fn unpin(&mut self, id: OutputId, key: &Key) {
+        if let Some(output) = &mut self.outputs[id.0 as usize] {
+            let pins = &mut output.answers.get_mut(key).expect("a pinned key").state.pins;
+            *pins = pins.checked_sub(1).expect("a pinned key");
+        }
+    }
+
+    pub fn watch(&mut self, id: OutputId, key: &Key, network: &mut Network) {
+        self.change(id, |output| {
+            if !output.watches.contains(key) {
+                output.watches.update(key, |cell| cell.hold());
+                output.change_watch(key, network.hold(output.root, key));
+            }
+        });
+        self.announce_if_complete(id, key);
+    }
+
+    pub fn unwatch(&mut self, id: OutputId, key: &Key, network: &mut Network) {
+        self.change(id, |output| {
+            if output.watches.contains(key) {
+                output.watches.update(key, |cell| cell.release());
+                network.release(output.root, key);
+            }
+        });
+    }
+
+    pub fn take_delta(&mut self, id: OutputId, key: &Key) -> Delta {
+        let take = |output: &mut Output| output.watches.update(key, |cell| cell.state.take());
+        self.change(id, take).unwrap_or_default()
+    }
+
+    pub fn is_complete(&self, id: OutputId, key: &Key) -> bool {
+        self.get(id).is_some_and(|output| output.is_complete(key))
+    }
+
+    pub fn take_completed(&mut self) -> Vec<(OutputId, Key)> {
+        let completed = std::mem::take(&mut self.completed).into_iter();
+        let stands = |(id, key): &(OutputId, Key)| {
+            self.get(*id).is_some_and(|output| output.is_awaited(key) && output.is_complete(key))
+        };
+        completed.filter(stands).collect()
+    }
+
+    pub fn wants(&self, id: OutputId, key: &Key) -> bool {
+        self.get(id).is_some_and(|o| o.answers.contains(key) || o.watches.contains(key))
+    }
+
+    pub fn apply(&mut self, id: OutputId, key: &Key, update: Update) {
+        let position = self.position;
+        let completed = self.change(id, |output| {
+            match (output.answers.contains(key), output.watches.contains(key)) {
+                (true, false) => output.change_answer(key, update, position),
+                (false, _) => output.change_watch(key, update),
+                (true, true) => {
+                    output.change_answer(key, update.clone(), position);
+                    output.change_watch(key, update)
+                }
+            }
+        });
+        if completed == Some(true) {
+            self.completed.insert((id, key.clone()));
+        }
+    }
+
+    /// Evicts keys until all state weighs at most `bytes` or only pinned keys remain. Counts them.
+    pub fn evict_to(&mut self, bytes: usize, network: &mut Network) -> u64 {
+        let mut evicted = 0;
+        while self.weight() + network.weight() > bytes {
+            let Some((id, key)) = self.clock.victim(|id, key| {
+                let output = self.outputs[id.0 as usize].as_mut().expect("a queued output");
+                match &mut output.answers.get_mut(key).expect("a queued key").state {
+                    Sorted { pins: 1.., .. } => Plea::Pinned,
+                    Sorted { credit: 0, .. } => Plea::Idle,
+                    Sorted { credit, .. } => {
+                        *credit -= 1;
+                        Plea::Read
+                    }
+                }
+            }) else {
+                break;
+            };
+            self.change(id, |output| {
+                output.answers.update(&key, |cell| cell.release());
+                network.release(output.root, &key);
+            });
+            evicted += 1;
+        }
+        self.clock.end_sweep();
+        evicted
+    }
+
+    fn announce_if_complete(&mut self, id: OutputId, key: &Key) {
+        if self.is_complete(id, key) {
+            self.completed.insert((id, key.clone()));
+        }
+    }
+
+    fn get(&self, id: OutputId) -> Option<&Output> {
+        self.outputs[id.0 as usize].as_deref()
+    }
+
+    fn change<T>(&mut self, id: OutputId, change: impl FnOnce(&mut Output) -> T) -> Option<T> {
+        let output = self.outputs[id.0 as usize].as_mut()?;
+        let before = output.weight();
+        let result = change(output);
+        self.outputs_weight = self.outputs_weight + output.weight() - before;
+        Some(result)
+    }
+}
+
+impl Weigh for Outputs {
+    fn weight(&self) -> usize {
+        self.outputs_weight + self.clock.weight()
+    }
+}
