@@ -1,1 +1,26 @@
-//! One-off queries and writes over a snapshot.
+//! Runs plans once, over a snapshot: one-off queries, writes and transactions.
+//!
+//! A [`Transaction`] sees one [`Snapshot`] with its own writes laid over it, and records what it
+//! read, absence included. If none of that has changed when its changes reach the log, it is as if
+//! it had run there. Nothing here knows of sockets, the log or SQL text.
+
+mod budget;
+mod constraint;
+mod effects;
+mod memory;
+mod overlay;
+mod planner;
+mod reads;
+mod run;
+mod scope;
+mod snapshot;
+mod step;
+mod transaction;
+mod violation;
+mod write;
+
+pub use budget::Budget;
+pub use constraint::Constraint;
+pub use memory::MemorySnapshot;
+pub use snapshot::{Page, Snapshot};
+pub use transaction::{RowStream, Savepoint, Transaction, Written};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
 
-use crate::{Index, Reader, Sequence, Table, View};
+use crate::{ForeignKey, Index, Reader, Sequence, Table, View};
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
 const FIRST_ID: u32 = 16384;
@@ -200,6 +200,16 @@ impl Catalog {
         self.indexes_of(table)
             .iter()
             .find(|index| index.ready && index.columns.starts_with(columns))
+    }
+
+    /// Every foreign key, with the table that has it.
+    pub fn foreign_keys(&self) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
+        self.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
+    }
+
+    /// Every object, ready or not.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.values()
     }
 
     /// The reader with this id, and the view that it reads.

@@ -67,6 +67,11 @@ impl Column {
             dropped: false,
         }
     }
+
+    /// What holds its place once it is dropped. Old rows still read the same.
+    pub fn placeholder(&self) -> Column {
+        Column { missing: self.missing.clone(), dropped: true, ..Column::new("", self.ty.clone()) }
+    }
 }
 
 /// When an identity column generates its value.
@@ -134,6 +139,14 @@ pub struct Index {
     pub ready: bool,
     /// Whether Weir made it, for a view, rather than a user.
     pub implicit: bool,
+}
+
+impl Index {
+    /// Whether it starts with `columns`, in some order.
+    pub fn leads_with(&self, columns: &[usize]) -> bool {
+        let leading = self.columns.get(..columns.len());
+        leading.is_some_and(|leading| leading.iter().all(|column| columns.contains(column)))
+    }
 }
 
 /// A named query.

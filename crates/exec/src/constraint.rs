@@ -1,0 +1,164 @@
+//! Checking a new constraint against the rows that are older than it.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use weir_expr::{Aggregate, Comparison, Context, Expr};
+use weir_plan::{
+    Catalog, Check, Column, ForeignKey, Index, JoinKey, JoinKind, Lookup, Plan, Selection, Table,
+    Target,
+};
+use weir_types::{Key, Result, Row, ShardId, TableId, Value};
+
+use crate::planner::Planner;
+use crate::run::{self, pages};
+use crate::{Transaction, violation};
+
+/// Something that must be true of all the rows of a table.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Constraint {
+    /// This column has no NULL.
+    NotNull(TableId, usize),
+    /// No row fails the check.
+    Check(TableId, Check),
+    /// Every reference has its referent.
+    ForeignKey(TableId, ForeignKey),
+    /// No two rows share a key of this index.
+    Unique(Arc<Index>),
+}
+
+impl Constraint {
+    /// What `after` demands that `before` does not, whatever it is called.
+    pub fn added(before: &Catalog, after: &Catalog) -> Vec<Constraint> {
+        let mut added = Vec::new();
+        for table in after.tables() {
+            let old = before.table(table.id);
+            let was_not_null =
+                |c| old.and_then(|old| old.columns.get(c)).is_some_and(|c: &Column| c.not_null);
+            let columns =
+                (0..table.columns.len()).filter(|&c| table.columns[c].not_null && !was_not_null(c));
+            added.extend(columns.map(|column| Constraint::NotNull(table.id, column)));
+            let checks = table.checks.iter().filter(|new| {
+                old.iter().flat_map(|old| &old.checks).all(|old| old.expr != new.expr)
+            });
+            added.extend(checks.map(|check| Constraint::Check(table.id, check.clone())));
+            let keys = table.foreign_keys.iter().filter(|new| {
+                let mut old = old.iter().flat_map(|old| &old.foreign_keys);
+                old.all(|old| (&old.columns, old.references) != (&new.columns, new.references))
+            });
+            added.extend(keys.map(|key| Constraint::ForeignKey(table.id, key.clone())));
+        }
+        let unique =
+            after.indexes().filter(|index| index.unique && before.index(index.id).is_none());
+        added.extend(unique.cloned().map(Constraint::Unique));
+        added
+    }
+
+    /// The table whose rows it constrains.
+    pub fn table(&self) -> TableId {
+        match self {
+            Constraint::NotNull(table, _)
+            | Constraint::Check(table, _)
+            | Constraint::ForeignKey(table, _) => *table,
+            Constraint::Unique(index) => index.table,
+        }
+    }
+}
+
+impl Transaction {
+    /// Fails if any row breaks `constraint`. If the snapshot has a unique index, all of its rows must
+    /// be in it. `now` is the time that a check sees.
+    pub async fn verify(&self, constraint: &Constraint, now: i64) -> Result<()> {
+        let table = self.scope.table(constraint.table())?;
+        let rows = Plan::Table { id: table.id, width: table.columns.len() };
+        let complete =
+            |columns: &[usize]| Expr::and(columns.iter().map(|&c| !Expr::Column(c).is_null()));
+        let failure = match constraint {
+            Constraint::NotNull(_, column) => {
+                let offender = self.any(rows.filter(Expr::Column(*column).is_null()), now).await?;
+                offender.map(|_| violation::existing_null(table, *column))
+            }
+            Constraint::Check(_, check) => {
+                let offender = self.any(rows.filter(!check.expr.clone()), now).await?;
+                offender.map(|_| violation::existing_check(table, check))
+            }
+            Constraint::ForeignKey(_, key) => {
+                let index = self.scope.catalog.index(key.references).expect("it has a referent");
+                let parent = self.scope.table(index.table)?;
+                let pairs = key.columns.iter().zip(0..);
+                let on = pairs.map(|(&left, right)| JoinKey { left, right, null_safe: false });
+                let referents = Plan::Table { id: parent.id, width: parent.columns.len() };
+                let referents = referents.select(index.columns.iter().copied());
+                let orphans = rows.filter(complete(&key.columns)).join(
+                    JoinKind::Anti,
+                    referents,
+                    on.collect(),
+                    None,
+                );
+                self.any(orphans, now).await?.map(|row| violation::orphan(table, key, parent, &row))
+            }
+            Constraint::Unique(index) => {
+                let filter = complete(&index.columns);
+                let stored = self.scope.shared.stored.index(index.id).is_some();
+                let key = if stored && self.scope.is_pristine(table) {
+                    self.repeated_key(index, filter).await?
+                } else {
+                    let counted = rows
+                        .filter(filter)
+                        .aggregate(index.columns.clone(), vec![Aggregate::count_rows()]);
+                    let several = Expr::Column(index.columns.len())
+                        .compare(Comparison::Gt, Expr::literal(1_i64));
+                    self.any(counted.filter(several), now).await?
+                };
+                key.map(|key| {
+                    violation::existing_duplicate(table, index, &spread(table, index, &key))
+                })
+            }
+        };
+        failure.map_or(Ok(()), Err)
+    }
+
+    async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
+        let step = Planner::new(&self.scope, &Context::at(now), None).root(&plan)?;
+        let mut batches = run::run(&step, &self.scope, None);
+        while let Some(mut rows) = batches.try_next().await? {
+            if let Some(row) = rows.pop() {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Equal keys are neighbours in one shard of the index, so no memory is needed to find them.
+    async fn repeated_key(&self, index: &Index, filter: Expr) -> Result<Option<Row>> {
+        let snapshot = &*self.scope.shared.snapshot;
+        self.scope.shared.reads.lock().table(index.table);
+        let project = Some(index.columns.iter().copied().map(Expr::Column).collect());
+        let selection =
+            Arc::new(Selection { filter: Some(filter), project, ..Selection::default() });
+        for shard in (0..snapshot.shard_count()).map(ShardId) {
+            let lookup = Lookup {
+                index: index.id,
+                target: Target::Shard(shard),
+                selection: selection.clone(),
+            };
+            let (mut answers, mut previous) = (pages(snapshot, vec![lookup]), None);
+            while let Some(found) = answers.try_next().await? {
+                for row in found.rows {
+                    let key = Some(Key::of(row.iter()));
+                    if key == previous {
+                        return Ok(Some(row));
+                    }
+                    previous = key;
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A row of `table` with the values of `key` in the columns of `index`.
+fn spread(table: &Table, index: &Index, key: &Row) -> Row {
+    let place = |column| index.columns.iter().position(|&c| c == column);
+    (0..table.columns.len()).map(|c| place(c).map_or(Value::Null, |at| key[at].clone())).collect()
+}

@@ -1,0 +1,80 @@
+//! Random numbers and sequence values.
+//!
+//! An expression cannot wait, but a sequence may have to ask the log. So whoever is about to
+//! evaluate expressions over some rows first stocks every value that they could draw.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use weir_expr::{Context, Effects, Expr};
+use weir_plan::Sequence;
+use weir_types::{Error, Result, SequenceId, SqlState};
+
+use crate::scope::Scope;
+
+/// Draws that are reserved but not yet used.
+#[derive(Default)]
+pub(crate) struct Stock {
+    draws: BTreeMap<SequenceId, VecDeque<u64>>,
+    /// How often each sequence that the transaction itself created has been drawn from.
+    pub private: BTreeMap<SequenceId, u64>,
+}
+
+impl Scope {
+    /// The context for expressions whose parameters have been written in.
+    pub fn context(&self) -> Context<'_> {
+        Context { effects: Some(self), ..Context::default() }
+    }
+
+    /// Makes sure that `exprs` can be evaluated for this many `rows`.
+    pub async fn stock(&self, exprs: &[Expr], rows: usize) -> Result<()> {
+        let mut wanted: BTreeMap<SequenceId, usize> = BTreeMap::new();
+        for expr in exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))) {
+            expr.visit(&mut |node| match node {
+                Expr::NextValue(id) if self.shared.stored.sequence(*id).is_some() => {
+                    *wanted.entry(*id).or_default() += rows;
+                }
+                _ => {}
+            });
+        }
+        for (id, count) in wanted {
+            let held = self.shared.stock.lock().draws.get(&id).map_or(0, VecDeque::len);
+            if count > held {
+                let draws = self.shared.snapshot.draw(id, count - held).await?;
+                self.shared.stock.lock().draws.entry(id).or_default().extend(draws);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Effects for Scope {
+    fn random(&self) -> u64 {
+        self.shared.snapshot.random()
+    }
+
+    fn next_value(&self, id: SequenceId) -> Result<i64> {
+        let sequence = self.catalog.sequence(id).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")
+        })?;
+        let mut stock = self.shared.stock.lock();
+        let draw = if self.shared.stored.sequence(id).is_some() {
+            let draw = stock.draws.get_mut(&id).and_then(VecDeque::pop_front);
+            draw.ok_or_else(|| Error::unsupported("nextval in this part of a statement"))?
+        } else {
+            let count = stock.private.entry(id).or_default();
+            *count += 1;
+            *count - 1
+        };
+        value_of(sequence, draw)
+    }
+}
+
+fn value_of(sequence: &Sequence, draw: u64) -> Result<i64> {
+    let Sequence { name, start, increment, min, max, .. } = sequence;
+    let value = i128::from(*start) + i128::from(*increment) * i128::from(draw);
+    i64::try_from(value).ok().filter(|value| (min..=max).contains(&value)).ok_or_else(|| {
+        let (end, limit) = if *increment > 0 { ("maximum", max) } else { ("minimum", min) };
+        let message = format!("nextval: reached {end} value of sequence \"{name}\" ({limit})");
+        Error::new(SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED, message)
+    })
+}

@@ -1,0 +1,119 @@
+//! A transaction's own writes, indexed as its tables are.
+//!
+//! However often a primary key is written, the overlay keeps one version of it: the row that the
+//! snapshot has, and the row that the transaction would leave.
+
+use std::collections::BTreeMap;
+
+use weir_plan::{Catalog, Column, Index};
+use weir_types::{Change, IndexId, Key, PackedRow, Row, TableId};
+
+/// A primary key of a table.
+pub(crate) type RowId = (TableId, Key);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Version {
+    pub before: Option<Row>,
+    pub after: Option<Row>,
+}
+
+impl Version {
+    /// Gives both rows a value for each of `columns`, and no others.
+    pub fn fit(&mut self, columns: &[Column]) {
+        self.before.iter_mut().chain(&mut self.after).for_each(|row| fit(row, columns));
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Overlay {
+    versions: BTreeMap<RowId, Version>,
+    /// The `after` rows, under each secondary index's key followed by their primary key.
+    secondary: BTreeMap<(IndexId, Key), Row>,
+}
+
+impl Overlay {
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty()
+    }
+
+    pub fn touches(&self, table: TableId) -> bool {
+        self.versions.range((table, Key::EMPTY)..).next().is_some_and(|((id, _), _)| *id == table)
+    }
+
+    pub fn get(&self, id: &RowId) -> Option<&Version> {
+        self.versions.get(id)
+    }
+
+    /// Whether the snapshot's `row` has been replaced or deleted.
+    pub fn hides(&self, primary: &Index, row: &Row) -> bool {
+        self.versions.contains_key(&(primary.table, row.key(&primary.columns)))
+    }
+
+    /// The written rows whose key in `index` starts with `prefix`.
+    pub fn rows(&self, catalog: &Catalog, index: &Index, prefix: &Key) -> Vec<Row> {
+        let within = |key: &Key| key.as_bytes().starts_with(prefix.as_bytes());
+        if catalog.table(index.table).is_some_and(|table| table.primary == index.id) {
+            let versions = self.versions.range((index.table, prefix.clone())..);
+            let versions = versions.take_while(|((id, key), _)| *id == index.table && within(key));
+            versions.filter_map(|(_, version)| version.after.clone()).collect()
+        } else {
+            let entries = self.secondary.range((index.id, prefix.clone())..);
+            let entries = entries.take_while(|((id, key), _)| *id == index.id && within(key));
+            entries.map(|(_, row)| row.clone()).collect()
+        }
+    }
+
+    /// Sets or forgets the version of a row, and returns the one that it had.
+    pub fn set(&mut self, catalog: &Catalog, id: RowId, new: Option<Version>) -> Option<Version> {
+        let old = self.versions.remove(&id);
+        let primary = catalog.table(id.0).map(|table| table.primary);
+        for index in catalog.indexes_of(id.0).iter().filter(|index| Some(index.id) != primary) {
+            let entry = |row: &Row| {
+                let mut key = row.key(&index.columns);
+                key.extend(&id.1);
+                (index.id, key)
+            };
+            if let Some(Version { after: Some(row), .. }) = &old {
+                self.secondary.remove(&entry(row));
+            }
+            if let Some(Version { after: Some(row), .. }) = &new {
+                self.secondary.insert(entry(row), row.clone());
+            }
+        }
+        self.versions.extend(new.map(|version| (id, version)));
+        old
+    }
+
+    /// Follows a change to the tables' columns and indexes.
+    pub fn adapt(&mut self, catalog: &Catalog) {
+        for (id, mut version) in std::mem::take(self).versions {
+            if let Some(table) = catalog.table(id.0) {
+                version.fit(&table.columns);
+            }
+            self.set(catalog, id, Some(version));
+        }
+    }
+
+    /// The net change to each row of the tables that still exist.
+    pub fn changes(&self, catalog: &Catalog) -> Vec<Change> {
+        let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
+        let changed = self.versions.iter().filter(|((table, _), version)| {
+            version.before != version.after && catalog.table(*table).is_some()
+        });
+        let change = |(&(table, _), version): (&RowId, &Version)| Change {
+            table,
+            before: pack(&version.before),
+            after: pack(&version.after),
+        };
+        changed.map(change).collect()
+    }
+}
+
+/// Gives `row` a value for each of `columns`, and no others.
+pub(crate) fn fit(row: &mut Row, columns: &[Column]) {
+    if row.len() != columns.len() {
+        let value =
+            |(number, column): (usize, &Column)| row.get(number).unwrap_or(&column.missing).clone();
+        *row = columns.iter().enumerate().map(value).collect();
+    }
+}

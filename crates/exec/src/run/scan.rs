@@ -1,0 +1,149 @@
+//! Reading an index: by keys in batches, or whole in pages, with the transaction's writes laid over.
+//!
+//! A read is recorded before it is made, and rows come in an order that depends only on the data.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{ready, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use weir_plan::{Found, Lookup, Reduce, Selection, Target};
+use weir_types::{Key, Result, Row, ShardId};
+
+use super::{BATCH_ROWS, Probe, breathe};
+use crate::Snapshot;
+use crate::overlay::fit;
+use crate::scope::Scope;
+use crate::step::{Scan, Wanted};
+
+/// The most pages on their way at once.
+const MAX_PAGES: usize = 8;
+/// The most keys asked for at once, if each may have many rows.
+const MAX_OPEN_KEYS: usize = 128;
+
+type Answers<'a> = BoxStream<'a, Result<Found>>;
+
+pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answers<'a> {
+    let keys = keys(&scan.key, probe);
+    if let Some(selection) = &scan.selection {
+        return stored(scan, scope, keys, selection);
+    }
+    let columns = &scan.table.columns[..scan.width];
+    let fitted = move |mut rows: Vec<Row>| {
+        rows.iter_mut().for_each(|row| fit(row, columns));
+        Found { rows, ..Found::default() }
+    };
+    let own = keys.iter().flat_map(|key| scope.overlay.rows(&scope.catalog, &scan.index, key));
+    let own = stream::once(ready(Ok(fitted(own.collect()))));
+    if !scope.is_stored(scan.table.id) {
+        return own.boxed();
+    }
+    let primary = scope.catalog.primary_key(&scan.table);
+    let surviving = move |Found { mut rows, .. }| {
+        rows.retain(|row| !scope.overlay.hides(primary, row));
+        fitted(rows)
+    };
+    stored(scan, scope, keys, &Arc::default()).map_ok(surviving).chain(own).boxed()
+}
+
+/// Each distinct combination of the wanted values. With no parts, that is the empty key.
+fn keys(parts: &[Wanted], probe: &Probe) -> Vec<Key> {
+    let combine = |row: &[_]| {
+        let mut keys = vec![Key::EMPTY];
+        for part in parts {
+            let values = match part {
+                Wanted::Values(values) => values,
+                Wanted::Probe(column) => &row[*column..=*column],
+            };
+            if let [only] = values {
+                keys.iter_mut().for_each(|key| key.push(only));
+                continue;
+            }
+            let longer = itertools::iproduct!(keys, values).map(|(mut key, value)| {
+                key.push(value);
+                key
+            });
+            keys = longer.collect();
+        }
+        keys
+    };
+    let mut keys = match probe {
+        Some(rows) if parts.iter().any(|part| matches!(part, Wanted::Probe(_))) => {
+            rows.iter().flat_map(|row| combine(row)).collect()
+        }
+        _ => combine(&[]),
+    };
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+fn stored<'a>(
+    scan: &Scan,
+    scope: &'a Scope,
+    keys: Vec<Key>,
+    selection: &Arc<Selection>,
+) -> Answers<'a> {
+    let snapshot = &*scope.shared.snapshot;
+    let lookup = |target| Lookup { index: scan.index.id, target, selection: selection.clone() };
+    if scan.key.is_empty() {
+        scope.shared.reads.lock().table(scan.table.id);
+        let shards = (0..snapshot.shard_count()).map(|shard| Target::Shard(ShardId(shard)));
+        return pages(snapshot, shards.map(lookup).collect());
+    }
+    scope.shared.reads.lock().keys(&scan.index, &keys);
+    let lookups: Vec<Lookup> = keys.into_iter().map(Target::Key).map(lookup).collect();
+    let single = scan.index.unique && scan.key.len() == scan.index.columns.len();
+    if !single && selection.reduce == Reduce::Rows && lookups.len() <= MAX_PAGES {
+        return pages(snapshot, lookups);
+    }
+    let at_once = if single { BATCH_ROWS } else { MAX_OPEN_KEYS };
+    let next = move |mut lookups: std::vec::IntoIter<Lookup>| async move {
+        let batch: Vec<Lookup> = lookups.by_ref().take(at_once).collect();
+        if batch.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some((concatenate(snapshot.lookup(batch).await?).await?, lookups)))
+    };
+    stream::try_unfold(lookups.into_iter(), next).boxed()
+}
+
+/// Every page of each lookup. A lookup's pages come in order. The number in flight starts small and
+/// doubles, so that a reader who wants few rows fetches few.
+pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>) -> Answers<'_> {
+    let unread: VecDeque<(Lookup, Option<Bytes>)> =
+        lookups.into_iter().map(|l| (l, None)).collect();
+    stream::try_unfold((unread, 2), move |(mut unread, at_once)| async move {
+        if unread.is_empty() {
+            return Ok(None);
+        }
+        let round: Vec<_> = unread.drain(..at_once.min(unread.len())).collect();
+        let asked =
+            round.iter().map(|(lookup, resume)| snapshot.page(lookup.clone(), resume.clone()));
+        let pages = try_join_all(asked).await?;
+        let mut found = Vec::new();
+        for ((lookup, _), page) in round.into_iter().zip(pages) {
+            if page.resume.is_some() {
+                unread.push_front((lookup, page.resume));
+            }
+            found.push(page.found);
+        }
+        Ok(Some((concatenate(found).await?, (unread, MAX_PAGES.min(2 * at_once)))))
+    })
+    .boxed()
+}
+
+/// The rows and the unmerged groups of all the answers, unless an expression failed for any row.
+async fn concatenate(answers: Vec<Found>) -> Result<Found> {
+    let mut answers = answers.into_iter();
+    let mut all = answers.next().unwrap_or_default();
+    for found in answers {
+        all.rows.extend(found.rows);
+        all.groups.extend(found.groups);
+        all.errors.extend(found.errors);
+    }
+    breathe(all.rows.len() + all.groups.len()).await;
+    all.errors.pop().map_or(Ok(all), |(error, _)| Err(error))
+}

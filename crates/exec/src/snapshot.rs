@@ -1,0 +1,34 @@
+//! All that the executor needs from the rest of the system.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_plan::{Found, Lookup};
+use weir_types::{Result, SequenceId};
+
+/// The database at one position, and the two sources of values that belong to no position.
+#[async_trait]
+pub trait Snapshot: Send + Sync {
+    /// How many shards each index has.
+    fn shard_count(&self) -> u16;
+
+    /// The whole answer to each lookup, in order.
+    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>>;
+
+    /// The answer for a bounded stretch of a lookup's rows, taken in the index's order.
+    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page>;
+
+    /// `count` draws of a sequence, numbered from zero, that nobody else ever gets.
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>>;
+
+    /// Sixty-four random bits.
+    fn random(&self) -> u64;
+}
+
+/// Part of the answer to a lookup.
+#[derive(Debug)]
+pub struct Page {
+    /// The answer for this stretch.
+    pub found: Found,
+    /// Where the next stretch begins, unless this was the last.
+    pub resume: Option<Bytes>,
+}

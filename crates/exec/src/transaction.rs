@@ -1,0 +1,166 @@
+//! A transaction: statements over one snapshot, and what they add up to.
+//!
+//! A statement sees the writes of those before it and none of its own. One that fails leaves the
+//! writes as they were, but what it read stays recorded, because its error was an observation too.
+
+use std::sync::Arc;
+
+use futures::channel::mpsc;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
+use weir_expr::Context;
+use weir_plan::{Catalog, Query, Read};
+use weir_types::{Change, Result, Row, SequenceId};
+
+use crate::budget::Lease;
+use crate::overlay::{RowId, Version};
+use crate::planner::Planner;
+use crate::run;
+use crate::scope::{Scope, Shared};
+use crate::{Budget, Snapshot};
+
+/// A query's rows, in batches that are never empty. It ends after an error.
+pub type RowStream = BoxStream<'static, Result<Vec<Row>>>;
+
+/// What a write statement did.
+#[derive(Debug, Default)]
+pub struct Written {
+    /// How many rows it affected, not counting what foreign keys did on its behalf.
+    pub count: u64,
+    /// The rows of its `RETURNING`.
+    pub rows: Vec<Row>,
+}
+
+/// A point to roll back to. Releasing one is forgetting it.
+#[derive(Clone, Debug)]
+pub struct Savepoint {
+    writes: usize,
+    catalog: Arc<Catalog>,
+}
+
+/// Reads and writes that take effect together or not at all.
+pub struct Transaction {
+    pub(crate) scope: Scope,
+    /// Each version that a write replaced, oldest first.
+    undo: Vec<(RowId, Option<Version>)>,
+    lease: Lease,
+}
+
+impl Transaction {
+    /// Begins on `snapshot`, whose catalog is `catalog`.
+    pub fn new(snapshot: Arc<dyn Snapshot>, catalog: Arc<Catalog>, budget: Budget) -> Transaction {
+        let lease = budget.lease();
+        let (reads, stock) = Default::default();
+        let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
+        let scope = Scope { shared, catalog, overlay: Arc::default() };
+        Transaction { scope, undo: Vec::new(), lease }
+    }
+
+    /// The visible columns of a query, in order. Its views must have been inlined. Of `context`, here
+    /// and everywhere, only the parameters and the time are used.
+    ///
+    /// The stream does not see later writes. What it reads is recorded as it goes.
+    pub fn query(&self, query: &Query, context: &Context) -> Result<RowStream> {
+        self.stream(query, context, None)
+    }
+
+    /// Like [`query`](Self::query), where the view that the query reads has these `rows`.
+    pub fn query_over(
+        &self,
+        query: &Query,
+        context: &Context,
+        rows: Arc<[Row]>,
+    ) -> Result<RowStream> {
+        self.stream(query, context, Some(rows))
+    }
+
+    fn stream(
+        &self,
+        query: &Query,
+        context: &Context,
+        view: Option<Arc<[Row]>>,
+    ) -> Result<RowStream> {
+        let step = Planner::new(&self.scope, context, view).root(&query.plan)?;
+        let (scope, order, width) = (self.scope.clone(), query.order.clone(), query.columns.len());
+        let visible = move |row: Row| if row.len() == width { row } else { row[..width].into() };
+        // The steps' streams borrow from the plan, so a future owns both and hands batches over.
+        let (mut sender, receiver) = mpsc::channel(0);
+        let produce = async move {
+            let mut batches = run::run(&step, &scope, None);
+            if !order.is_empty() {
+                batches = run::sorted(batches, &order, &scope);
+            }
+            while let Some(batch) = batches.next().await {
+                let failed = batch.is_err();
+                if !batch.as_ref().is_ok_and(Vec::is_empty) && sender.send(batch).await.is_err()
+                    || failed
+                {
+                    break;
+                }
+            }
+        };
+        let producer = produce.into_stream().filter_map(|()| std::future::ready(None));
+        let batches = stream::select(producer, receiver);
+        Ok(batches.map_ok(move |rows| rows.into_iter().map(visible).collect()).boxed())
+    }
+
+    /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
+    pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
+        if !Arc::ptr_eq(&catalog, &self.scope.catalog) {
+            Arc::make_mut(&mut self.scope.overlay).adapt(&catalog);
+            self.scope.catalog = catalog;
+        }
+    }
+
+    /// The present writes and catalog.
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint { writes: self.undo.len(), catalog: self.scope.catalog.clone() }
+    }
+
+    /// Goes back to `savepoint`, which stays valid, as later ones do not.
+    pub fn roll_back(&mut self, savepoint: &Savepoint) {
+        self.set_catalog(savepoint.catalog.clone());
+        let Scope { catalog, overlay, .. } = &mut self.scope;
+        for (id, mut version) in self.undo.drain(savepoint.writes..).rev() {
+            if let (Some(version), Some(table)) = (&mut version, catalog.table(id.0)) {
+                version.fit(&table.columns);
+            }
+            Arc::make_mut(overlay).set(catalog, id, version);
+        }
+    }
+
+    /// Whether any row has been written.
+    pub fn has_writes(&self) -> bool {
+        !self.scope.overlay.is_empty()
+    }
+
+    /// How many draws were made from each sequence that the transaction itself created.
+    pub fn private_draws(&self) -> Vec<(SequenceId, u64)> {
+        let stock = self.scope.shared.stock.lock();
+        let draws = stock.private.iter().map(|(&id, &count)| (id, count));
+        draws.filter(|&(id, _)| self.scope.catalog.sequence(id).is_some()).collect()
+    }
+
+    /// What must be unchanged since the snapshot, and the net change to each row.
+    pub fn finish(self) -> (Vec<Read>, Vec<Change>) {
+        (self.scope.shared.reads.lock().take(), self.scope.overlay.changes(&self.scope.catalog))
+    }
+
+    /// Makes `after` the row with this primary key, which is now `current`.
+    pub(crate) fn put(
+        &mut self,
+        id: RowId,
+        current: Option<&Row>,
+        after: Option<Row>,
+    ) -> Result<()> {
+        let Scope { catalog, overlay, .. } = &mut self.scope;
+        let entries = catalog.indexes_of(id.0).len() + 2;
+        let rows = current.into_iter().chain(&after).map(Row::heap_size).sum::<usize>();
+        self.lease.grow(entries * (size_of::<(RowId, Version)>() + id.1.heap_size()) + rows)?;
+        let before = overlay.get(&id).map_or(current, |version| version.before.as_ref()).cloned();
+        let replaced =
+            Arc::make_mut(overlay).set(catalog, id.clone(), Some(Version { before, after }));
+        self.undo.push((id, replaced));
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! Foreign keys. When a statement ends, every reference has its referent.
+//!
+//! Both sides read what they rely on, the referent's presence or the referrers' absence, so of two
+//! transactions that would leave an orphan between them, the log refuses one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use weir_expr::Expr;
+use weir_plan::{ForeignKey, Index, JoinKey, JoinKind, Plan, ReferentialAction, Table, Top};
+use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
+
+use super::writer::{Edit, Writer};
+use crate::violation;
+
+/// Rounds of actions before a statement is taken to be going round in circles.
+const MAX_ROUNDS: usize = 100_000;
+
+/// A foreign key, with both of its ends.
+struct Reference {
+    child: Arc<Table>,
+    key: ForeignKey,
+    parent: Arc<Table>,
+    index: Arc<Index>,
+}
+
+/// Keys that rows of a parent have given up: each with its old row, and its new one if it has one.
+type Lost = HashMap<Key, (Row, Option<Row>)>;
+
+impl Writer<'_> {
+    /// Checks the references that stored `edits` make, and acts on those that they break.
+    pub async fn settle(&mut self, table: &Arc<Table>, edits: &[Edit]) -> Result<()> {
+        let (mut broken, mut unresolved) = (VecDeque::new(), Vec::new());
+        self.check_referents(table, edits)?;
+        broken.extend(self.broken_by(table, edits));
+        for _ in 0..MAX_ROUNDS {
+            let Some((reference, lost)) = broken.pop_front() else {
+                return self.check_unreferenced(unresolved).await;
+            };
+            let (edits, left) = self.actions(&reference, &lost).await?;
+            let edits = self.store(&reference.child, edits).await?;
+            self.check_referents(&reference.child, &edits)?;
+            broken.extend(self.broken_by(&reference.child, &edits));
+            if left {
+                unresolved.push((reference, lost));
+            }
+        }
+        Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "foreign key actions cascade too deeply"))
+    }
+
+    fn check_referents(&self, table: &Table, edits: &[Edit]) -> Result<()> {
+        let scope = &self.transaction.scope;
+        for key in &table.foreign_keys {
+            let index = scope.catalog.index(key.references).expect("a foreign key has a referent");
+            for edit in edits {
+                if let (Some(wanted), Some(row)) = (edit.gains(&key.columns), &edit.new)
+                    && self.holder(index, &wanted).is_none()
+                {
+                    return Err(violation::orphan(table, key, scope.table(index.table)?, row));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn broken_by(&self, parent: &Arc<Table>, edits: &[Edit]) -> Vec<(Reference, Lost)> {
+        let catalog = &self.transaction.scope.catalog;
+        let mut broken = Vec::new();
+        for index in catalog.indexes_of(parent.id).iter().filter(|index| index.unique) {
+            let loss = |e: &Edit| Some((e.loses(&index.columns)?, (e.old.clone()?, e.new.clone())));
+            if edits.iter().all(|edit| edit.loses(&index.columns).is_none()) {
+                continue;
+            }
+            for (child, key) in catalog.foreign_keys().filter(|(_, key)| key.references == index.id)
+            {
+                let (child, key) = (child.clone(), key.clone());
+                let reference =
+                    Reference { child, key, parent: parent.clone(), index: index.clone() };
+                broken.push((reference, edits.iter().filter_map(loss).collect()));
+            }
+        }
+        broken
+    }
+
+    /// The edits that the foreign key calls for, and whether they may leave any referrer as it is.
+    async fn actions(&mut self, reference: &Reference, lost: &Lost) -> Result<(Vec<Edit>, bool)> {
+        let Reference { child, key, parent, index } = reference;
+        let waits = |action| action == ReferentialAction::NoAction;
+        if waits(key.on_delete) && waits(key.on_update) {
+            return Ok((Vec::new(), true));
+        }
+        let (mut edits, mut left) = (Vec::new(), false);
+        for row in self.read(&referrers(reference, lost)).await? {
+            let (old, new) = &lost[&row.key(&key.columns)];
+            let values = match (if new.is_some() { key.on_update } else { key.on_delete }, new) {
+                (ReferentialAction::NoAction, _) => {
+                    left = true;
+                    continue;
+                }
+                (ReferentialAction::Restrict, _) => return Err(still_referenced(reference, old)),
+                (ReferentialAction::Cascade, None) => {
+                    edits.push(Edit::delete(row));
+                    continue;
+                }
+                (ReferentialAction::Cascade, Some(new)) => {
+                    // The child's column may be narrower, which reading the text back checks.
+                    let assign = |(&from, &to): (&usize, &usize)| match &new[from] {
+                        Value::Null => Ok(Value::Null),
+                        value => {
+                            let text = value.to_text(&parent.columns[from].ty);
+                            Value::parse_text(&child.columns[to].ty, &text)
+                        }
+                    };
+                    index.columns.iter().zip(&key.columns).map(assign).collect::<Result<_>>()?
+                }
+                (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
+                (ReferentialAction::SetDefault, _) => {
+                    left = true;
+                    let default =
+                        |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
+                    let defaults: Vec<Expr> = key.columns.iter().map(default).collect();
+                    self.compute(&defaults, &[Row::default()]).await?.remove(0)
+                }
+            };
+            let mut changed = row.to_vec();
+            key.columns
+                .iter()
+                .zip(values.iter())
+                .for_each(|(&c, value)| changed[c] = value.clone());
+            edits.push(Edit::new(child, Some(row), changed.into()));
+        }
+        Ok((edits, left))
+    }
+
+    /// A key may still be referred to if some other row has taken it meanwhile.
+    async fn check_unreferenced(&mut self, unresolved: Vec<(Reference, Lost)>) -> Result<()> {
+        for (reference, mut lost) in unresolved {
+            let scope = &self.transaction.scope;
+            lost.retain(|key, _| {
+                scope.overlay.rows(&scope.catalog, &reference.index, key).is_empty()
+            });
+            let first = Top { limit: Some(Expr::literal(1_i64)), ..Default::default() };
+            if let Some(row) = self.read(&referrers(&reference, &lost).top_k(first)).await?.first()
+            {
+                return Err(still_referenced(
+                    &reference,
+                    &lost[&row.key(&reference.key.columns)].0,
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The rows of the child that refer to a `lost` key.
+fn referrers(Reference { child, key, index, .. }: &Reference, lost: &Lost) -> Plan {
+    let literals = |(old, _): &(Row, _)| {
+        index.columns.iter().map(|&c| Expr::Literal(old[c].clone())).collect()
+    };
+    let keys =
+        Plan::Constant { rows: lost.values().map(literals).collect(), width: key.columns.len() };
+    let on = key.columns.iter().enumerate();
+    let on = on.map(|(right, &left)| JoinKey { left, right, null_safe: false }).collect();
+    let rows = Plan::Table { id: child.id, width: child.columns.len() };
+    rows.join(JoinKind::Semi, keys, on, None)
+}
+
+fn still_referenced(Reference { child, key, parent, index }: &Reference, row: &Row) -> Error {
+    violation::still_referenced((parent, index), (child, key), row)
+}

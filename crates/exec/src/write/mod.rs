@@ -1,0 +1,164 @@
+//! Write statements. Each reads all of its source, and only then changes rows.
+
+mod foreign;
+mod writer;
+
+use std::sync::Arc;
+
+use weir_expr::{Context, Expr};
+use weir_plan::{
+    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
+};
+use weir_types::{HashSet, Result, Row, TableId};
+
+use self::writer::{Edit, Writer};
+use crate::planner::Planner;
+use crate::run::{self, evaluate};
+use crate::{Transaction, Written, violation};
+
+impl Transaction {
+    /// Runs an `INSERT`.
+    pub async fn insert(&mut self, insert: &Insert, context: &Context<'_>) -> Result<Written> {
+        let mut writer = Writer::new(self, context);
+        let table = writer.table(insert.table)?;
+        let rows = writer.read(&insert.source).await?;
+        let proposed: Vec<Edit> =
+            rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
+        let edits = match &insert.on_conflict {
+            Some(on_conflict) => writer.upsert(&table, proposed, on_conflict).await?,
+            None => writer.store(&table, proposed).await?,
+        };
+        writer.settle(&table, &edits).await?;
+        let rows = edits.into_iter().filter_map(|edit| edit.new).collect();
+        writer.conclude(rows, insert.returning.as_ref()).await
+    }
+
+    /// Adds one batch of a `COPY`, given each line's fields.
+    pub async fn copy(
+        &mut self,
+        copy: &CopyIn,
+        lines: &[Row],
+        context: &Context<'_>,
+    ) -> Result<Written> {
+        let mut writer = Writer::new(self, context);
+        let table = writer.table(copy.table)?;
+        let rows = writer.compute(&copy.row, lines).await?;
+        writer
+            .apply(&table, rows.into_iter().map(|row| Edit::new(&table, None, row)).collect())
+            .await?;
+        Ok(writer.keep(Written { count: lines.len() as u64, rows: Vec::new() }))
+    }
+
+    /// Runs an `UPDATE`.
+    pub async fn update(&mut self, update: &Update, context: &Context<'_>) -> Result<Written> {
+        let mut writer = Writer::new(self, context);
+        let table = writer.table(update.table)?;
+        let (rows, width) = (writer.targets(&table, &update.source).await?, table.columns.len());
+        let edit =
+            |row: &Row| Edit::new(&table, Some(row[..width].into()), row[width..][..width].into());
+        writer.apply(&table, rows.iter().map(edit).collect()).await?;
+        writer.conclude(rows, update.returning.as_ref()).await
+    }
+
+    /// Runs a `DELETE`.
+    pub async fn delete(&mut self, delete: &Delete, context: &Context<'_>) -> Result<Written> {
+        let mut writer = Writer::new(self, context);
+        let table = writer.table(delete.table)?;
+        let (rows, width) = (writer.targets(&table, &delete.source).await?, table.columns.len());
+        let old = |row: &Row| if row.len() == width { row.clone() } else { row[..width].into() };
+        writer.apply(&table, rows.iter().map(old).map(Edit::delete).collect()).await?;
+        writer.conclude(rows, delete.returning.as_ref()).await
+    }
+
+    /// Deletes every row of some tables, to which no other table refers.
+    pub async fn truncate(&mut self, tables: &[TableId]) -> Result<Written> {
+        let context = Context::default();
+        let mut writer = Writer::new(self, &context);
+        for &id in tables {
+            let table = writer.table(id)?;
+            let rows = writer.read(&Plan::Table { id, width: table.columns.len() }).await?;
+            writer.store(&table, rows.into_iter().map(Edit::delete).collect()).await?;
+        }
+        Ok(writer.keep(Written::default()))
+    }
+}
+
+impl Writer<'_> {
+    fn table(&self, id: TableId) -> Result<Arc<Table>> {
+        self.transaction.scope.table(id).cloned()
+    }
+
+    async fn read(&mut self, plan: &Plan) -> Result<Vec<Row>> {
+        let scope = &self.transaction.scope;
+        let step = Planner::new(scope, self.context, None).root(plan)?;
+        run::collect(run::run(&step, scope, None), &mut self.lease).await
+    }
+
+    /// The rows of `source`, which start with a row of `table`: one for each such row.
+    async fn targets(&mut self, table: &Table, source: &Plan) -> Result<Vec<Row>> {
+        let mut rows = self.read(source).await?;
+        if rows.len() > 1 {
+            let (primary, mut seen) = (self.primary(table), HashSet::default());
+            rows.retain(|row| seen.insert(row.key(&primary.columns)));
+        }
+        Ok(rows)
+    }
+
+    async fn compute(&self, exprs: &[Expr], rows: &[Row]) -> Result<Vec<Row>> {
+        let exprs: Vec<Expr> = exprs.iter().map(|expr| expr.bind(self.context)).collect();
+        run::project(&exprs, rows, &self.transaction.scope).await
+    }
+
+    async fn apply(&mut self, table: &Arc<Table>, edits: Vec<Edit>) -> Result<()> {
+        let edits = self.store(table, edits).await?;
+        self.settle(table, &edits).await
+    }
+
+    async fn conclude(self, rows: Vec<Row>, returning: Option<&Returning>) -> Result<Written> {
+        let count = rows.len() as u64;
+        let rows = match returning {
+            Some(returning) => self.compute(&returning.exprs, &rows).await?,
+            None => Vec::new(),
+        };
+        Ok(self.keep(Written { count, rows }))
+    }
+
+    /// Stores the rows in order, each seeing those before it, and returns what was done.
+    async fn upsert(
+        &mut self,
+        table: &Table,
+        proposed: Vec<Edit>,
+        on_conflict: &OnConflict,
+    ) -> Result<Vec<Edit>> {
+        self.fetch_for(table, &proposed).await?;
+        let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
+        let arbiters = on_conflict.arbiters.iter().filter_map(|&id| catalog.index(id));
+        let (mut done, mut affected) = (Vec::new(), HashSet::default());
+        for (at, edit) in proposed.into_iter().enumerate() {
+            let row = edit.new.as_ref().expect("an insert has a row");
+            self.check_row(table, row)?;
+            let existing = arbiters.clone().find_map(|i| self.holder(i, &row.key(&i.columns)));
+            let edit = match (existing, &on_conflict.action) {
+                (None, _) => edit,
+                (Some(_), ConflictAction::Nothing) => continue,
+                (Some(old), _) if affected.contains(&old.key(&primary.columns)) => {
+                    return Err(violation::affected_twice());
+                }
+                (Some(old), ConflictAction::Update { row: exprs, filter }) => {
+                    let scope = &self.transaction.scope;
+                    let context = Context { effects: Some(scope), ..*self.context };
+                    let both: Row = old.iter().chain(row.iter()).cloned().collect();
+                    if !filter.as_ref().map_or(Ok(true), |filter| filter.holds(&both, &context))? {
+                        continue;
+                    }
+                    scope.stock(exprs, 1).await?;
+                    Edit::new(table, Some(old), evaluate(exprs, &both, &context)?)
+                }
+            };
+            affected.extend(edit.new.as_ref().map(|row| row.key(&primary.columns)));
+            done.extend(self.store(table, vec![edit]).await?);
+            run::pace(at).await;
+        }
+        Ok(done)
+    }
+}

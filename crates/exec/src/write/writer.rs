@@ -1,0 +1,224 @@
+//! One statement's changes to rows, and the constraints that concern a single table.
+//!
+//! All the keys that a batch of edits must look for, in every unique index and every table referred
+//! to, are fetched in one round. Unless the statement is kept, its writes are undone.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use weir_expr::Context;
+use weir_plan::{Index, Lookup, Plan, Selection, Table, Target};
+use weir_types::{HashMap, IndexId, Key, Result, Row, Value};
+
+use crate::budget::Lease;
+use crate::overlay::fit;
+use crate::planner::Planner;
+use crate::run::{self, BATCH_ROWS, pace};
+use crate::{Savepoint, Transaction, Written, violation};
+
+/// What happens to one row.
+pub(super) struct Edit {
+    pub old: Option<Row>,
+    pub new: Option<Row>,
+}
+
+impl Edit {
+    /// A column that SQL cannot see may be one that a migration is adding, so it keeps the value
+    /// that every other row has.
+    pub fn new(table: &Table, old: Option<Row>, mut new: Row) -> Edit {
+        if table.columns.iter().any(|column| column.dropped && !column.missing.is_null()) {
+            let values = table.columns.iter().zip(new.iter());
+            new = values
+                .map(|(c, value)| if c.dropped { &c.missing } else { value })
+                .cloned()
+                .collect();
+        }
+        Edit { old, new: Some(new) }
+    }
+
+    pub fn delete(old: Row) -> Edit {
+        Edit { old: Some(old), new: None }
+    }
+
+    /// The key in `columns` that the row takes on, unless it has a NULL.
+    pub fn gains(&self, columns: &[usize]) -> Option<Key> {
+        only_in(self.new.as_ref()?, self.old.as_ref(), columns)
+    }
+
+    /// The key in `columns` that the row gives up, unless it has a NULL.
+    pub fn loses(&self, columns: &[usize]) -> Option<Key> {
+        only_in(self.old.as_ref()?, self.new.as_ref(), columns)
+    }
+}
+
+fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
+    let same = |other: &Row| columns.iter().all(|&c| row[c].sql_cmp(&other[c]).is_eq());
+    let has_null = columns.iter().any(|&column| row[column].is_null());
+    (!has_null && !other.is_some_and(same)).then(|| row.key(columns))
+}
+
+pub(super) struct Writer<'a> {
+    pub transaction: &'a mut Transaction,
+    pub context: &'a Context<'a>,
+    pub lease: Lease,
+    /// The snapshot's rows for the keys fetched so far.
+    fetched: HashMap<(IndexId, Key), Vec<Row>>,
+    /// Where to go back to, until the statement has succeeded.
+    start: Option<Savepoint>,
+}
+
+impl Drop for Writer<'_> {
+    fn drop(&mut self) {
+        if let Some(start) = &self.start {
+            self.transaction.roll_back(start);
+        }
+    }
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(transaction: &'a mut Transaction, context: &'a Context<'a>) -> Writer<'a> {
+        let (lease, start) = (transaction.scope.shared.budget.lease(), transaction.savepoint());
+        Writer { transaction, context, lease, fetched: HashMap::default(), start: Some(start) }
+    }
+
+    pub fn keep(mut self, written: Written) -> Written {
+        self.start = None;
+        written
+    }
+
+    pub fn primary(&self, table: &Table) -> Arc<Index> {
+        self.transaction.scope.catalog.primary_key(table).clone()
+    }
+
+    /// Makes the edits, and hands them back. Keys must be unique once all are made, not in between.
+    pub async fn store(&mut self, table: &Table, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+        self.fetch_for(table, &edits).await?;
+        let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
+        let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+        let id = |row: &Row| (table.id, row.key(&primary.columns));
+        let leaves = |edit: &Edit| unique().any(|index| edit.loses(&index.columns).is_some());
+        for (at, edit) in edits.iter().enumerate() {
+            if let Some(old) = edit.old.as_ref().filter(|_| leaves(edit)) {
+                self.transaction.put(id(old), Some(old), None)?;
+            }
+            pace(at).await;
+        }
+        for (at, edit) in edits.iter().enumerate() {
+            let Some(new) = &edit.new else { continue };
+            self.check_row(table, new)?;
+            for index in unique() {
+                if edit.gains(&index.columns).is_some_and(|key| self.holder(index, &key).is_some())
+                {
+                    return Err(violation::duplicate(table, index, new));
+                }
+            }
+            let current = edit.old.as_ref().filter(|_| !leaves(edit));
+            self.transaction.put(id(new), current, Some(new.clone()))?;
+            pace(at).await;
+        }
+        Ok(edits)
+    }
+
+    pub fn check_row(&self, table: &Table, row: &Row) -> Result<()> {
+        let mut values = table.columns.iter().zip(row.iter());
+        if let Some(column) = values.position(|(column, value)| column.not_null && value.is_null())
+        {
+            return Err(violation::null(table, column, row));
+        }
+        let context = Context { effects: Some(&self.transaction.scope), ..*self.context };
+        for check in &table.checks {
+            if check.expr.eval(row, &context)? == Value::Bool(false) {
+                return Err(violation::check(table, check, row));
+            }
+        }
+        Ok(())
+    }
+
+    /// The row that now has `key` in a unique index. Unless it has a NULL, it must have been fetched.
+    pub fn holder(&self, index: &Index, key: &Key) -> Option<Row> {
+        if key.has_null() {
+            return None;
+        }
+        let scope = &self.transaction.scope;
+        let table = scope.catalog.table(index.table).expect("an index has a table");
+        let primary = scope.catalog.primary_key(table);
+        let mut stored = self.fetched[&(index.id, key.clone())].iter();
+        let stored = stored.find(|row| !scope.overlay.hides(primary, row)).cloned();
+        let mut row = stored.or_else(|| scope.overlay.rows(&scope.catalog, index, key).pop())?;
+        fit(&mut row, &table.columns);
+        Some(row)
+    }
+
+    /// Fetches each key that `edits` take on, in a unique index or as a reference.
+    pub async fn fetch_for(&mut self, table: &Table, edits: &[Edit]) -> Result<()> {
+        let catalog = self.transaction.scope.catalog.clone();
+        let mut wanted = Vec::new();
+        for index in catalog.indexes_of(table.id).iter().filter(|index| index.unique) {
+            wanted.extend(
+                edits.iter().filter_map(|edit| Some((&**index, edit.gains(&index.columns)?))),
+            );
+        }
+        for key in &table.foreign_keys {
+            let index = &**catalog.index(key.references).expect("a foreign key has a referent");
+            wanted.extend(edits.iter().filter_map(|edit| Some((index, edit.gains(&key.columns)?))));
+        }
+        self.fetch(wanted).await
+    }
+
+    pub async fn fetch(&mut self, wanted: Vec<(&Index, Key)>) -> Result<()> {
+        let shared = self.transaction.scope.shared.clone();
+        let (mut lookups, mut unbuilt) = (Vec::new(), Vec::new());
+        for (at, (index, key)) in wanted.into_iter().enumerate() {
+            let Entry::Vacant(entry) = self.fetched.entry((index.id, key.clone())) else {
+                continue;
+            };
+            entry.insert(Vec::new());
+            self.lease.grow(4 * size_of::<(IndexId, Key, Vec<Row>)>())?;
+            if shared.stored.index(index.id).is_some() {
+                shared.reads.lock().key(index, &key);
+                lookups.push((index.id, key));
+            } else if shared.stored.table(index.table).is_some() && !unbuilt.contains(&index) {
+                unbuilt.push(index);
+            }
+            pace(at).await;
+        }
+        for batch in lookups.chunks(BATCH_ROWS) {
+            let whole = Arc::new(Selection::default());
+            let lookup = |(index, key): &(IndexId, Key)| Lookup {
+                index: *index,
+                target: Target::Key(key.clone()),
+                selection: whole.clone(),
+            };
+            let answers = shared.snapshot.lookup(batch.iter().map(lookup).collect()).await?;
+            for (key, found) in
+                batch.iter().zip(answers).filter(|(_, found)| !found.rows.is_empty())
+            {
+                self.lease.hold(&found.rows)?;
+                self.fetched.insert(key.clone(), found.rows);
+            }
+        }
+        for index in unbuilt {
+            self.fetch_by_scanning(index).await?;
+        }
+        Ok(())
+    }
+
+    /// An index that this transaction declared on an older table has no rows in the store yet.
+    async fn fetch_by_scanning(&mut self, index: &Index) -> Result<()> {
+        let scope = &self.transaction.scope;
+        let plan = Plan::Table { id: index.table, width: scope.table(index.table)?.columns.len() };
+        let step = Planner::new(scope, self.context, None).root(&plan)?;
+        let mut batches = run::run(&step, scope, None);
+        while let Some(rows) = batches.try_next().await? {
+            for row in rows {
+                let known = self.fetched.get_mut(&(index.id, row.key(&index.columns)));
+                if let Some(known) = known.filter(|known| !known.contains(&row)) {
+                    self.lease.hold(std::slice::from_ref(&row))?;
+                    known.push(row);
+                }
+            }
+        }
+        Ok(())
+    }
+}

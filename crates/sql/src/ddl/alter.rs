@@ -1,0 +1,243 @@
+//! `ALTER TABLE` and renaming. No change rewrites a row: one that would have to is refused.
+
+use std::sync::Arc;
+
+use pg_query::protobuf::{
+    AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
+};
+use weir_expr::Context;
+use weir_plan::{Column, Index, Object, Sequence, Table, View};
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::constraint::Declared;
+use super::dependents::views_on_column;
+use super::drop::{Dependent, kind_named};
+use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
+use super::table::{check_collation, column_type};
+use crate::ast::{self, expect, refuse};
+use crate::bind;
+
+impl Editor {
+    pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
+        let kind = kind_named(alter.objtype())?;
+        refuse(kind != "table", &format!("this form of ALTER {}", kind.to_uppercase()))?;
+        let id = match self.relation(subject(alter.relation.as_ref())?) {
+            Ok(Object::Table(table)) => table.id,
+            Ok(other) => return Err(wrong_kind(other.name(), "table")),
+            Err(missing) => return self.skip(alter.missing_ok, missing),
+        };
+        for command in &alter.cmds {
+            self.alter(&self.table(id), expect!(command, AlterTableCmd))?;
+        }
+        Ok(())
+    }
+
+    fn alter(&mut self, table: &Table, command: &AlterTableCmd) -> Result<()> {
+        use AlterTableType::*;
+        let column = || column_of(table, &command.name);
+        let definition = || ast::required(&command.def);
+        match command.subtype() {
+            AtAddColumn => {
+                self.append(table, expect!(definition()?, ColumnDef), command.missing_ok)?;
+            }
+            AtDropColumn => match column() {
+                Ok(column) => self.drop_column(table, column, command.behavior())?,
+                Err(missing) => self.skip(command.missing_ok, missing)?,
+            },
+            AtColumnDefault => {
+                let number = column()?;
+                let column = &table.columns[number];
+                check_not_identity(table, column)?;
+                let bind = |node| bind::default(node, column, &self.catalog);
+                let default = command.def.as_deref().map(bind).transpose()?;
+                self.edit_table(table.id, |table| table.columns[number].default = default);
+            }
+            AtSetNotNull => self.forbid_nulls(table.id, &[column()?]),
+            AtDropNotNull => {
+                let number = column()?;
+                check_not_identity(table, &table.columns[number])?;
+                if self.catalog.primary_key(table).columns.contains(&number) {
+                    let message = format!("column \"{}\" is in a primary key", command.name);
+                    return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+                }
+                self.edit_table(table.id, |table| table.columns[number].not_null = false);
+            }
+            AtAlterColumnType => self.widen(table, column()?, expect!(definition()?, ColumnDef))?,
+            AtAddConstraint => {
+                let declared = Declared::on_table(expect!(definition()?, Constraint));
+                self.add_constraints(table.id, vec![declared])?;
+            }
+            AtDropConstraint => self.drop_constraint(table, command)?,
+            other => {
+                let words = other.as_str_name().trim_start_matches("AT_");
+                return Err(Error::unsupported(format!("the ALTER TABLE action {words}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a column to a table that may have rows. They read it as its default's present value.
+    fn append(&mut self, table: &Table, column: &ColumnDef, if_not_exists: bool) -> Result<()> {
+        if let Err(taken) = check_free(table, &column.colname) {
+            return self.skip(if_not_exists, taken);
+        }
+        let constraints = self.add_column(table.id, column)?;
+        let number = table.columns.len();
+        if let Some(default) = &self.table(table.id).columns[number].default {
+            refuse(default.is_volatile(), "adding a column whose default differs for each row")?;
+            let missing = default.eval(&[], &Context { now: self.now, ..Context::default() })?;
+            self.edit_table(table.id, |table| table.columns[number].missing = missing);
+        }
+        self.add_constraints(table.id, constraints)
+    }
+
+    fn drop_column(&mut self, table: &Table, number: usize, behavior: DropBehavior) -> Result<()> {
+        let in_key = self.catalog.primary_key(table).columns.contains(&number);
+        refuse(in_key, "dropping a column of the primary key")?;
+        let views = views_on_column(&self.catalog, table.id, number);
+        let mut dependents = self.dependents_of_parts(table.id, Some(number));
+        dependents.retain(|dependent| *dependent != Dependent::Default(table.id, number));
+        dependents.extend(views.iter().map(|view| Dependent::View(view.id)));
+        let what = format!("column {} of table {}", table.columns[number].name, table.name);
+        self.cascade(&what, dependents, behavior)?;
+        self.edit_table(table.id, |table| {
+            table.checks.retain(|check| !check.expr.columns().contains(&number));
+            table.foreign_keys.retain(|key| !key.columns.contains(&number));
+            table.columns[number] = table.columns[number].placeholder();
+        });
+        // An index that merely ends with the column may be all that a view or a foreign key has.
+        let lost = |index| self.catalog.index(index).is_some_and(|i| i.table == table.id && i.columns.contains(&number));
+        let stranded = self.catalog.views().filter(|view| {
+            view.readers.iter().any(|reader| reader.flow.indexes().into_iter().any(lost))
+        });
+        let stranded: Vec<Arc<View>> = stranded.cloned().collect();
+        self.change_beneath(&stranded, false, |editor| editor.remove_parts(table.id, Some(number)))?;
+        for key in &self.table(table.id).foreign_keys {
+            self.index_for(table.id, &key.columns);
+        }
+        Ok(())
+    }
+
+    fn widen(&mut self, table: &Table, number: usize, definition: &ColumnDef) -> Result<()> {
+        check_collation(definition)?;
+        refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
+        let from = &table.columns[number].ty;
+        let to = column_type(definition.type_name.as_ref().ok_or_else(ast::malformed)?)?;
+        refuse(!widens(from, &to), &format!("changing a column from {from} to {to}"))?;
+        let views = views_on_column(&self.catalog, table.id, number);
+        self.change_beneath(&views, true, |editor| {
+            editor.edit_table(table.id, |table| table.columns[number].ty = to);
+        })
+    }
+
+    fn drop_constraint(&mut self, table: &Table, command: &AlterTableCmd) -> Result<()> {
+        let name = &command.name;
+        if let Some(index) = self.key_constraint(table, name) {
+            refuse(index.id == table.primary, "dropping a primary key")?;
+            return self.drop_objects(&[Object::Index(index)], command.behavior());
+        }
+        if let Err(missing) = self.check_has_constraint(table, name) {
+            return self.skip(command.missing_ok, missing);
+        }
+        self.edit_table(table.id, |table| {
+            table.checks.retain(|check| check.name != *name);
+            table.foreign_keys.retain(|key| key.name != *name);
+        });
+        Ok(())
+    }
+
+    fn check_has_constraint(&self, table: &Table, name: &str) -> Result<()> {
+        if self.has_constraint(table, name) {
+            return Ok(());
+        }
+        let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+        Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
+    }
+
+    pub(super) fn rename(&mut self, rename: &RenameStmt) -> Result<()> {
+        refuse(rename.relation.is_none(), "renaming anything but a relation or a part of one")?;
+        let object = match self.relation(subject(rename.relation.as_ref())?) {
+            Ok(object) => object,
+            Err(missing) => return self.skip(rename.missing_ok, missing),
+        };
+        let (old, new) = (&rename.subname, rename.newname.clone());
+        match (rename.rename_type(), &object) {
+            (ObjectType::ObjectColumn, Object::Table(table)) => {
+                let number = column_of(table, old)?;
+                check_free(table, &new)?;
+                self.edit_table(table.id, |table| table.columns[number].name = new);
+                Ok(())
+            }
+            (ObjectType::ObjectTabconstraint, Object::Table(table)) => {
+                self.rename_constraint(table, old, new)
+            }
+            (ObjectType::ObjectColumn | ObjectType::ObjectTabconstraint, _) => {
+                Err(Error::unsupported(format!("renaming a part of this {}", kind_of(&object))))
+            }
+            (kind, _) => match kind_named(kind)? {
+                kind if kind == "table" || kind == kind_of(&object) => {
+                    self.rename_relation(object, new)
+                }
+                kind => Err(wrong_kind(object.name(), kind)),
+            },
+        }
+    }
+
+    fn rename_constraint(&mut self, table: &Table, old: &str, new: String) -> Result<()> {
+        self.check_has_constraint(table, old)?;
+        self.check_constraint_name(table, &new)?;
+        if let Some(index) = self.key_constraint(table, old) {
+            return self.rename_relation(Object::Index(index), new);
+        }
+        self.edit_table(table.id, |table| {
+            let checks = table.checks.iter_mut().map(|check| &mut check.name);
+            let names = checks.chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));
+            names.filter(|name| *name == old).for_each(|name| name.clone_from(&new));
+        });
+        Ok(())
+    }
+
+    fn rename_relation(&mut self, object: Object, name: String) -> Result<()> {
+        self.claim(&name, false)?;
+        match object {
+            Object::Table(old) => self.put(Table { name, ..Arc::unwrap_or_clone(old) }),
+            Object::Index(old) => self.put(Index { name, ..Arc::unwrap_or_clone(old) }),
+            Object::View(old) => self.put(View { name, ..Arc::unwrap_or_clone(old) }),
+            Object::Sequence(old) => self.put(Sequence { name, ..Arc::unwrap_or_clone(old) }),
+        }
+        Ok(())
+    }
+}
+
+/// Whether every value of `from` is, as it is stored, the same value of `to`.
+fn widens(from: &Type, to: &Type) -> bool {
+    match (from, to) {
+        (Type::Int2, Type::Int4 | Type::Int8)
+        | (Type::Int4, Type::Int8)
+        | (Type::Float4, Type::Float8)
+        | (Type::Numeric(_), Type::Numeric(None))
+        | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
+        (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
+        (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
+            from.scale == to.scale && from.digits <= to.digits
+        }
+        _ => from == to,
+    }
+}
+
+fn check_free(table: &Table, name: &str) -> Result<()> {
+    if table.column_named(name).is_none() {
+        return Ok(());
+    }
+    let message = format!("column \"{name}\" of relation \"{}\" already exists", table.name);
+    Err(Error::new(SqlState::DUPLICATE_COLUMN, message))
+}
+
+fn check_not_identity(table: &Table, column: &Column) -> Result<()> {
+    if column.identity.is_none() {
+        return Ok(());
+    }
+    let message =
+        format!("column \"{}\" of relation \"{}\" is an identity column", column.name, table.name);
+    Err(Error::new(SqlState::SYNTAX_ERROR, message))
+}

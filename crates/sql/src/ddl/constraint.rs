@@ -1,0 +1,232 @@
+//! Primary keys, unique constraints, checks and foreign keys, with the indexes that they need.
+
+use std::sync::Arc;
+
+use pg_query::Node;
+use pg_query::protobuf::{ConstrType, Constraint};
+use weir_plan::{Check, ForeignKey, Index, Object, ReferentialAction, Table};
+use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
+
+use super::editor::{Editor, choose_name, name_parts, subject, wrong_kind};
+use super::index::check_key_types;
+use crate::ast::{self, refuse};
+use crate::bind;
+
+/// A constraint as it was written, on a table or on one of its columns.
+pub(super) struct Declared<'a> {
+    node: &'a Constraint,
+    column: Option<usize>,
+}
+
+impl<'a> Declared<'a> {
+    pub fn on_table(node: &'a Constraint) -> Self {
+        Declared { node, column: None }
+    }
+
+    pub fn on_column(node: &'a Constraint, column: usize) -> Self {
+        Declared { node, column: Some(column) }
+    }
+
+    /// The columns that it constrains: its own, or else those `listed`.
+    fn columns(&self, table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
+        self.column.map_or_else(|| key_columns(table, listed), |column| Ok(vec![column]))
+    }
+}
+
+impl Editor {
+    pub(super) fn add_constraints(&mut self, id: TableId, mut all: Vec<Declared>) -> Result<()> {
+        // A foreign key may refer to a key of its own table that is written after it.
+        all.sort_by_key(|declared| match declared.node.contype() {
+            ConstrType::ConstrPrimary => 0,
+            ConstrType::ConstrForeign => 2,
+            _ => 1,
+        });
+        all.iter().try_for_each(|declared| self.add_constraint(&self.table(id), declared))
+    }
+
+    fn add_constraint(&mut self, table: &Table, declared: &Declared) -> Result<()> {
+        use ConstrType::*;
+        let node = declared.node;
+        refuse(node.deferrable, "a DEFERRABLE constraint")?;
+        refuse(node.skip_validation, "a constraint that is NOT VALID or NOT ENFORCED")?;
+        self.check_constraint_name(table, &node.conname)?;
+        match node.contype() {
+            ConstrPrimary | ConstrUnique => self.add_key(table, declared),
+            ConstrCheck => self.add_check(table, node),
+            ConstrForeign => self.add_foreign_key(table, declared),
+            ConstrNotnull => {
+                self.forbid_nulls(table.id, &declared.columns(table, &node.keys)?);
+                Ok(())
+            }
+            ConstrAttrNotDeferrable | ConstrAttrImmediate | ConstrAttrEnforced => Ok(()),
+            ConstrAttrDeferrable | ConstrAttrDeferred => {
+                Err(Error::unsupported("a DEFERRABLE constraint"))
+            }
+            ConstrAttrNotEnforced => Err(Error::unsupported("a constraint that is NOT ENFORCED")),
+            ConstrGenerated => Err(Error::unsupported("a generated column")),
+            ConstrExclusion => Err(Error::unsupported("an EXCLUDE constraint")),
+            Undefined | ConstrNull | ConstrDefault | ConstrIdentity => Err(ast::malformed()),
+        }
+    }
+
+    pub(super) fn forbid_nulls(&mut self, id: TableId, columns: &[usize]) {
+        self.edit_table(id, |table| columns.iter().for_each(|&c| table.columns[c].not_null = true));
+    }
+
+    fn add_key(&mut self, table: &Table, declared: &Declared) -> Result<()> {
+        let node = declared.node;
+        refuse(node.nulls_not_distinct, "NULLS NOT DISTINCT")?;
+        refuse(node.without_overlaps, "WITHOUT OVERLAPS")?;
+        refuse(!node.indexname.is_empty(), "USING INDEX")?;
+        refuse(!node.options.is_empty(), "a storage parameter")?;
+        refuse(!node.indexspace.is_empty(), "TABLESPACE")?;
+        // Every index holds whole rows, so INCLUDE only needs its columns to exist.
+        key_columns(table, &node.including)?;
+        let columns = declared.columns(table, &node.keys)?;
+        check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
+        let (id, chosen) = if node.contype() == ConstrType::ConstrUnique {
+            (IndexId(self.fresh_id()), self.choose_name(&name_parts(table, &columns), "key"))
+        } else if self.catalog.index(table.primary).is_none() {
+            self.forbid_nulls(table.id, &columns);
+            (table.primary, self.choose_name(&[&table.name], "pkey"))
+        } else {
+            let message =
+                format!("multiple primary keys for table \"{}\" are not allowed", table.name);
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        };
+        let name = if node.conname.is_empty() { chosen } else { node.conname.clone() };
+        self.claim(&name, false)?;
+        let table = table.id;
+        self.put(Index { id, name, table, columns, unique: true, ready: true, implicit: false });
+        Ok(())
+    }
+
+    fn add_check(&mut self, table: &Table, node: &Constraint) -> Result<()> {
+        let expr = bind::check(ast::required(&node.raw_expr)?, table, &self.catalog)?;
+        let columns: Vec<usize> = expr.columns().into_iter().collect();
+        let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
+        let name = self.constraint_name(table, node, named_after, "check");
+        self.edit_table(table.id, |table| table.checks.push(Check { name, expr }));
+        Ok(())
+    }
+
+    fn add_foreign_key(&mut self, table: &Table, declared: &Declared) -> Result<()> {
+        let node = declared.node;
+        let written = declared.columns(table, &node.fk_attrs)?;
+        refuse(node.fk_matchtype == "f" && written.len() > 1, "MATCH FULL")?;
+        refuse(node.fk_with_period || node.pk_with_period, "PERIOD")?;
+        refuse(!node.fk_del_set_cols.is_empty(), "a column list in ON DELETE SET")?;
+        let parent_name = subject(node.pktable.as_ref())?;
+        let Object::Table(parent) = self.relation(parent_name)? else {
+            return Err(wrong_kind(parent_name, "table"));
+        };
+        let (index, referenced) = self.referenced_key(&parent, &node.pk_attrs)?;
+        if referenced.len() != written.len() {
+            let message = "number of referencing and referenced columns for foreign key disagree";
+            return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
+        }
+        let name = self.constraint_name(table, node, &written, "fkey");
+        let mut pairs: Vec<(usize, usize)> = written.into_iter().zip(referenced).collect();
+        pairs.sort_by_key(|(_, theirs)| index.columns.iter().position(|column| column == theirs));
+        for &(ours, theirs) in &pairs {
+            let (ours, theirs) = (&table.columns[ours], &parent.columns[theirs]);
+            if !share_keys(&ours.ty, &theirs.ty) {
+                let message = format!("foreign key constraint \"{name}\" cannot be implemented");
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(
+                    "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
+                    ours.name, theirs.name, ours.ty, theirs.ty
+                )));
+            }
+        }
+        let columns: Vec<usize> = pairs.into_iter().map(|(ours, _)| ours).collect();
+        self.index_for(table.id, &columns);
+        let (on_delete, on_update) = (action(&node.fk_del_action), action(&node.fk_upd_action));
+        let key = ForeignKey { name, columns, references: index.id, on_delete, on_update };
+        self.edit_table(table.id, |table| table.foreign_keys.push(key));
+        Ok(())
+    }
+
+    /// The unique index on the `listed` columns of `parent`, and those columns as they were listed.
+    fn referenced_key(&self, parent: &Table, listed: &[Node]) -> Result<(Arc<Index>, Vec<usize>)> {
+        let columns = match self.catalog.index(parent.primary) {
+            Some(primary) if listed.is_empty() => primary.columns.clone(),
+            _ => key_columns(parent, listed)?,
+        };
+        let matches = |index: &&Arc<Index>| {
+            index.unique && index.columns.len() == columns.len() && index.leads_with(&columns)
+        };
+        let index = self.catalog.indexes_of(parent.id).iter().find(matches).ok_or_else(|| {
+            let message = format!(
+                "there is no unique constraint matching given keys for referenced table \"{}\"",
+                parent.name
+            );
+            Error::new(SqlState::INVALID_FOREIGN_KEY, message)
+        })?;
+        Ok((index.clone(), columns))
+    }
+
+    fn constraint_name(
+        &self,
+        table: &Table,
+        node: &Constraint,
+        columns: &[usize],
+        label: &str,
+    ) -> String {
+        if !node.conname.is_empty() {
+            return node.conname.clone();
+        }
+        choose_name(&name_parts(table, columns), label, |name| self.has_constraint(table, name))
+    }
+
+    pub(super) fn check_constraint_name(&self, table: &Table, name: &str) -> Result<()> {
+        if self.has_constraint(table, name) {
+            let message =
+                format!("constraint \"{name}\" for relation \"{}\" already exists", table.name);
+            return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_constraint(&self, table: &Table, name: &str) -> bool {
+        table.checks.iter().any(|check| check.name == name)
+            || table.foreign_keys.iter().any(|key| key.name == name)
+            || self.key_constraint(table, name).is_some()
+    }
+
+    /// The index behind a primary key or a unique constraint.
+    pub(super) fn key_constraint(&self, table: &Table, name: &str) -> Option<Arc<Index>> {
+        self.catalog.index_named(name).filter(|index| index.unique && index.table == table.id).cloned()
+    }
+}
+
+fn key_columns(table: &Table, listed: &[Node]) -> Result<Vec<usize>> {
+    let mut columns = Vec::new();
+    for name in ast::names(listed)? {
+        let column = table.column_named(name).ok_or_else(|| {
+            let message = format!("column \"{name}\" named in key does not exist");
+            Error::new(SqlState::UNDEFINED_COLUMN, message)
+        })?;
+        if columns.contains(&column) {
+            let message = format!("column \"{name}\" appears twice in key");
+            return Err(Error::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}
+
+/// Whether equal values of the two types have equal keys.
+fn share_keys(a: &Type, b: &Type) -> bool {
+    let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar(_));
+    a.base() == b.base() || (a.is_integer() && b.is_integer()) || (is_text(a) && is_text(b))
+}
+
+fn action(code: &str) -> ReferentialAction {
+    match code {
+        "r" => ReferentialAction::Restrict,
+        "c" => ReferentialAction::Cascade,
+        "n" => ReferentialAction::SetNull,
+        "d" => ReferentialAction::SetDefault,
+        _ => ReferentialAction::NoAction,
+    }
+}

@@ -1,0 +1,216 @@
+//! `DROP`. Nothing is left referring to what is gone: a dependent either stops the statement, which
+//! names it, or goes too under `CASCADE`.
+
+use std::sync::Arc;
+
+use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, RangeVar};
+use weir_expr::Expr;
+use weir_plan::{Index, Object, ObjectId, View};
+use weir_types::{Error, Notice, Result, SequenceId, SqlState, TableId, ViewId};
+
+use super::dependents::views_above;
+use super::editor::{Editor, describe, kind_of, wrong_kind};
+use crate::ast::{self, expect};
+use crate::bind;
+
+/// Something that cannot outlive what is being dropped.
+#[derive(Clone, PartialEq)]
+pub(super) enum Dependent {
+    View(ViewId),
+    ForeignKey(TableId, String),
+    Default(TableId, usize),
+}
+
+impl Editor {
+    pub(super) fn drop(&mut self, drop: &DropStmt) -> Result<()> {
+        let kind = kind_named(drop.remove_type())?;
+        let mut doomed: Vec<Object> = Vec::new();
+        for parts in &drop.objects {
+            let relation = match ast::names(&expect!(parts, List).items)?[..] {
+                [name] => range_var("", name),
+                [schema, name] => range_var(schema, name),
+                _ => return Err(Error::unsupported("a name with a database in it")),
+            };
+            let name = bind::relation_name(&relation)?;
+            match self.catalog.named(name) {
+                Some(object) if kind_of(object) != kind => return Err(wrong_kind(name, kind)),
+                Some(object) if doomed.contains(object) => {}
+                Some(object) => doomed.push(object.clone()),
+                None if kind == "index" && self.drop_reader(name) => {}
+                None => {
+                    let code = match kind {
+                        "index" => SqlState::UNDEFINED_OBJECT,
+                        _ => SqlState::UNDEFINED_TABLE,
+                    };
+                    let error = Error::new(code, format!("{kind} \"{name}\" does not exist"));
+                    self.skip(drop.missing_ok, error)?;
+                }
+            }
+        }
+        self.drop_objects(&doomed, drop.behavior())
+    }
+
+    pub(super) fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
+        let goes_anyway = |dependent: &Dependent| {
+            let holder = match *dependent {
+                Dependent::View(view) => ObjectId::View(view),
+                Dependent::ForeignKey(table, _) | Dependent::Default(table, _) => {
+                    ObjectId::Table(table)
+                }
+            };
+            doomed.iter().any(|object| object.id() == holder)
+        };
+        for object in doomed {
+            let mut dependents = self.dependents(object)?;
+            dependents.retain(|dependent| !goes_anyway(dependent));
+            self.cascade(&describe(object), dependents, behavior)?;
+        }
+        for object in doomed {
+            match object {
+                Object::Index(index) => self.disown(index),
+                _ => self.remove(object.id()),
+            }
+            if let Object::Table(table) = object {
+                self.remove_parts(table.id, None);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the indexes and sequences of a table, or those that involve one of its columns.
+    pub(super) fn remove_parts(&mut self, table: TableId, column: Option<usize>) {
+        for part in self.parts(table, column) {
+            self.remove(part.id());
+        }
+    }
+
+    fn parts(&self, table: TableId, column: Option<usize>) -> Vec<Object> {
+        let involved = |number: &usize| column.is_none_or(|column| column == *number);
+        let indexes = self.catalog.indexes_of(table).iter();
+        let indexes = indexes.filter(|index| index.columns.iter().any(involved));
+        let sequences = self.catalog.sequences().filter(|sequence| {
+            sequence.owner.is_some_and(|(owner, number)| owner == table && involved(&number))
+        });
+        indexes.cloned().map(Object::Index).chain(sequences.cloned().map(Object::Sequence)).collect()
+    }
+
+    /// What refers to the indexes and sequences that [`Editor::remove_parts`] would remove.
+    pub(super) fn dependents_of_parts(&self, id: TableId, column: Option<usize>) -> Vec<Dependent> {
+        let of = |part: Object| match part {
+            Object::Index(index) => self.foreign_keys_to(&index),
+            Object::Sequence(sequence) => self.defaults_from(sequence.id),
+            Object::Table(_) | Object::View(_) => Vec::new(),
+        };
+        self.parts(id, column).into_iter().flat_map(of).collect()
+    }
+
+    fn dependents(&self, object: &Object) -> Result<Vec<Dependent>> {
+        let views = views_above(&self.catalog, object.id());
+        let mut dependents: Vec<_> = views.iter().map(|view| Dependent::View(view.id)).collect();
+        dependents.extend(match object {
+            Object::Table(table) => self.dependents_of_parts(table.id, None),
+            Object::Index(index) if index.implicit || self.table(index.table).primary == index.id => {
+                let user = if index.implicit { "a view or a foreign key" } else { "its table" };
+                let message = format!("cannot drop index {} because {user} requires it", index.name);
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
+            }
+            Object::Index(index) => self.foreign_keys_to(index),
+            Object::Sequence(sequence) => self.defaults_from(sequence.id),
+            Object::View(_) => Vec::new(),
+        });
+        Ok(dependents)
+    }
+
+    fn foreign_keys_to(&self, index: &Index) -> Vec<Dependent> {
+        let keys = self.catalog.foreign_keys().filter(|(_, key)| key.references == index.id);
+        keys.map(|(table, key)| Dependent::ForeignKey(table.id, key.name.clone())).collect()
+    }
+
+    fn defaults_from(&self, sequence: SequenceId) -> Vec<Dependent> {
+        fn draws(expr: &Expr, sequence: SequenceId) -> bool {
+            *expr == Expr::NextValue(sequence)
+                || expr.children().into_iter().any(|child| draws(child, sequence))
+        }
+        let mut dependents = Vec::new();
+        for table in self.catalog.tables() {
+            for (number, column) in table.visible_columns() {
+                if column.default.as_ref().is_some_and(|default| draws(default, sequence)) {
+                    dependents.push(Dependent::Default(table.id, number));
+                }
+            }
+        }
+        dependents
+    }
+
+    /// Drops the `dependents` of `what`, or refuses to.
+    pub(super) fn cascade(
+        &mut self,
+        what: &str,
+        dependents: Vec<Dependent>,
+        behavior: DropBehavior,
+    ) -> Result<()> {
+        let names: Vec<String> = dependents.iter().map(|d| self.describe_dependent(d)).collect();
+        if behavior != DropBehavior::DropCascade && !names.is_empty() {
+            let lines: Vec<_> = names.iter().map(|name| format!("{name} depends on {what}")).collect();
+            let message = format!("cannot drop {what} because other objects depend on it");
+            return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .with_detail(lines.join("\n"))
+                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        self.notices.extend(names.iter().map(|name| Notice::new(format!("drop cascades to {name}"))));
+        for dependent in dependents {
+            match dependent {
+                Dependent::View(view) => self.remove(ObjectId::View(view)),
+                Dependent::ForeignKey(table, name) => {
+                    self.edit_table(table, |table| table.foreign_keys.retain(|k| k.name != name));
+                }
+                Dependent::Default(table, column) => self.edit_table(table, |table| {
+                    table.columns[column].default = None;
+                    table.columns[column].identity = None;
+                }),
+            }
+        }
+        Ok(())
+    }
+
+    fn describe_dependent(&self, dependent: &Dependent) -> String {
+        match dependent {
+            Dependent::View(view) => {
+                describe(self.catalog.object(ObjectId::View(*view)).expect("a dependent exists"))
+            }
+            Dependent::ForeignKey(table, name) => {
+                format!("constraint {name} on table {}", self.table(*table).name)
+            }
+            Dependent::Default(table, column) => {
+                let table = self.table(*table);
+                let column = &table.columns[*column].name;
+                format!("default value for column {column} of table {}", table.name)
+            }
+        }
+    }
+
+    /// Drops the index on a view that has this name, if there is one.
+    fn drop_reader(&mut self, name: &str) -> bool {
+        let Some((view, reader)) = self.reader_named(name) else { return false };
+        let (mut view, id): (View, _) = (Arc::as_ref(view).clone(), reader.id);
+        view.readers.retain(|reader| reader.id != id);
+        self.put(view);
+        true
+    }
+}
+
+/// What PostgreSQL's messages call the kind of relation that a statement names.
+pub(super) fn kind_named(kind: ObjectType) -> Result<&'static str> {
+    match kind {
+        ObjectType::ObjectTable => Ok("table"),
+        ObjectType::ObjectIndex => Ok("index"),
+        ObjectType::ObjectView => Ok("view"),
+        ObjectType::ObjectMatview => Ok("materialized view"),
+        ObjectType::ObjectSequence => Ok("sequence"),
+        other => Err(Error::unsupported(format!("changing an {}", other.as_str_name()))),
+    }
+}
+
+fn range_var(schema: &str, name: &str) -> RangeVar {
+    RangeVar { schemaname: schema.to_owned(), relname: name.to_owned(), ..RangeVar::default() }
+}

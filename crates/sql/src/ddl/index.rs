@@ -1,0 +1,135 @@
+//! Indexes: those that users ask for, and those that views and foreign keys need.
+//!
+//! An index changes hands rather than being built twice. Asking for one that Weir has made already
+//! just names it, and dropping one that something relies on just takes its name away.
+
+use std::collections::BTreeSet;
+
+use pg_query::Node;
+use pg_query::protobuf::{IndexElem, IndexStmt};
+use weir_plan::{Catalog, Index, Object, Table};
+use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
+
+use super::editor::{Editor, name_parts, subject, wrong_kind};
+use crate::ast::{expect, refuse};
+
+impl Editor {
+    pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
+        let method = &create.access_method;
+        refuse(!matches!(method.as_str(), "btree" | "hash"), &format!("an index USING {method}"))?;
+        refuse(create.where_clause.is_some(), "a partial index")?;
+        refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
+        refuse(!create.options.is_empty(), "a storage parameter")?;
+        refuse(!create.table_space.is_empty(), "TABLESPACE")?;
+        let relation = self.relation(subject(create.relation.as_ref())?)?;
+        let columns = column_names(&create.index_params)?;
+        let name = match create.idxname.as_str() {
+            "" => self.choose_name(&[&[relation.name()], &columns[..]].concat(), "idx"),
+            name => name.to_owned(),
+        };
+        if !self.claim(&name, create.if_not_exists)? {
+            return Ok(());
+        }
+        // Indexes and readers hold whole rows, so INCLUDE only needs its columns to exist.
+        let included = column_names(&create.index_including_params)?;
+        match relation {
+            Object::Table(table) => {
+                numbers(&included, |name| table.column_named(name))?;
+                let columns = numbers(&columns, |name| table.column_named(name))?;
+                self.index_table(&table, name, columns, create.unique)
+            }
+            Object::View(view) if view.materialized => {
+                refuse(create.unique, "a unique index on a materialized view")?;
+                self.index_view(&view, name, &columns, &included)
+            }
+            other => Err(wrong_kind(other.name(), "table or materialized view")),
+        }
+    }
+
+    fn index_table(
+        &mut self,
+        table: &Table,
+        name: String,
+        columns: Vec<usize>,
+        unique: bool,
+    ) -> Result<()> {
+        check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
+        let mut existing = self.catalog.indexes_of(table.id).iter();
+        let adopted = existing.find(|index| index.implicit && !unique && index.columns == columns);
+        let id = adopted.map(|index| index.id).unwrap_or_else(|| IndexId(self.fresh_id()));
+        self.put(Index { id, name, table: table.id, columns, unique, ready: true, implicit: false });
+        Ok(())
+    }
+
+    /// An index that starts with `columns` in some order, made if there is none.
+    pub(super) fn index_for(&mut self, table: TableId, columns: &[usize]) -> IndexId {
+        let mut existing = self.catalog.indexes_of(table).iter();
+        if let Some(index) = existing.find(|index| index.leads_with(columns)) {
+            return index.id;
+        }
+        let id = IndexId(self.fresh_id());
+        self.put_implicit(id, table, columns.to_vec());
+        id
+    }
+
+    /// Leaves an index to whatever relies on it. If nothing does, it is among [`unused_indexes`].
+    pub(super) fn disown(&mut self, index: &Index) {
+        self.put_implicit(index.id, index.table, index.columns.clone());
+    }
+
+    fn put_implicit(&mut self, id: IndexId, table: TableId, columns: Vec<usize>) {
+        let name = self.choose_name(&name_parts(&self.table(table), &columns), "auto");
+        self.put(Index { id, name, table, columns, unique: false, ready: true, implicit: true });
+    }
+}
+
+/// The implicit indexes that no view and no foreign key needs.
+pub fn unused_indexes(catalog: &Catalog) -> Vec<IndexId> {
+    let readers = catalog.views().flat_map(|view| &view.readers);
+    let mut needed: BTreeSet<IndexId> = readers.flat_map(|reader| reader.flow.indexes()).collect();
+    for table in catalog.tables() {
+        for key in &table.foreign_keys {
+            let indexes = catalog.indexes_of(table.id).iter();
+            let fitting = indexes.filter(|index| index.leads_with(&key.columns));
+            let best = fitting.min_by_key(|index| (!index.ready, index.implicit));
+            needed.extend(best.map(|index| index.id));
+        }
+    }
+    let unused = catalog.indexes().filter(|i| i.implicit && i.ready && !needed.contains(&i.id));
+    unused.map(|index| index.id).collect()
+}
+
+/// The columns of an index. Their directions do not matter, since lookups are by equality.
+fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
+    let mut names = Vec::new();
+    for element in elements {
+        let element: &IndexElem = expect!(element, IndexElem);
+        refuse(element.expr.is_some(), "an index on an expression")?;
+        refuse(!element.opclass.is_empty(), "an operator class")?;
+        refuse(!element.collation.is_empty(), "COLLATE in an index")?;
+        names.push(element.name.as_str());
+    }
+    Ok(names)
+}
+
+/// The number of each named column, once.
+pub(super) fn numbers(names: &[&str], find: impl Fn(&str) -> Option<usize>) -> Result<Vec<usize>> {
+    let mut numbers = Vec::new();
+    for name in names {
+        let number = find(name).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+        })?;
+        if !numbers.contains(&number) {
+            numbers.push(number);
+        }
+    }
+    Ok(numbers)
+}
+
+pub(super) fn check_key_types<'a>(mut types: impl Iterator<Item = &'a Type>) -> Result<()> {
+    if types.any(|ty| *ty == Type::Json) {
+        let message = "data type json has no default operator class for access method \"btree\"";
+        return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+    }
+    Ok(())
+}

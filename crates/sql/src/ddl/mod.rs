@@ -1,0 +1,126 @@
+//! Schema changes, as pure functions from one catalog to the next.
+//!
+//! A [`Ddl`] resolves its names only when it is applied, so one that loses a race can simply be
+//! applied again. The result is the catalog as it will be once the change is complete: every index
+//! is ready, and every constraint is taken to hold. Getting there on live data is a migration's job.
+
+mod alter;
+mod constraint;
+mod dependents;
+mod drop;
+mod editor;
+mod index;
+mod sequence;
+mod table;
+mod view;
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+use pg_query::NodeEnum;
+use pg_query::protobuf::{ObjectType, Token};
+use weir_plan::{Catalog, Flow, Plan};
+use weir_types::{Error, IndexId, Notice, Result, TableId};
+
+use self::editor::Editor;
+pub use self::index::unused_indexes;
+
+/// Finds or makes an index that starts with the given columns of a table.
+pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;
+
+/// Turns a view's plan and key into the flow that maintains it.
+pub type Compile = fn(&Plan, &[usize], &Catalog, &mut IndexFor) -> Result<(Flow, Vec<Notice>)>;
+
+/// A statement that changes the schema. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Ddl {
+    node: Arc<NodeEnum>,
+    tag: &'static str,
+    /// Whether it said `OR REPLACE`, which for a materialized view the tree cannot tell.
+    replace: bool,
+}
+
+impl Ddl {
+    /// The statement, if `node` is one that changes the schema.
+    pub(crate) fn new(node: &NodeEnum, text: &str) -> Option<Ddl> {
+        let tag = match node {
+            NodeEnum::CreateStmt(_) => "CREATE TABLE",
+            NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
+            NodeEnum::IndexStmt(_) => "CREATE INDEX",
+            NodeEnum::ViewStmt(_) => "CREATE VIEW",
+            NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
+            NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
+            NodeEnum::AlterTableStmt(_) => "ALTER TABLE",
+            NodeEnum::RenameStmt(rename) => match rename.rename_type() {
+                ObjectType::ObjectIndex => "ALTER INDEX",
+                ObjectType::ObjectView => "ALTER VIEW",
+                ObjectType::ObjectMatview => "ALTER MATERIALIZED VIEW",
+                ObjectType::ObjectSequence => "ALTER SEQUENCE",
+                _ => "ALTER TABLE",
+            },
+            NodeEnum::DropStmt(drop) => match drop.remove_type() {
+                ObjectType::ObjectTable => "DROP TABLE",
+                ObjectType::ObjectIndex => "DROP INDEX",
+                ObjectType::ObjectView => "DROP VIEW",
+                ObjectType::ObjectMatview => "DROP MATERIALIZED VIEW",
+                ObjectType::ObjectSequence => "DROP SEQUENCE",
+                _ => return None,
+            },
+            _ => return None,
+        };
+        Some(Ddl { node: Arc::new(node.clone()), tag, replace: !or_replace(text).is_empty() })
+    }
+
+    /// The command tag that reports its success.
+    pub fn tag(&self) -> &'static str {
+        self.tag
+    }
+
+    /// What the statement makes of `catalog`, at the time `now` in microseconds.
+    pub fn apply(
+        &self,
+        catalog: &Catalog,
+        now: i64,
+        compile: Compile,
+    ) -> Result<(Catalog, Vec<Notice>)> {
+        let mut editor = Editor::new(catalog, now, compile);
+        match &*self.node {
+            NodeEnum::CreateStmt(create) => editor.create_table(create),
+            NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
+            NodeEnum::IndexStmt(create) => editor.create_index(create),
+            NodeEnum::ViewStmt(create) => editor.create_view(create),
+            NodeEnum::CreateTableAsStmt(create) => editor.create_materialized(create, self.replace),
+            NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh),
+            NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter),
+            NodeEnum::RenameStmt(rename) => editor.rename(rename),
+            NodeEnum::DropStmt(drop) => editor.drop(drop),
+            _ => Err(Error::unsupported(self.tag)),
+        }?;
+        Ok(editor.finish())
+    }
+}
+
+/// Blanks the `OR REPLACE` of each `CREATE OR REPLACE MATERIALIZED VIEW`, which PostgreSQL's
+/// grammar lacks. Every byte keeps its offset.
+pub(crate) fn respell(text: &str) -> Cow<'_, str> {
+    let mut text = Cow::Borrowed(text);
+    for words in or_replace(&text) {
+        text.to_mut().replace_range(words.clone(), &" ".repeat(words.len()));
+    }
+    text
+}
+
+/// Where `text` says `OR REPLACE` of a materialized view.
+fn or_replace(text: &str) -> Vec<Range<usize>> {
+    const WORD: &[u8] = b"materialized";
+    if !text.as_bytes().windows(WORD.len()).any(|word| word.eq_ignore_ascii_case(WORD)) {
+        return Vec::new();
+    }
+    // Text that does not scan does not parse either, and the parser has the better message.
+    let mut tokens = pg_query::scan(text).map(|scan| scan.tokens).unwrap_or_default();
+    tokens.retain(|token| !matches!(token.token(), Token::SqlComment | Token::CComment));
+    let phrase = [Token::Create, Token::Or, Token::Replace, Token::Materialized];
+    let found = tokens.windows(4).filter(|words| words.iter().map(|word| word.token()).eq(phrase));
+    found.map(|words| words[1].start as usize..words[2].end as usize).collect()
+}

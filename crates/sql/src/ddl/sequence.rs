@@ -1,0 +1,87 @@
+//! Sequences: those made by name, and those behind serial and identity columns.
+
+use pg_query::Node;
+use pg_query::protobuf::{CreateSeqStmt, DefElem};
+use weir_expr::Expr;
+use weir_plan::{Column, Sequence, Table};
+use weir_types::{Error, Result, SequenceId, SqlState, Type};
+
+use super::editor::{Editor, subject};
+use crate::ast::{self, expect, refuse};
+use crate::bind;
+
+impl Editor {
+    pub(super) fn create_sequence(&mut self, create: &CreateSeqStmt) -> Result<()> {
+        let name = subject(create.sequence.as_ref())?;
+        if self.claim(name, create.if_not_exists)? {
+            let id = SequenceId(self.fresh_id());
+            self.put(define(id, name.to_owned(), Type::Int8, &create.options)?);
+        }
+        Ok(())
+    }
+
+    /// Makes `column`, which is about to be appended to `table`, draw from a sequence of its own.
+    pub(super) fn generate(
+        &mut self,
+        table: &Table,
+        column: &mut Column,
+        options: &[Node],
+    ) -> Result<()> {
+        let id = SequenceId(self.fresh_id());
+        let name = self.choose_name(&[&table.name, &column.name], "seq");
+        let sequence = define(id, name, column.ty.clone(), options)?;
+        self.put(Sequence { owner: Some((table.id, table.columns.len())), ..sequence });
+        column.default = Some(Expr::NextValue(id));
+        column.not_null = true;
+        Ok(())
+    }
+}
+
+fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Result<Sequence> {
+    let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
+    for option in options {
+        let option: &DefElem = expect!(option, DefElem);
+        match option.defname.as_str() {
+            "as" => ty = bind::type_name(expect!(ast::required(&option.arg)?, TypeName))?,
+            "start" => start = number(option)?,
+            "increment" => increment = number(option)?,
+            "minvalue" => min = number(option)?,
+            "maxvalue" => max = number(option)?,
+            // Values are always reserved in blocks, which is all that CACHE asks for.
+            "cache" => {}
+            "cycle" => refuse(ast::option_flag(option)?, "a sequence with CYCLE")?,
+            other => return Err(Error::unsupported(format!("the sequence option {other}"))),
+        }
+    }
+    let greatest = match ty {
+        Type::Int2 => i16::MAX.into(),
+        Type::Int4 => i32::MAX.into(),
+        Type::Int8 => i64::MAX,
+        _ => return Err(invalid("sequence type must be smallint, integer, or bigint")),
+    };
+    let increment = increment.unwrap_or(1);
+    let min = min.unwrap_or(if increment > 0 { 1 } else { -greatest - 1 });
+    let max = max.unwrap_or(if increment > 0 { greatest } else { -1 });
+    let start = start.unwrap_or(if increment > 0 { min } else { max });
+    if increment == 0 {
+        Err(invalid("INCREMENT must not be zero"))
+    } else if min < -greatest - 1 || max > greatest {
+        Err(invalid(format!("MINVALUE or MAXVALUE is out of range for sequence data type {ty}")))
+    } else if min >= max {
+        Err(invalid(format!("MINVALUE ({min}) must be less than MAXVALUE ({max})")))
+    } else if !(min..=max).contains(&start) {
+        Err(invalid(format!("START value ({start}) must be between {min} and {max}")))
+    } else {
+        Ok(Sequence { id, name, start, increment, min, max, owner: None })
+    }
+}
+
+/// The option's value, or `None` for `NO MINVALUE` and the like.
+fn number(option: &DefElem) -> Result<Option<i64>> {
+    let parse = |text: String| text.parse().map_err(|_| invalid(format!("{text} is not a bigint")));
+    option.arg.as_deref().and_then(ast::constant_text).map(parse).transpose()
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

@@ -1,0 +1,285 @@
+//! Making and replacing views.
+//!
+//! A flow has the views below it inlined, so replacing a view gives new readers to every view above
+//! it. One whose flow comes out the same keeps its readers, and with them its held keys.
+
+use std::sync::Arc;
+
+use pg_query::protobuf::{
+    CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
+};
+use pg_query::{DeparseOptions, Node};
+use weir_plan::{Object, ObjectId, Query, Reader, View};
+use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
+
+use super::dependents::{columns_read, views_above};
+use super::editor::{Editor, describe, subject, wrong_kind};
+use super::index::{check_key_types, numbers};
+use super::table::duplicate_column;
+use crate::ast::{self, expect, refuse};
+use crate::{bind, inline_views};
+
+/// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
+struct Definition<'a> {
+    name: &'a str,
+    aliases: &'a [Node],
+    query: &'a Node,
+    /// The key's columns, for a materialized view.
+    key: Option<Vec<String>>,
+    replace: bool,
+    if_not_exists: bool,
+}
+
+impl Editor {
+    pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
+        refuse(!create.options.is_empty(), "an option on a plain view")?;
+        refuse(create.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
+        self.define(Definition {
+            name: subject(create.view.as_ref())?,
+            aliases: &create.aliases,
+            query: ast::required(&create.query)?,
+            key: None,
+            replace: create.replace,
+            if_not_exists: false,
+        })
+    }
+
+    pub(super) fn create_materialized(
+        &mut self,
+        create: &CreateTableAsStmt,
+        replace: bool,
+    ) -> Result<()> {
+        refuse(create.objtype() != ObjectType::ObjectMatview, "CREATE TABLE AS")?;
+        let into = ast::required(&create.into)?;
+        refuse(into.skip_data, "WITH NO DATA")?;
+        refuse(!into.table_space_name.is_empty(), "TABLESPACE")?;
+        refuse(!into.access_method.is_empty(), "a table access method")?;
+        self.define(Definition {
+            name: subject(into.rel.as_ref())?,
+            aliases: &into.col_names,
+            query: ast::required(&create.query)?,
+            key: Some(key_option(&into.options)?),
+            replace,
+            if_not_exists: create.if_not_exists,
+        })
+    }
+
+    /// A materialized view is never out of date, so there is only the name to check.
+    pub(super) fn refresh(&self, refresh: &RefreshMatViewStmt) -> Result<()> {
+        refuse(refresh.skip_data, "WITH NO DATA")?;
+        match self.relation(subject(refresh.relation.as_ref())?)? {
+            Object::View(view) if view.materialized => Ok(()),
+            other => Err(wrong_kind(other.name(), "materialized view")),
+        }
+    }
+
+    fn define(&mut self, definition: Definition) -> Result<()> {
+        let Definition { name, key, .. } = &definition;
+        let kind = if key.is_some() { "materialized view" } else { "view" };
+        let old = match self.catalog.named(name).filter(|_| definition.replace).cloned() {
+            Some(Object::View(old)) if old.materialized == key.is_some() => Some(old),
+            Some(_) => return Err(wrong_kind(name, kind)),
+            None if self.claim(name, definition.if_not_exists)? => None,
+            None => return Ok(()),
+        };
+        let bind::ViewQuery { mut query, uses } = bind::view(definition.query, &self.catalog)?;
+        name_columns(&mut query, &ast::names(definition.aliases)?)?;
+        let sql = ast::node(definition.query)?.deparse(DeparseOptions::default());
+        let mut view = View {
+            id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
+            name: (*name).to_owned(),
+            sql: sql.map_err(|_| ast::malformed())?,
+            query,
+            uses,
+            materialized: key.is_some(),
+            readers: Vec::new(),
+            ready: true,
+        };
+        if let Some(old) = &old {
+            self.check_replaceable(old, &view)?;
+        }
+        if let Some(key) = key {
+            let key = key_of(&view, &key.iter().map(String::as_str).collect::<Vec<_>>())?;
+            view.readers.push(self.reader(&view, None, key, old.as_deref())?);
+        }
+        match old {
+            Some(old) => self.replace(&old, view),
+            None => {
+                self.put(view);
+                Ok(())
+            }
+        }
+    }
+
+    fn check_replaceable(&self, old: &View, new: &View) -> Result<()> {
+        let id = ObjectId::View(old.id);
+        let above = views_above(&self.catalog, id);
+        let circular = |used: &ObjectId| {
+            *used == id || above.iter().any(|view| *used == ObjectId::View(view.id))
+        };
+        if new.uses.iter().any(circular) {
+            let message = format!("view \"{}\" would depend on itself", new.name);
+            return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        if !new.materialized && !new.query.columns.starts_with(&old.query.columns) {
+            let message = "cannot drop, rename or change the type of a view's columns";
+            return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        Ok(())
+    }
+
+    fn replace(&mut self, old: &View, mut new: View) -> Result<()> {
+        for index in old.readers.iter().filter(|reader| reader.name.is_some()) {
+            let reader = self.carry_over(index, old, &new).map_err(|cause| {
+                breaks(&format!("index {}", index.name.as_deref().unwrap_or_default()), cause)
+            })?;
+            new.readers.push(reader);
+        }
+        // Plans above name a materialized view's columns by number, and have a plain one copied in.
+        let rebind = !new.materialized || !new.query.columns.starts_with(&old.query.columns);
+        let above = views_above(&self.catalog, ObjectId::View(old.id));
+        self.change_beneath(&above, rebind, |editor| editor.put(new))
+    }
+
+    /// Makes a `change`, then brings up to date the `views` above it, which are listed lowest first.
+    pub(super) fn change_beneath(
+        &mut self,
+        views: &[Arc<View>],
+        rebind: bool,
+        change: impl FnOnce(&mut Editor),
+    ) -> Result<()> {
+        let blame = |view: &Arc<View>, cause| breaks(&describe(&Object::View(view.clone())), cause);
+        for view in views.iter().filter(|_| rebind) {
+            self.check_text_is_current(view).map_err(|cause| blame(view, cause))?;
+        }
+        change(self);
+        views.iter().try_for_each(|v| self.rebuild(v, rebind).map_err(|cause| blame(v, cause)))
+    }
+
+    /// After a renaming, a view's text may mean something other than its plan does.
+    fn check_text_is_current(&self, view: &View) -> Result<()> {
+        let same = self.bind_again(view).is_ok_and(|again| {
+            again.uses == view.uses
+                && columns_read(&again.query.plan) == columns_read(&view.query.plan)
+        });
+        if same {
+            return Ok(());
+        }
+        let message = "its text names tables or columns that have changed since; replace it first";
+        Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+    }
+
+    fn bind_again(&self, view: &View) -> Result<bind::ViewQuery> {
+        let parsed = crate::parse(&view.sql)?.pop().ok_or_else(ast::malformed)?;
+        bind::view(&Node { node: parsed.node.as_deref().cloned() }, &self.catalog)
+    }
+
+    fn rebuild(&mut self, old: &View, rebind: bool) -> Result<()> {
+        let mut new = View { readers: Vec::new(), ..old.clone() };
+        if rebind {
+            bind::ViewQuery { query: new.query, uses: new.uses } = self.bind_again(old)?;
+            let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
+            if new.query.columns.len() != names.len() {
+                let message = "its number of columns would change";
+                return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
+            }
+            name_columns(&mut new.query, &names)?;
+        }
+        for reader in &old.readers {
+            let reader = self.carry_over(reader, old, &new)?;
+            new.readers.push(reader);
+        }
+        self.put(new);
+        Ok(())
+    }
+
+    /// A reader of `new` with the name and the key columns that `reader` has in `old`.
+    fn carry_over(&mut self, reader: &Reader, old: &View, new: &View) -> Result<Reader> {
+        let names: Vec<_> = reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
+        self.reader(new, reader.name.clone(), key_of(new, &names)?, Some(old))
+    }
+
+    pub(super) fn index_view(
+        &mut self,
+        view: &View,
+        name: String,
+        columns: &[&str],
+        included: &[&str],
+    ) -> Result<()> {
+        key_of(view, included)?;
+        let mut view = view.clone();
+        view.readers.push(self.reader(&view, Some(name), key_of(&view, columns)?, None)?);
+        self.put(view);
+        Ok(())
+    }
+
+    /// Compiles a way to read `view`, making the indexes that it needs.
+    fn reader(
+        &mut self,
+        view: &View,
+        name: Option<String>,
+        key: Vec<usize>,
+        old: Option<&View>,
+    ) -> Result<Reader> {
+        let (catalog, compile) = (self.catalog.clone(), self.compile);
+        let plan = inline_views(view.query.plan.clone(), &catalog)?;
+        let mut index_for = |table, columns: &[usize]| self.index_for(table, columns);
+        let (flow, notices) = compile(&plan, &key, &catalog, &mut index_for)?;
+        self.notices.extend(notices);
+        let order = view.query.order.clone();
+        let mut same = old.iter().flat_map(|old| &old.readers);
+        let same = same.find(|r| (&r.name, &r.key, &r.order, &r.flow) == (&name, &key, &order, &flow));
+        let id = same.map_or_else(|| ReaderId(self.fresh_id()), |reader| reader.id);
+        Ok(Reader { id, name, key, order, flow })
+    }
+}
+
+fn breaks(what: &str, cause: Error) -> Error {
+    Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, format!("the change would break {what}"))
+        .with_detail(cause.message.clone())
+}
+
+fn name_columns(query: &mut Query, aliases: &[&str]) -> Result<()> {
+    if aliases.len() > query.columns.len() {
+        return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
+    }
+    for (column, alias) in query.columns.iter_mut().zip(aliases) {
+        column.name = (*alias).to_owned();
+    }
+    for (number, column) in query.columns.iter().enumerate() {
+        if query.columns[..number].iter().any(|earlier| earlier.name == column.name) {
+            return Err(duplicate_column(&column.name));
+        }
+    }
+    Ok(())
+}
+
+fn key_of(view: &View, names: &[&str]) -> Result<Vec<usize>> {
+    let columns = &view.query.columns;
+    let key = numbers(names, |name| columns.iter().position(|column| column.name == name))?;
+    check_key_types(key.iter().map(|&column| &columns[column].ty))?;
+    Ok(key)
+}
+
+/// The columns in `WITH (key = 'a, b')`, which are folded or quoted like any identifier.
+fn key_option(options: &[Node]) -> Result<Vec<String>> {
+    let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
+    let mut key = Vec::new();
+    for option in options {
+        let option: &DefElem = expect!(option, DefElem);
+        if option.defname != "key" {
+            return Err(invalid(format!("unrecognized parameter \"{}\"", option.defname)));
+        } else if !key.is_empty() {
+            return Err(invalid("parameter \"key\" specified more than once".to_owned()));
+        }
+        let list = match option.arg.as_deref().map(ast::node).transpose()? {
+            Some(pg_query::NodeEnum::TypeName(word)) => ast::names(&word.names)?.join("."),
+            _ => ast::option_text(option)?,
+        };
+        key.extend(list.split(',').map(str::trim).map(|name| {
+            let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+            quoted.map_or_else(|| name.to_ascii_lowercase(), |name| name.replace("\"\"", "\""))
+        }));
+    }
+    Ok(key)
+}
