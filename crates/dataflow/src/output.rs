@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_expr::SortKey;
 use weir_plan::total_order;
 use weir_types::{Key, Position, Result, Row};
@@ -24,7 +25,7 @@ const ROWS_PER_DEFERRED_CHANGE: usize = 8;
 pub struct OutputId(u32);
 
 /// What a key is, and over which positions that is known to be so.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     /// The rows, in the reader's order with ties broken by the whole row; or why there are none.
     pub rows: Result<Arc<[Row]>>,
