@@ -183,6 +183,19 @@ impl Error {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
     }
 
+    /// Refuses text that is not a value of a type.
+    pub fn invalid_input(ty: &crate::Type, text: &str) -> Self {
+        Self::new(
+            SqlState::INVALID_TEXT_REPRESENTATION,
+            format!("invalid input syntax for type {}: \"{text}\"", ty.base()),
+        )
+    }
+
+    /// Division by zero.
+    pub fn division_by_zero() -> Self {
+        Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+    }
+
     /// Sets [`ErrorFields::detail`].
     #[must_use]
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {

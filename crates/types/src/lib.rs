@@ -3,7 +3,7 @@
 //! A [`Value`] does not know its [`Type`]. Types are settled when a statement is bound, and are
 //! needed again only where values meet a client.
 
-mod datetime;
+pub mod datetime;
 mod error;
 mod format;
 mod ids;
@@ -17,14 +17,15 @@ mod value;
 
 pub use datetime::Interval;
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
+pub use format::utf8;
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
 pub use json::Json;
 pub use key::Key;
-pub use numeric::Numeric;
+pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, PackedRow};
 pub use row::Row;
 pub use ty::{Precision, Type};
-pub use value::{Text, Value};
+pub use value::{Text, Value, check_size};
 
 /// A hasher with a fixed seed, so that iteration order is the same in every run.
 pub type FixedState = foldhash::fast::FixedState;

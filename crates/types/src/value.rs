@@ -10,13 +10,27 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Interval, Json, Numeric};
+use crate::{Error, Interval, Json, Numeric, Result, SqlState};
 
 /// An immutable string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
 
 /// The two counts at the head of an `Arc`'s allocation.
 pub(crate) const ARC_HEADER: usize = 2 * size_of::<usize>();
+
+/// The most that an expression may build, so that no statement can exhaust a node's memory with one.
+const MAX_VALUE_BYTES: usize = 64 << 20;
+
+/// Refuses to build a value of this many bytes if that is too many.
+pub fn check_size(bytes: usize) -> Result<()> {
+    if bytes <= MAX_VALUE_BYTES {
+        return Ok(());
+    }
+    Err(Error::new(
+        SqlState::PROGRAM_LIMIT_EXCEEDED,
+        format!("a value may be at most {} MiB", MAX_VALUE_BYTES >> 20),
+    ))
+}
 
 /// A SQL value, cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,6 +90,11 @@ impl Value {
     /// The string, if this is one.
     pub fn as_str(&self) -> Option<&str> {
         if let Self::Text(text) = self { Some(text) } else { None }
+    }
+
+    /// The document, if this is a `jsonb`.
+    pub fn as_json(&self) -> Option<&Json> {
+        if let Self::Json(json) = self { Some(json) } else { None }
     }
 
     /// The elements, if this is an array.

@@ -1,0 +1,77 @@
+//! PostgreSQL's text and binary formats.
+//!
+//! Whatever is written reads back as the identical value. Whatever a client sends gives either a
+//! value that is valid for its type, modifier included, or an error.
+
+mod array;
+mod binary;
+mod text;
+
+use crate::{Error, Result, SqlState, Type, Value};
+
+/// The longest `name`.
+const NAME_BYTES: usize = 63;
+
+impl Value {
+    /// The value as a column of type `ty` holds it: in range, and rounded or trimmed to the type's
+    /// modifier. A string that is too long is cut if `truncate`, and is otherwise an error.
+    pub fn fit(self, ty: &Type, truncate: bool) -> Result<Value> {
+        match (&self, ty) {
+            (Self::Int(int), _) => Self::int(Some(*int), ty),
+            (Self::Numeric(number), Type::Numeric(Some(precision))) => {
+                Ok(number.fit(*precision)?.into())
+            }
+            (Self::Text(text), Type::Varchar(Some(_)) | Type::Bpchar(_)) => {
+                let mut kept = text.as_str();
+                if let Type::Varchar(Some(length)) | Type::Bpchar(Some(length)) = ty
+                    && let Some((end, _)) = text.char_indices().nth(*length as usize)
+                {
+                    if !truncate && text[end..].contains(|c| c != ' ') {
+                        return Err(Error::new(
+                            SqlState::STRING_DATA_RIGHT_TRUNCATION,
+                            format!("value too long for type {ty}"),
+                        ));
+                    }
+                    kept = &text[..end];
+                }
+                if matches!(ty, Type::Bpchar(_)) {
+                    kept = kept.trim_end_matches(' ');
+                }
+                Ok(if kept.len() == text.len() { self } else { kept.into() })
+            }
+            (Self::Text(text), Type::Name) => {
+                Ok(text[..text.floor_char_boundary(NAME_BYTES)].into())
+            }
+            (Self::Text(text), Type::Char) => Ok(text[..text.floor_char_boundary(1)].into()),
+            _ => Ok(self),
+        }
+    }
+
+    /// An integer of type `ty`, from arithmetic that gave `None` if it overflowed.
+    pub fn int(int: Option<i64>, ty: &Type) -> Result<Value> {
+        let fits = |int: &i64| match ty {
+            Type::Int2 => i16::try_from(*int).is_ok(),
+            Type::Int4 => i32::try_from(*int).is_ok(),
+            Type::Oid | Type::RegClass | Type::RegType => u32::try_from(*int).is_ok(),
+            _ => true,
+        };
+        let out_of_range =
+            || Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{ty} out of range"));
+        int.filter(fits).map(Self::Int).ok_or_else(out_of_range)
+    }
+}
+
+/// Bytes from a client as a string, which PostgreSQL requires to be UTF-8 without NUL.
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    let offending = match std::str::from_utf8(bytes) {
+        Ok(text) if !bytes.contains(&0) => return Ok(text),
+        Ok(_) => 0,
+        Err(error) => bytes[error.valid_up_to()],
+    };
+    let message = format!("invalid byte sequence for encoding \"UTF8\": 0x{offending:02x}");
+    Err(Error::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
+}
+
+fn dimensions_unsupported() -> Error {
+    Error::unsupported("an array of more than one dimension, or not indexed from one,")
+}

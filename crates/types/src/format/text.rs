@@ -1,0 +1,207 @@
+//! The text format, as under `DateStyle = ISO`, `IntervalStyle = postgres` and `TimeZone = UTC`.
+
+use std::fmt::{self, Display, LowerExp, Write};
+use std::num::IntErrorKind;
+
+use bytes::BytesMut;
+
+use super::{array, utf8};
+use crate::datetime::{
+    parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
+};
+use crate::{Error, Json, Result, SqlState, Type, Value};
+
+impl Value {
+    /// Reads the text format, applying the type's modifier.
+    pub fn parse_text(ty: &Type, text: &str) -> Result<Value> {
+        let invalid = || Error::invalid_input(ty, text);
+        let value = match ty {
+            Type::Bool => Self::Bool(parse_bool(text).ok_or_else(invalid)?),
+            Type::RegType if let Some(named) = Type::from_name(text) => {
+                Self::Int(named.oid().into())
+            }
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::RegClass | Type::RegType => {
+                parse_int(ty, text)?
+            }
+            Type::Float4 | Type::Float8 => Self::Float(parse_float(ty, text)?),
+            Type::Numeric(_) => Self::Numeric(text.parse()?),
+            Type::Unknown
+            | Type::Text
+            | Type::Varchar(_)
+            | Type::Bpchar(_)
+            | Type::Name
+            | Type::Char
+            | Type::Void => utf8(text.as_bytes())?.into(),
+            Type::Bytea => parse_bytea(text)?.into(),
+            Type::Uuid => Self::Uuid(parse_uuid(text).ok_or_else(invalid)?),
+            Type::Date => Self::Date(parse_date(text)?),
+            Type::Time => Self::Int(parse_time(text)?),
+            Type::Timestamp | Type::TimestampTz => Self::Timestamp(parse_timestamp(ty, text)?),
+            Type::Interval => Self::Interval(text.parse()?),
+            Type::Json => text.parse::<Json>().map(|_| text.into())?,
+            Type::Jsonb => text.parse::<Json>()?.into(),
+            Type::Array(element) => array::parse(element, text)?.into(),
+        };
+        value.fit(ty, false)
+    }
+
+    /// Appends the text format, with no length before it. NULL writes nothing.
+    pub fn write_text(&self, ty: &Type, out: &mut BytesMut) {
+        self.print(ty, out).expect("buffers grow");
+    }
+
+    /// The text format as a string. NULL gives an empty one.
+    pub fn to_text(&self, ty: &Type) -> String {
+        let mut text = String::new();
+        self.print(ty, &mut text).expect("strings grow");
+        text
+    }
+
+    fn print(&self, ty: &Type, out: &mut impl Write) -> fmt::Result {
+        match (self, ty) {
+            (Self::Null, _) => Ok(()),
+            (Self::Bool(bool), _) => out.write_str(if *bool { "t" } else { "f" }),
+            (Self::Int(micros), Type::Time) => write_time(out, micros.unsigned_abs()),
+            (Self::Int(oid), Type::RegType) if let Some(named) = Type::from_oid(*oid as u32) => {
+                write!(out, "{named}")
+            }
+            (Self::Int(int), _) => out.write_str(itoa::Buffer::new().format(*int)),
+            (Self::Float(float), _) if float.is_infinite() => {
+                out.write_str(if *float < 0.0 { "-Infinity" } else { "Infinity" })
+            }
+            (Self::Float(float), Type::Float4) => write_float(out, *float as f32, f32::DIGITS),
+            (Self::Float(float), _) => write_float(out, *float, f64::DIGITS),
+            (Self::Numeric(number), _) => write!(out, "{number}"),
+            (Self::Text(text), Type::Bpchar(Some(length))) => {
+                out.write_str(text)?;
+                (text.chars().count()..*length as usize).try_for_each(|_| out.write_char(' '))
+            }
+            (Self::Text(text), _) => out.write_str(text),
+            (Self::Bytes(bytes), _) => write!(out, "\\x{}", hex::encode(bytes)),
+            (Self::Uuid(uuid), _) => {
+                let hex = hex::encode(uuid);
+                write!(
+                    out,
+                    "{}-{}-{}-{}-{}",
+                    &hex[..8],
+                    &hex[8..12],
+                    &hex[12..16],
+                    &hex[16..20],
+                    &hex[20..]
+                )
+            }
+            (Self::Date(date), _) => write_date(out, *date),
+            (Self::Timestamp(micros), _) => write_timestamp(
+                out,
+                *micros,
+                " ",
+                if *ty == Type::TimestampTz { "+00" } else { "" },
+            ),
+            (Self::Interval(interval), _) => write!(out, "{interval}"),
+            (Self::Json(json), _) => write!(out, "{json}"),
+            (Self::Array(elements), _) => array::write(out, ty.element().unwrap_or(ty), elements),
+        }
+    }
+}
+
+/// Shows a value as a SQL literal, as well as can be done without its type.
+impl Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => f.write_str("NULL"),
+            Self::Bool(bool) => bool.fmt(f),
+            Self::Int(_) | Self::Float(_) | Self::Numeric(_) => self.print(&Type::Unknown, f),
+            _ => write!(f, "'{}'", self.to_text(&Type::Unknown).replace('\'', "''")),
+        }
+    }
+}
+
+/// Writes the fewest digits that read back as the same float.
+fn write_float(
+    out: &mut impl Write,
+    float: impl Display + LowerExp,
+    plain_digits: u32,
+) -> fmt::Result {
+    let scientific = format!("{float:e}");
+    let parts = scientific
+        .split_once('e')
+        .and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?)));
+    match parts {
+        Some((digits, exponent)) if !(-4..plain_digits as i32).contains(&exponent) => {
+            write!(out, "{digits}e{exponent:+03}")
+        }
+        _ => write!(out, "{float}"),
+    }
+}
+
+fn parse_bool(text: &str) -> Option<bool> {
+    let text = text.trim_ascii().to_ascii_lowercase();
+    let abbreviates = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
+    let (yes, no) =
+        (abbreviates(["true", "yes", "on", "1"]), abbreviates(["false", "no", "off", "0"]));
+    (yes != no).then_some(yes)
+}
+
+fn parse_int(ty: &Type, text: &str) -> Result<Value> {
+    let int = match text.trim_ascii().parse::<i64>() {
+        Ok(int) => Some(int),
+        Err(error)
+            if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) =>
+        {
+            None
+        }
+        Err(_) => return Err(Error::invalid_input(ty, text)),
+    };
+    Value::int(int, ty).map_err(|error| {
+        Error::new(error.code, format!("value \"{text}\" is out of range for type {ty}"))
+    })
+}
+
+fn parse_float(ty: &Type, text: &str) -> Result<f64> {
+    let trimmed = text.trim_ascii();
+    let float =
+        if *ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
+    let float = float.map_err(|_| Error::invalid_input(ty, text))?;
+    let mut mantissa = trimmed.chars().take_while(|c| !matches!(c, 'e' | 'E'));
+    if (float == 0.0 || float.is_infinite()) && mantissa.any(|c| matches!(c, '1'..='9')) {
+        return Err(Error::new(
+            SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+            format!("\"{text}\" is out of range for type {ty}"),
+        ));
+    }
+    Ok(float)
+}
+
+fn parse_bytea(text: &str) -> Result<Vec<u8>> {
+    if let Some(digits) = text.strip_prefix("\\x") {
+        let digits: String = digits.split_ascii_whitespace().collect();
+        return hex::decode(digits).map_err(|_| {
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, "invalid hexadecimal data")
+        });
+    }
+    let (mut bytes, mut rest) = (Vec::with_capacity(text.len()), text.as_bytes());
+    loop {
+        let (byte, length) = match *rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', ..] => {
+                ((a - b'0') << 6 | (b - b'0') << 3 | (c - b'0'), 4)
+            }
+            [b'\\', ..] => {
+                return Err(Error::new(
+                    SqlState::INVALID_TEXT_REPRESENTATION,
+                    "invalid input syntax for type bytea",
+                ));
+            }
+            [byte, ..] => (byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    let text = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
+    let grouped = text.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
+    hex::decode(text.replace('-', "")).ok().filter(|_| grouped)?.try_into().ok()
+}

@@ -1,0 +1,204 @@
+//! Decimals to and from text, machine numbers, PostgreSQL's binary format and key bytes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::{Buf, BufMut, BytesMut};
+use num_bigint::BigInt;
+use num_traits::{Float, ToPrimitive};
+
+use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow};
+use crate::{Error, Result, Type};
+
+const POSITIVE: u16 = 0;
+const NEGATIVE: u16 = 0x4000;
+const NAN: u16 = 0xc000;
+const INFINITY: u16 = 0xd000;
+const NEGATIVE_INFINITY: u16 = 0xf000;
+
+/// Makes [`Numeric::class`] a byte that needs no escape in a key.
+const CLASS_BIAS: i64 = 8;
+
+impl Numeric {
+    /// The nearest integer, if it is finite and fits.
+    pub fn to_i64(&self) -> Option<i64> {
+        if let Repr::Small { digits, .. } = self.round(0, Rounding::Nearest).0 {
+            Some(digits)
+        } else {
+            None
+        }
+    }
+
+    /// The nearest float, which may be zero or infinite.
+    pub fn to_f64(&self) -> f64 {
+        match self.0 {
+            // Both operands are exact, so the one division rounds correctly.
+            Repr::Small { digits, scale: scale @ ..=15 } if digits.unsigned_abs() < 1 << 53 => {
+                digits as f64 / 10_i64.pow(scale.into()) as f64
+            }
+            _ => self.to_string().parse().expect("a decimal reads as a float"),
+        }
+    }
+
+    /// A float rounded to `significant` digits.
+    pub fn from_f64(float: f64, significant: usize) -> Self {
+        let decimal: Self =
+            format!("{float:.*e}", significant - 1).parse().expect("a float reads as a decimal");
+        decimal.trimmed()
+    }
+
+    /// The exact value of a float: every binary fraction is also a decimal one.
+    pub fn from_f64_exact(float: f64) -> Self {
+        if float == 0.0 || !float.is_finite() {
+            return Self::from_limit(float);
+        }
+        let (mantissa, exponent, sign) = float.integer_decode();
+        let exponent = exponent + mantissa.trailing_zeros() as i16;
+        let odd = BigInt::from(mantissa >> mantissa.trailing_zeros()) * sign;
+        match exponent.unsigned_abs() {
+            shift if exponent >= 0 => Self::from_big(odd << shift, 0),
+            scale => Self::from_big(odd * BigInt::from(5).pow(scale.into()), scale),
+        }
+    }
+
+    /// Bytes that sort as the numbers do, and are the same for equal numbers of any scale.
+    pub(crate) fn to_ordered(&self) -> Vec<u8> {
+        let mut bytes = vec![(self.class() + CLASS_BIAS) as u8];
+        if self.class().abs() == 1 {
+            let (digits, exponent) = self.scientific();
+            let magnitude =
+                (exponent ^ i32::MIN).to_be_bytes().into_iter().chain(digits.bytes()).chain([b'.']);
+            bytes.extend(magnitude.map(|byte| if self.signum() < 0 { !byte } else { byte }));
+        }
+        bytes
+    }
+
+    pub(crate) fn from_ordered(bytes: &[u8]) -> Self {
+        match i64::from(bytes[0]) - CLASS_BIAS {
+            -2 => Self::NEGATIVE_INFINITY,
+            0 => Self::ZERO,
+            2 => Self::INFINITY,
+            3 => Self::NAN,
+            sign => {
+                let magnitude: Vec<u8> =
+                    bytes[1..].iter().map(|&byte| if sign < 0 { !byte } else { byte }).collect();
+                let exponent = magnitude.as_slice().get_i32() ^ i32::MIN;
+                let digits = &magnitude[4..magnitude.len() - 1];
+                let number = BigInt::parse_bytes(digits, 10).expect("digits were encoded");
+                Self::shifted(number * sign, digits.len() as i32 - 1 - exponent)
+            }
+        }
+    }
+
+    pub(crate) fn write_binary(&self, out: &mut BytesMut) {
+        let (digits, exponent) = self.scientific();
+        let padding = if digits.is_empty() { 0 } else { 3 - exponent.rem_euclid(4) as usize };
+        let digits: Vec<u16> = std::iter::repeat_n(0, padding)
+            .chain(digits.bytes().map(|d| (d - b'0').into()))
+            .collect();
+        out.put_u16(digits.len().div_ceil(4) as u16);
+        out.put_i16(exponent.div_euclid(4) as i16);
+        out.put_u16(match self.class() {
+            -2 => NEGATIVE_INFINITY,
+            -1 => NEGATIVE,
+            2 => INFINITY,
+            3 => NAN,
+            _ => POSITIVE,
+        });
+        out.put_u16(self.scale());
+        for group in digits.chunks(4) {
+            out.put_u16(
+                group.iter().zip([1000, 100, 10, 1]).map(|(digit, place)| digit * place).sum(),
+            );
+        }
+    }
+
+    pub(crate) fn parse_binary(mut bytes: &[u8]) -> Option<Self> {
+        let mut field = || bytes.try_get_u16().ok();
+        let (count, weight, sign, scale) = (field()?, field()? as i16, field()?, field()?);
+        let groups: Vec<u16> =
+            (0..count).map(|_| field().filter(|&group| group < 10_000)).collect::<Option<_>>()?;
+        let sign = match sign {
+            _ if !bytes.is_empty() || i32::from(scale) > MAX_SCALE => return None,
+            NAN => return Some(Self::NAN),
+            INFINITY => return Some(Self::INFINITY),
+            NEGATIVE_INFINITY => return Some(Self::NEGATIVE_INFINITY),
+            POSITIVE => 1,
+            NEGATIVE => -1,
+            _ => return None,
+        };
+        // Groups beyond the declared scale are dropped, which also bounds the scale of the rest.
+        let kept = (i32::from(weight) + 2 + i32::from(scale) / 4).clamp(0, count.into());
+        let digits = groups[..kept as usize]
+            .iter()
+            .fold(BigInt::ZERO, |digits, &group| digits * 10_000 + group);
+        let number = if kept == 0 {
+            Self::ZERO
+        } else {
+            Self::shifted(digits * sign, 4 * (kept - 1 - i32::from(weight)))
+        };
+        Some(number.round(scale.into(), Rounding::Truncate))
+    }
+}
+
+impl FromStr for Numeric {
+    type Err = Error;
+
+    fn from_str(input: &str) -> Result<Self> {
+        let invalid = || Error::invalid_input(&Type::Numeric(None), input);
+        let text = input.trim_ascii();
+        let sign = if text.starts_with('-') { -1 } else { 1 };
+        let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+        if text.eq_ignore_ascii_case("nan") {
+            return Ok(Self::NAN);
+        } else if unsigned.eq_ignore_ascii_case("inf") || unsigned.eq_ignore_ascii_case("infinity")
+        {
+            return Ok(Self::from_limit(f64::from(sign) * f64::INFINITY));
+        }
+        let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+        let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let digits = [whole, fraction].concat();
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(invalid());
+        }
+        let scale =
+            fraction.len() as i128 - i128::from(exponent.parse::<i64>().map_err(|_| invalid())?);
+        let significant = digits.trim_start_matches('0');
+        if scale > MAX_SCALE.into() || significant.len() as i128 - scale > MAX_WHOLE_DIGITS.into() {
+            return Err(overflow());
+        }
+        if let (Ok(digits), Some(scale)) = (digits.parse::<i64>(), scale.to_u16()) {
+            return Ok(Self::new(digits * i64::from(sign), scale));
+        }
+        Ok(Self::shifted(
+            BigInt::parse_bytes(significant.as_bytes(), 10).unwrap_or_default() * sign,
+            scale as i32,
+        ))
+    }
+}
+
+impl fmt::Display for Numeric {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (mut small, big);
+        let digits = match &self.0 {
+            Repr::NaN => return f.write_str("NaN"),
+            Repr::Infinity => return f.write_str("Infinity"),
+            Repr::NegativeInfinity => return f.write_str("-Infinity"),
+            Repr::Small { digits, .. } => {
+                small = itoa::Buffer::new();
+                small.format(digits.unsigned_abs())
+            }
+            Repr::Big { digits, .. } => {
+                big = digits.magnitude().to_string();
+                &big
+            }
+        };
+        let (sign, scale) = (if self.signum() < 0 { "-" } else { "" }, usize::from(self.scale()));
+        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+        if scale == 0 {
+            write!(f, "{sign}{whole}")
+        } else {
+            write!(f, "{sign}{whole:0>1}.{fraction:0>scale$}")
+        }
+    }
+}
