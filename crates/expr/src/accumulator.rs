@@ -1,20 +1,99 @@
 //! The state of one aggregate for one group.
-use crate::{Aggregate, Context};
+//!
+//! Its value depends only on the multiset of rows that it holds: not on their order, on which have
+//! come and gone, or on how they were divided before a merge. Updates commute, so a retraction may
+//! even arrive before its row, as long as none is outstanding when the value is asked for.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use serde::{Deserialize, Serialize};
-use weir_types::{Result, Value};
+use weir_types::{Error, Json, Key, Result, Row, SqlState, Type, Value, check_size};
+
+use crate::aggregate::division;
+use crate::cast::{Method, convert};
+use crate::sum::Sum;
+use crate::{Aggregate, AggregateFunction, Context};
 
 /// The state of one aggregate for one group. Every call must pass the aggregate that made it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Accumulator(i64);
+pub struct Accumulator(State);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum State {
+    Count(i64),
+    Sum(Sum),
+    Bools {
+        trues: i64,
+        falses: i64,
+    },
+    /// The one value that a `min` or `max` needs if nothing is retracted.
+    Extreme {
+        best: Value,
+        greatest: bool,
+    },
+    /// For `min`, `max`, and distinct sums.
+    Values(Bag<Value>),
+    /// For distinct counts.
+    Keys(Bag<Key>),
+    /// For ordered aggregates: the arguments, and then the columns to sort by.
+    Rows(Bag<Row>),
+}
+
+/// A multiset in order, which knows its size.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Bag<T: Ord> {
+    counts: BTreeMap<T, i64>,
+    bytes: usize,
+}
+
+impl<T: Ord> Bag<T> {
+    fn add(&mut self, item: T, diff: i64, heap_size: fn(&T) -> usize) {
+        // A B-tree's nodes are about two thirds full.
+        let bytes = size_of::<(T, i64)>() * 3 / 2 + heap_size(&item);
+        match self.counts.entry(item) {
+            Entry::Vacant(entry) => {
+                entry.insert(diff);
+                self.bytes += bytes;
+            }
+            Entry::Occupied(entry) if *entry.get() == -diff => {
+                entry.remove();
+                self.bytes = self.bytes.saturating_sub(bytes);
+            }
+            Entry::Occupied(mut entry) => *entry.get_mut() += diff,
+        }
+    }
+
+    fn merge(&mut self, other: Self, heap_size: fn(&T) -> usize) {
+        other.counts.into_iter().for_each(|(item, count)| self.add(item, count, heap_size));
+    }
+}
 
 impl Aggregate {
     /// The state for no rows.
     pub fn accumulator(&self) -> Accumulator {
-        Accumulator(0)
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count};
+        Accumulator(match self.function {
+            Count if self.distinct => State::Keys(Bag::default()),
+            Count => State::Count(0),
+            AggregateFunction::Sum(_) | Avg(_) if !self.distinct => State::Sum(Sum::default()),
+            BoolAnd | BoolOr => State::Bools { trues: 0, falses: 0 },
+            _ if self.function.is_ordered() => State::Rows(Bag::default()),
+            _ => State::Values(Bag::default()),
+        })
     }
+
     /// The state for no rows, for a caller that will never retract: `min` and `max` keep one value.
     pub fn insert_only_accumulator(&self) -> Accumulator {
-        Accumulator(0)
+        match self.function {
+            AggregateFunction::Min => {
+                Accumulator(State::Extreme { best: Value::Null, greatest: false })
+            }
+            AggregateFunction::Max => {
+                Accumulator(State::Extreme { best: Value::Null, greatest: true })
+            }
+            _ => self.accumulator(),
+        }
     }
 }
 
@@ -22,24 +101,175 @@ impl Accumulator {
     /// Adds `diff` copies of a row. If an argument or the filter fails, nothing changes.
     pub fn update(
         &mut self,
-        _aggregate: &Aggregate,
-        _row: &[Value],
+        aggregate: &Aggregate,
+        row: &[Value],
         diff: i64,
-        _context: &Context,
+        context: &Context,
     ) -> Result<()> {
-        self.0 += diff;
+        if diff == 0
+            || !aggregate.filter.as_ref().map_or(Ok(true), |filter| filter.holds(row, context))?
+        {
+            return Ok(());
+        }
+        match (&mut self.0, aggregate.args.first()) {
+            (State::Rows(rows), _) => {
+                let args = aggregate.args.iter().map(|arg| arg.eval(row, context));
+                let sorted_by = aggregate.order.iter().map(|key| Ok(row[key.column].clone()));
+                rows.add(args.chain(sorted_by).collect::<Result<_>>()?, diff, Row::heap_size);
+            }
+            (_, Some(arg)) => self.add(&*arg.operand(row, context)?, diff),
+            (_, None) => self.add(&Value::Bool(true), diff),
+        }
         Ok(())
     }
-    /// Adds the rows of another accumulator.
+
+    fn add(&mut self, value: &Value, diff: i64) {
+        match &mut self.0 {
+            _ if value.is_null() => {}
+            State::Count(count) => *count += diff,
+            State::Sum(sum) => sum.add(value, diff),
+            State::Bools { trues, falses } => {
+                *(if value.is_true() { trues } else { falses }) += diff
+            }
+            State::Extreme { best, greatest } => {
+                assert!(diff > 0, "a retraction from an insert-only accumulator");
+                if best.is_null() || (*value > *best) == *greatest {
+                    *best = value.clone();
+                }
+            }
+            State::Values(values) => values.add(value.clone(), diff, Value::heap_size),
+            State::Keys(keys) => keys.add(Key::of([value]), diff, Key::heap_size),
+            State::Rows(_) => unreachable!("ordered aggregates take whole rows"),
+        }
+    }
+
+    /// Adds the rows of another accumulator of the same aggregate.
     pub fn merge(&mut self, other: Self) {
-        self.0 += other.0
+        match (&mut self.0, other.0) {
+            (State::Count(count), State::Count(more)) => *count += more,
+            (State::Sum(sum), State::Sum(more)) => sum.merge(more),
+            (
+                State::Bools { trues, falses },
+                State::Bools { trues: more_trues, falses: more_falses },
+            ) => {
+                *trues += more_trues;
+                *falses += more_falses;
+            }
+            (State::Values(values), State::Values(more)) => values.merge(more, Value::heap_size),
+            (State::Keys(keys), State::Keys(more)) => keys.merge(more, Key::heap_size),
+            (State::Rows(rows), State::Rows(more)) => rows.merge(more, Row::heap_size),
+            (State::Extreme { .. }, State::Values(more)) => {
+                more.counts.keys().for_each(|value| self.add(value, 1))
+            }
+            (State::Extreme { .. } | State::Values(_), State::Extreme { best, .. }) => {
+                self.add(&best, 1)
+            }
+            _ => panic!("accumulators of different aggregates"),
+        }
     }
+
     /// The aggregate's value.
-    pub fn finish(&self, _aggregate: &Aggregate) -> Result<Value> {
-        Ok(self.0.into())
+    pub fn finish(&self, aggregate: &Aggregate) -> Result<Value> {
+        Ok(match (&self.0, &aggregate.function) {
+            (State::Count(count), _) => (*count).into(),
+            (State::Keys(keys), _) => (keys.counts.len() as i64).into(),
+            (State::Sum(sum), function) => finish_sum(sum, function)?,
+            (State::Bools { trues: 0, falses: 0 }, _) => Value::Null,
+            (State::Bools { falses, .. }, AggregateFunction::BoolAnd) => (*falses == 0).into(),
+            (State::Bools { trues, .. }, _) => (*trues != 0).into(),
+            (State::Extreme { best, .. }, _) => best.clone(),
+            (State::Values(values), AggregateFunction::Min) => {
+                values.counts.keys().next().cloned().into()
+            }
+            (State::Values(values), AggregateFunction::Max) => {
+                values.counts.keys().next_back().cloned().into()
+            }
+            (State::Values(values), function) => {
+                let mut distinct: Vec<_> = values.counts.keys().collect();
+                distinct.dedup_by(|a, b| a.sql_cmp(b).is_eq());
+                let mut sum = Sum::default();
+                distinct.into_iter().for_each(|value| sum.add(value, 1));
+                finish_sum(&sum, function)?
+            }
+            (State::Rows(rows), function) => finish_ordered(&in_order(rows, aggregate)?, function)?,
+        })
     }
+
     /// The bytes held beyond its own size.
     pub fn heap_size(&self) -> usize {
-        0
+        match &self.0 {
+            State::Count(_) | State::Bools { .. } => 0,
+            State::Sum(sum) => sum.heap_size(),
+            State::Extreme { best, .. } => best.heap_size(),
+            State::Values(Bag { bytes, .. })
+            | State::Keys(Bag { bytes, .. })
+            | State::Rows(Bag { bytes, .. }) => *bytes,
+        }
+    }
+}
+
+fn finish_sum(sum: &Sum, function: &AggregateFunction) -> Result<Value> {
+    match function {
+        AggregateFunction::Sum(ty) => sum.total(ty),
+        AggregateFunction::Avg(ty) => {
+            let (divide, count_type) = division(ty);
+            let count = convert(sum.count().into(), &Type::Int8, &count_type, Method::Assign)?;
+            divide.call(&[sum.total(ty)?, count], &Context::default())
+        }
+        _ => unreachable!("{function:?} is not a sum"),
+    }
+}
+
+/// The arguments of each row that counts, in the aggregate's order.
+fn in_order<'a>(rows: &'a Bag<Row>, aggregate: &Aggregate) -> Result<Vec<&'a [Value]>> {
+    let arity = aggregate.args.len();
+    let mut rows: Vec<_> =
+        rows.counts.iter().map(|(row, &count)| (row, count.max(0) as usize)).collect();
+    if aggregate.distinct {
+        rows.sort_by_cached_key(|(row, _)| Key::of(&row[..arity]));
+        rows.dedup_by_key(|(row, _)| Key::of(&row[..arity]));
+        rows.iter_mut().for_each(|(_, count)| *count = 1);
+    }
+    rows.sort_by(|(a, _), (b, _)| {
+        let mut orders =
+            aggregate.order.iter().zip(arity..).map(|(key, at)| key.compare(&a[at], &b[at]));
+        orders.find(|order| order.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
+    });
+    let size = |row: &Row| {
+        row[..arity].iter().map(|value| size_of_val(value) + value.heap_size()).sum::<usize>()
+    };
+    check_size(
+        rows.iter().fold(0, |sum: usize, (row, count)| {
+            sum.saturating_add(size(row).saturating_mul(*count))
+        }),
+    )?;
+    Ok(rows
+        .into_iter()
+        .flat_map(|(row, count)| std::iter::repeat_n(&row[..arity], count))
+        .collect())
+}
+
+fn finish_ordered(rows: &[&[Value]], function: &AggregateFunction) -> Result<Value> {
+    let document = |value: &Value| value.as_json().cloned().unwrap_or(Json::Null);
+    let documents = || Json::Array(rows.iter().map(|row| document(&row[0])).collect());
+    match function {
+        _ if rows.is_empty() => Ok(Value::Null),
+        AggregateFunction::StringAgg => {
+            let parts = rows
+                .iter()
+                .filter_map(|row| Some([row[1].as_str().unwrap_or(""), row[0].as_str()?]));
+            let parts: Vec<_> = parts.flatten().skip(1).collect();
+            Ok((!parts.is_empty()).then(|| parts.concat()).into())
+        }
+        AggregateFunction::JsonAgg => Ok(documents().to_string().into()),
+        AggregateFunction::JsonbAgg => documents().into_value(),
+        AggregateFunction::JsonbObjectAgg => {
+            let members: Option<Vec<_>> =
+                rows.iter().map(|row| Some((row[0].as_str()?.into(), document(&row[1])))).collect();
+            let unnamed =
+                || Error::new(SqlState::INVALID_PARAMETER_VALUE, "field name must not be null");
+            Json::object(members.ok_or_else(unnamed)?).into_value()
+        }
+        _ => Ok(Value::Array(rows.iter().map(|row| row[0].clone()).collect())),
     }
 }

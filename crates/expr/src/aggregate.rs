@@ -29,6 +29,8 @@ pub enum AggregateFunction {
     StringAgg,
     /// The values as an array.
     ArrayAgg,
+    /// The documents as a `json` array.
+    JsonAgg,
     /// The documents as a `jsonb` array.
     JsonbAgg,
     /// The names and documents as a `jsonb` object.
@@ -48,6 +50,7 @@ impl AggregateFunction {
             Self::BoolOr => "bool_or",
             Self::StringAgg => "string_agg",
             Self::ArrayAgg => "array_agg",
+            Self::JsonAgg => "json_agg",
             Self::JsonbAgg => "jsonb_agg",
             Self::JsonbObjectAgg => "jsonb_object_agg",
         }
@@ -55,7 +58,14 @@ impl AggregateFunction {
 
     /// Whether the order of the rows can matter.
     pub fn is_ordered(&self) -> bool {
-        matches!(self, Self::StringAgg | Self::ArrayAgg | Self::JsonbAgg | Self::JsonbObjectAgg)
+        matches!(
+            self,
+            Self::StringAgg
+                | Self::ArrayAgg
+                | Self::JsonAgg
+                | Self::JsonbAgg
+                | Self::JsonbObjectAgg
+        )
     }
 }
 

@@ -1,7 +1,10 @@
 //! Conversions between types: which are allowed where, and what they do to a value.
 
 use serde::{Deserialize, Serialize};
-use weir_types::{Result, Type, Value};
+use weir_types::datetime::{self, DAY};
+use weir_types::{Error, Json, Numeric, Result, SqlState, Type, Value, check_size};
+
+use crate::builtins::checked_float;
 
 /// Where a cast happens. Each allows all that those before it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -104,7 +107,96 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
 }
 
 impl Cast {
-    pub(crate) fn apply(&self, _value: Value) -> Result<Value> {
-        todo!()
+    pub(crate) fn apply(&self, value: Value) -> Result<Value> {
+        convert(value, &self.from, &self.to, self.method)
+    }
+}
+
+pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> Result<Value> {
+    use Type::*;
+    let converted = match (&value, from, to) {
+        (Value::Null, ..) => return Ok(value),
+        _ if method == Method::Document => return weir_types::Json::of(&value, from)?.into_value(),
+        (Value::Array(elements), Array(from), Array(to)) => {
+            let mut size = 0;
+            let elements = elements.iter().map(|element| {
+                let element = convert(element.clone(), from, to, method)?;
+                size += element.heap_size();
+                check_size(size).map(|()| element)
+            });
+            Value::Array(elements.collect::<Result<_>>()?)
+        }
+        _ if method == Method::Print => value.to_text(from).into(),
+        (Value::Text(_), ..) if to.is_string() => value,
+        (Value::Text(text), ..) => Value::parse_text(&to.base(), text)?,
+        (Value::Bool(bool), ..) if to.is_string() => bool.to_string().into(),
+        _ if to.is_string() || *to == Json => {
+            let text = value.to_text(from);
+            check_size(text.len()).map(|()| text.into())?
+        }
+        (Value::Json(json), ..) => from_document(json, to)?,
+        (Value::Bool(bool), ..) => i64::from(*bool).into(),
+        (Value::Int(int), _, Bool) => (*int != 0).into(),
+        (Value::Int(micros), Time, Interval) => weir_types::Interval::new(0, 0, *micros)?.into(),
+        (Value::Interval(interval), _, Time) => interval.micros.rem_euclid(DAY).into(),
+        (Value::Date(date), _, Timestamp | TimestampTz) => {
+            Value::Timestamp(datetime::midnight(*date)?)
+        }
+        (Value::Timestamp(micros), _, Date) => Value::Date(datetime::date_of(*micros)),
+        (Value::Timestamp(micros), _, Time) => {
+            datetime::is_finite(*micros).then(|| micros.rem_euclid(DAY)).into()
+        }
+        _ => convert_number(value, from, to)?,
+    };
+    converted.fit(to, method == Method::Truncate)
+}
+
+fn convert_number(value: Value, from: &Type, to: &Type) -> Result<Value> {
+    match (&value, to) {
+        (Value::Int(int), Type::Float4) => Ok(f64::from(*int as f32).into()),
+        (Value::Int(int), Type::Float8) => Ok((*int as f64).into()),
+        (Value::Int(int), Type::Numeric(_)) => Ok(Numeric::from(*int).into()),
+        (Value::Float(float), Type::Float4) => {
+            checked_float(f64::from(*float as f32), &[*float], *float == 0.0)
+        }
+        (Value::Float(float), Type::Numeric(_)) => {
+            let significant = if *from == Type::Float4 { f32::DIGITS } else { f64::DIGITS };
+            Ok(Numeric::from_f64(*float, significant as usize).into())
+        }
+        (Value::Float(float), _) if to.is_integer() => Value::int(
+            i64::try_from(float.round_ties_even() as i128).ok().filter(|_| !float.is_nan()),
+            to,
+        ),
+        (Value::Numeric(number), Type::Float8) if number.to_f64().is_normal() => {
+            Ok(number.to_f64().into())
+        }
+        (Value::Numeric(number), Type::Float4 | Type::Float8) => {
+            Value::parse_text(to, &number.to_string())
+        }
+        (Value::Numeric(number), _) if to.is_integer() && !number.is_finite() => {
+            let what = if number.is_nan() { "NaN" } else { "infinity" };
+            Err(Error::new(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                format!("cannot convert {what} to {to}"),
+            ))
+        }
+        (Value::Numeric(number), _) if to.is_integer() => Value::int(number.to_i64(), to),
+        _ => Ok(value),
+    }
+}
+
+fn from_document(json: &Json, to: &Type) -> Result<Value> {
+    match (json, to) {
+        (Json::Bool(bool), Type::Bool) => Ok((*bool).into()),
+        (Json::Number(number), _) if *to != Type::Bool => {
+            convert_number(number.clone().into(), &Type::Numeric(None), to)
+        }
+        _ => {
+            let kind = if let Json::Number(_) = json { "numeric" } else { json.kind() };
+            Err(Error::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("cannot cast jsonb {kind} to type {}", to.base()),
+            ))
+        }
     }
 }

@@ -16,6 +16,7 @@ mod function;
 mod resolve;
 mod rewrite;
 mod sort;
+mod sum;
 
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, AggregateFunction, Split};

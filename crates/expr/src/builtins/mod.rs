@@ -1,21 +1,118 @@
-//! The built-in functions.
-use crate::{
-    Context,
-    function::{Builtin, strict},
-};
-use weir_types::Value;
+//! The built-in functions and operators, in one table for each family.
+//!
+//! A body is called only with arguments of its declared types. It must not panic on any of them,
+//! and must check the size of a result that can be much larger than its arguments before building it.
+
+mod array;
+mod calendar;
+mod datetime;
+mod json;
+mod math;
+mod pattern;
+mod string;
+mod template;
+
+use weir_types::{Error, Interval, Json, Numeric, Result, SqlState, Value};
+
+use crate::Context;
+use crate::function::{Builtin, lenient, volatile};
+pub(crate) use math::checked_float;
+
+#[rustfmt::skip]
+static GENERAL: &[Builtin] = &[
+    lenient("nullif(T, T) -> T", |a| Ok(if a.values[0].sql_cmp(&a.values[1]).is_eq() { Value::Null } else { a.first() })),
+    lenient("greatest(T...) -> T", |a| ok(a.present().max().cloned())),
+    lenient("least(T...) -> T", |a| ok(a.present().min().cloned())),
+    lenient("num_nonnulls(printed...) -> int4", |a| count(a.present().count())),
+    lenient("num_nulls(printed...) -> int4", |a| count(a.values.len() - a.present().count())),
+    volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
+    volatile("gen_random_uuid() -> uuid", random_uuid),
+    volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.now))),
+];
+
+pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
+    let tables = [
+        GENERAL,
+        array::TABLE,
+        datetime::TABLE,
+        json::TABLE,
+        math::TABLE,
+        pattern::TABLE,
+        string::TABLE,
+    ];
+    tables.into_iter().flatten()
+}
+
+/// The arguments of a call.
+#[derive(Clone, Copy)]
 pub(crate) struct Args<'a> {
     pub values: &'a [Value],
     pub context: &'a Context<'a>,
 }
-static TABLE: &[Builtin] = &[
-    strict("+(int8, int8) -> int8", |a| {
-        Ok((a.values[0].as_int().unwrap() + a.values[1].as_int().unwrap()).into())
-    }),
-    strict("-(int8, int8) -> int8", |a| {
-        Ok((a.values[0].as_int().unwrap() - a.values[1].as_int().unwrap()).into())
-    }),
-];
-pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
-    TABLE.iter()
+
+macro_rules! accessors {
+    ($($name:ident -> $ty:ty: $pattern:pat => $result:expr;)*) => {$(
+        fn $name(self, index: usize) -> $ty {
+            match &self.values[index] {
+                $pattern => $result,
+                other => unreachable!("{other:?} was passed as {}", stringify!($name)),
+            }
+        }
+    )*};
+}
+
+impl<'a> Args<'a> {
+    accessors! {
+        int -> i64: Value::Int(int) => *int;
+        float -> f64: Value::Float(float) => *float;
+        numeric -> &'a Numeric: Value::Numeric(number) => number;
+        text -> &'a str: Value::Text(text) => text;
+        bytes -> &'a [u8]: Value::Bytes(bytes) => bytes;
+        date -> i32: Value::Date(date) => *date;
+        timestamp -> i64: Value::Timestamp(micros) => *micros;
+        interval -> Interval: Value::Interval(interval) => *interval;
+        json -> &'a Json: Value::Json(json) => json;
+        array -> &'a [Value]: Value::Array(elements) => elements;
+    }
+
+    fn first(self) -> Value {
+        self.values[0].clone()
+    }
+
+    /// An optional integer, unless it was left out or is NULL.
+    fn maybe_int(self, index: usize) -> Option<i64> {
+        self.values.get(index)?.as_int()
+    }
+
+    /// An optional string, unless it was left out or is NULL.
+    fn maybe_text(self, index: usize) -> Option<&'a str> {
+        self.values.get(index)?.as_str()
+    }
+
+    /// Those that are not NULL.
+    fn present(self) -> impl Iterator<Item = &'a Value> {
+        self.values.iter().filter(|value| !value.is_null())
+    }
+}
+
+fn ok(value: impl Into<Value>) -> Result<Value> {
+    Ok(value.into())
+}
+
+fn count(count: usize) -> Result<Value> {
+    ok(count as i64)
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+fn random_uuid(a: Args) -> Result<Value> {
+    let effects = a.context.effects()?;
+    let mut uuid =
+        (u128::from(effects.random()) << 64 | u128::from(effects.random())).to_be_bytes();
+    // Version 4, of the standard variant.
+    uuid[6] = uuid[6] & 0x0f | 0x40;
+    uuid[8] = uuid[8] & 0x3f | 0x80;
+    Ok(Value::Uuid(uuid))
 }

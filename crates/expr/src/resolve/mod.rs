@@ -49,6 +49,7 @@ static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new
         ("bool_or(bool) -> bool", BoolOr),
         ("string_agg(text, text) -> text", StringAgg),
         ("array_agg(T) -> T[]", ArrayAgg),
+        ("json_agg(document) -> json", JsonAgg),
         ("jsonb_agg(document) -> jsonb", JsonbAgg),
         ("jsonb_object_agg(printed, document) -> jsonb", JsonbObjectAgg),
     ];

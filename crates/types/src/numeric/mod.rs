@@ -208,3 +208,9 @@ impl std::fmt::Debug for Numeric {
         std::fmt::Display::fmt(self, f)
     }
 }
+
+impl Default for Numeric {
+    fn default() -> Self {
+        Self::ZERO
+    }
+}

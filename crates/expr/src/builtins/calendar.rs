@@ -1,0 +1,169 @@
+//! Taking dates and intervals apart by their fields: `extract`, `date_trunc` and `age`.
+
+use weir_types::datetime::{self, Civil, DAY, FIRST_DATE, HOUR, MINUTE, Unit, is_finite, split};
+use weir_types::{Error, Interval, Numeric, Result, SqlState, Value};
+
+use super::invalid;
+
+const OTHER_FIELDS: [&str; 9] = [
+    "epoch",
+    "dow",
+    "isodow",
+    "doy",
+    "isoyear",
+    "julian",
+    "timezone",
+    "timezone_hour",
+    "timezone_minute",
+];
+
+/// The error for a field that a type lacks, or that no type has.
+fn no_field(name: &str, ty: &str) -> Error {
+    if Unit::named(name).is_some() || OTHER_FIELDS.contains(&name) {
+        Error::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            format!("unit \"{name}\" not supported for type {ty}"),
+        )
+    } else {
+        invalid(format!("unit \"{name}\" not recognized for type {ty}"))
+    }
+}
+
+/// A field of a date, time, timestamp or interval. The infinities have only the fields that grow.
+pub(super) fn extract(name: &str, value: &Value, zoned: bool) -> Result<Option<Numeric>> {
+    let name = &name.to_ascii_lowercase();
+    let epoch = |micros, scale| (name == "epoch").then(|| Numeric::from_i128(micros, scale));
+    let (ty, field, infinite) = match *value {
+        Value::Int(micros) => {
+            ("time without time zone", of_clock(name, micros).or(epoch(micros.into(), 6)), 0)
+        }
+        Value::Interval(interval) => ("interval", of_interval(name, interval), 0),
+        Value::Date(date) => {
+            let infinite =
+                if date == i32::MIN || date == i32::MAX { date.signum().into() } else { 0 };
+            (
+                "date",
+                of_day(name, Civil::of(date.into())).or(epoch(i128::from(date) * 86_400, 0)),
+                infinite,
+            )
+        }
+        Value::Timestamp(micros) => {
+            let (civil, time) = split(micros);
+            let field = match name.as_str() {
+                "timezone" | "timezone_hour" | "timezone_minute" if zoned => Some(Numeric::ZERO),
+                "julian" => Some(
+                    Numeric::from(time)
+                        .divide(&DAY.into())?
+                        .plus(&(civil.days() - FIRST_DATE).into()),
+                ),
+                _ => epoch(micros.into(), 6)
+                    .or_else(|| of_clock(name, time))
+                    .or_else(|| of_day(name, civil)),
+            };
+            let ty = if zoned { "timestamp with time zone" } else { "timestamp without time zone" };
+            (ty, field, if is_finite(micros) { 0 } else { micros.signum() })
+        }
+        _ => unreachable!("extract from {value:?}"),
+    };
+    let field = field.ok_or_else(|| no_field(name, ty))?;
+    if infinite == 0 {
+        return Ok(Some(field));
+    }
+    let grows = matches!(Unit::named(name), Some(Unit::Months(12..)))
+        || matches!(name.as_str(), "epoch" | "isoyear" | "julian");
+    Ok(grows.then(|| Numeric::INFINITY.times(&infinite.into())))
+}
+
+fn of_clock(name: &str, micros: i64) -> Option<Numeric> {
+    Some(match Unit::named(name)? {
+        Unit::Micros(HOUR) => (micros / HOUR).into(),
+        Unit::Micros(MINUTE) => (micros % HOUR / MINUTE).into(),
+        Unit::Micros(size) => Numeric::new(micros % MINUTE, size.ilog10() as u16),
+        _ => return None,
+    })
+}
+
+fn of_day(name: &str, civil: Civil) -> Option<Numeric> {
+    // There is no year, century or millennium zero.
+    let ordinal = |year: i64, size: i64| {
+        if year > 0 { (year + size - 1) / size } else { -((size - year) / size) }
+    };
+    Some(Numeric::from(match (Unit::named(name), name) {
+        (Some(Unit::Days(1)), _) => civil.day,
+        (Some(Unit::Days(_)), _) => civil.iso_week().1,
+        (Some(Unit::Months(size @ ..12)), _) => (civil.month - 1) / size + 1,
+        (Some(Unit::Months(120)), _) => civil.year.div_euclid(10),
+        (Some(Unit::Months(size)), _) => ordinal(civil.year, size / 12),
+        (_, "dow") => civil.weekday() % 7,
+        (_, "isodow") => civil.weekday(),
+        (_, "doy") => civil.day_of_year(),
+        (_, "isoyear") => ordinal(civil.iso_week().0, 1),
+        (_, "julian") => civil.days() - FIRST_DATE,
+        _ => return None,
+    }))
+}
+
+fn of_interval(name: &str, interval: Interval) -> Option<Numeric> {
+    let months = i64::from(interval.months);
+    match Unit::named(name) {
+        Some(Unit::Days(1)) => Some(i64::from(interval.days).into()),
+        Some(Unit::Months(1)) => Some((months % 12).into()),
+        Some(Unit::Months(3)) => Some((months % 12 / 3 + 1).into()),
+        Some(Unit::Months(size)) => Some((months / size).into()),
+        // Here a whole year is 365¼ days rather than twelve months of 30.
+        None if name == "epoch" => Some(Numeric::from_i128(
+            interval.span() + i128::from(months / 12) * i128::from(5 * DAY + 6 * HOUR),
+            6,
+        )),
+        _ => of_clock(name, interval.micros),
+    }
+}
+
+/// The start of the unit of time that a timestamp is in.
+pub(super) fn truncate(name: &str, micros: i64) -> Result<i64> {
+    let name = &name.to_ascii_lowercase();
+    let unit = Unit::named(name).ok_or_else(|| no_field(name, "timestamp"))?;
+    if !is_finite(micros) {
+        return Ok(micros);
+    }
+    let (civil, time) = split(micros);
+    let new_year = |year| Civil { year, month: 1, day: 1 }.days();
+    let days = match unit {
+        Unit::Micros(size) => return Ok(micros - time % size),
+        Unit::Days(1) => civil.days(),
+        Unit::Days(_) => civil.days() + 1 - civil.weekday(),
+        Unit::Months(size @ ..=12) => {
+            Civil { month: civil.month - (civil.month - 1) % size, day: 1, ..civil }.days()
+        }
+        Unit::Months(120) => new_year(civil.year - civil.year.rem_euclid(10)),
+        Unit::Months(size) => new_year(civil.year - (civil.year - 1).rem_euclid(size / 12)),
+    };
+    datetime::timestamp(days, 0)
+}
+
+pub(super) fn truncate_interval(name: &str, interval: Interval) -> Result<Interval> {
+    let name = &name.to_ascii_lowercase();
+    Ok(match Unit::named(name) {
+        Some(Unit::Micros(size)) => Interval { micros: interval.micros / size * size, ..interval },
+        Some(Unit::Days(1)) => Interval { micros: 0, ..interval },
+        Some(Unit::Months(size)) => Interval::new(i64::from(interval.months) / size * size, 0, 0)?,
+        _ => return Err(no_field(name, "interval")),
+    })
+}
+
+/// The difference of two timestamps in years, months and days, borrowing from the earlier's month.
+pub(super) fn age(end: i64, start: i64) -> Result<Interval> {
+    if !is_finite(end) || !is_finite(start) {
+        return Err(datetime::out_of_range("timestamp"));
+    } else if end < start {
+        return age(start, end)?.negated();
+    }
+    let ((to, to_time), (from, from_time)) = (split(end), split(start));
+    let days = to.day - from.day - i64::from(to_time < from_time);
+    let months = (to.year - from.year) * 12 + to.month - from.month - i64::from(days < 0);
+    Interval::new(
+        months,
+        days.rem_euclid(if days < 0 { from.month_length() } else { 31 }),
+        (to_time - from_time).rem_euclid(DAY),
+    )
+}

@@ -1,0 +1,204 @@
+//! Operators and functions of dates, times and intervals.
+//!
+//! Sessions are in UTC, so most functions of `timestamp` and `timestamptz` share a body.
+
+use weir_types::datetime::{
+    self, Civil, DAY, HOUR, MINUTE, SECOND, Zone, is_finite, midnight, out_of_range,
+};
+use weir_types::{Error, Interval, Result, SqlState, Value};
+
+use super::calendar::{age, extract, truncate, truncate_interval};
+use super::{Args, ok, template};
+use crate::function::{Builtin, strict};
+
+#[rustfmt::skip]
+pub(super) static TABLE: &[Builtin] = &[
+    strict("+(date, int4) -> date", |a| add_days(a.date(0), a.int(1))),
+    strict("+(int4, date) -> date", |a| add_days(a.date(1), a.int(0))),
+    strict("-(date, int4) -> date", |a| add_days(a.date(0), -a.int(1))),
+    strict("-(date, date) -> int4", subtract_dates),
+    strict("+(date, interval) -> timestamp", |a| moment(a.interval(1).after(midnight(a.date(0))?))),
+    strict("+(interval, date) -> timestamp", |a| moment(a.interval(0).after(midnight(a.date(1))?))),
+    strict("-(date, interval) -> timestamp", |a| moment(a.interval(1).negated()?.after(midnight(a.date(0))?))),
+    strict("+(date, time) -> timestamp", |a| moment(Interval::new(0, 0, a.int(1))?.after(midnight(a.date(0))?))),
+    strict("+(time, interval) -> time", |a| ok((a.int(0) + a.interval(1).micros % DAY).rem_euclid(DAY))),
+    strict("-(time, interval) -> time", |a| ok((a.int(0) - a.interval(1).micros % DAY).rem_euclid(DAY))),
+    strict("-(time, time) -> interval", |a| ok(Interval::new(0, 0, a.int(0) - a.int(1))?)),
+    strict("+(timestamp, interval) -> timestamp", |a| moment(a.interval(1).after(a.timestamp(0)))),
+    strict("+(timestamptz, interval) -> timestamptz", |a| moment(a.interval(1).after(a.timestamp(0)))),
+    strict("+(interval, timestamp) -> timestamp", |a| moment(a.interval(0).after(a.timestamp(1)))),
+    strict("+(interval, timestamptz) -> timestamptz", |a| moment(a.interval(0).after(a.timestamp(1)))),
+    strict("-(timestamp, interval) -> timestamp", |a| moment(a.interval(1).negated()?.after(a.timestamp(0)))),
+    strict("-(timestamptz, interval) -> timestamptz", |a| moment(a.interval(1).negated()?.after(a.timestamp(0)))),
+    strict("-(timestamp, timestamp) -> interval", subtract_timestamps),
+    strict("-(timestamptz, timestamptz) -> interval", subtract_timestamps),
+    strict("+(interval, interval) -> interval", |a| ok(a.interval(0).plus(a.interval(1))?)),
+    strict("-(interval, interval) -> interval", |a| ok(a.interval(0).plus(a.interval(1).negated()?)?)),
+    strict("-(interval) -> interval", |a| ok(a.interval(0).negated()?)),
+    strict("*(interval, float8) -> interval", |a| ok(a.interval(0).scaled(|field| field * a.float(1))?)),
+    strict("*(float8, interval) -> interval", |a| ok(a.interval(1).scaled(|field| field * a.float(0))?)),
+    strict("/(interval, float8) -> interval", divide_interval),
+
+    strict("extract(text, date) -> numeric", |a| ok(extract(a.text(0), &a.values[1], false)?)),
+    strict("extract(text, time) -> numeric", |a| ok(extract(a.text(0), &a.values[1], false)?)),
+    strict("extract(text, timestamp) -> numeric", |a| ok(extract(a.text(0), &a.values[1], false)?)),
+    strict("extract(text, timestamptz) -> numeric", |a| ok(extract(a.text(0), &a.values[1], true)?)),
+    strict("extract(text, interval) -> numeric", |a| ok(extract(a.text(0), &a.values[1], false)?)),
+    strict("date_part(text, time) -> float8", |a| date_part(a, false)),
+    strict("date_part(text, timestamp) -> float8", |a| date_part(a, false)),
+    strict("date_part(text, timestamptz) -> float8", |a| date_part(a, true)),
+    strict("date_part(text, interval) -> float8", |a| date_part(a, false)),
+    strict("date_trunc(text, timestamp) -> timestamp", |a| moment(truncate(a.text(0), a.timestamp(1)))),
+    strict("date_trunc(text, timestamptz) -> timestamptz", |a| moment(truncate(a.text(0), a.timestamp(1)))),
+    strict("date_trunc(text, timestamptz, text) -> timestamptz", truncate_in_zone),
+    strict("date_trunc(text, interval) -> interval", |a| ok(truncate_interval(a.text(0), a.interval(1))?)),
+    strict("date_bin(interval, timestamp, timestamp) -> timestamp", date_bin),
+    strict("date_bin(interval, timestamptz, timestamptz) -> timestamptz", date_bin),
+    strict("age(timestamp, timestamp) -> interval", |a| ok(age(a.timestamp(0), a.timestamp(1))?)),
+    strict("age(timestamptz, timestamptz) -> interval", |a| ok(age(a.timestamp(0), a.timestamp(1))?)),
+    strict("timezone(text, timestamptz) -> timestamp", |a| moment(Zone::named(a.text(0))?.to_local(a.timestamp(1)))),
+    strict("timezone(text, timestamp) -> timestamptz", |a| moment(Zone::named(a.text(0))?.to_utc(a.timestamp(1)))),
+    strict("isfinite(date) -> bool", |a| ok(is_finite_date(a.date(0)))),
+    strict("isfinite(timestamp) -> bool", |a| ok(is_finite(a.timestamp(0)))),
+    strict("isfinite(timestamptz) -> bool", |a| ok(is_finite(a.timestamp(0)))),
+    strict("justify_hours(interval) -> interval", justify_hours),
+    strict("justify_days(interval) -> interval", justify_days),
+    strict("justify_interval(interval) -> interval", |a| ok(Interval::from_span(a.interval(0).span()))),
+    strict("make_date(int4, int4, int4) -> date", |a| Ok(Value::Date(datetime::date(make_days(a)?)?))),
+    strict("make_time(int4, int4, float8) -> time", |a| ok(make_time(a, 0)?)),
+    strict("make_timestamp(int4, int4, int4, int4, int4, float8) -> timestamp", make_timestamp),
+    strict("make_timestamptz(int4, int4, int4, int4, int4, float8, text?) -> timestamptz", make_timestamp),
+    strict("make_interval(int4?, int4?, int4?, int4?, int4?, int4?, float8?) -> interval", make_interval),
+    strict("to_timestamp(float8) -> timestamptz", from_epoch),
+    strict("to_timestamp(text, text) -> timestamptz", |a| moment(template::parse(a.text(0), a.text(1)))),
+    strict("to_date(text, text) -> date", |a| Ok(Value::Date(datetime::date_of(template::parse(a.text(0), a.text(1))?)))),
+    strict("to_char(timestamp, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "")?)),
+    strict("to_char(timestamptz, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "UTC")?)),
+];
+
+fn moment(micros: Result<i64>) -> Result<Value> {
+    micros.map(Value::Timestamp)
+}
+
+fn overflow(message: &str) -> Error {
+    Error::new(SqlState::DATETIME_FIELD_OVERFLOW, message)
+}
+
+fn is_finite_date(date: i32) -> bool {
+    date != i32::MIN && date != i32::MAX
+}
+
+fn add_days(date: i32, days: i64) -> Result<Value> {
+    Ok(Value::Date(if is_finite_date(date) {
+        datetime::date(i64::from(date) + days)?
+    } else {
+        date
+    }))
+}
+
+fn subtract_dates(a: Args) -> Result<Value> {
+    if !is_finite_date(a.date(0)) || !is_finite_date(a.date(1)) {
+        return Err(overflow("cannot subtract infinite dates"));
+    }
+    ok(a.date(0) - a.date(1))
+}
+
+fn subtract_timestamps(a: Args) -> Result<Value> {
+    if !is_finite(a.timestamp(0)) || !is_finite(a.timestamp(1)) {
+        return Err(overflow("cannot subtract infinite timestamps"));
+    }
+    let micros =
+        a.timestamp(0).checked_sub(a.timestamp(1)).ok_or_else(|| out_of_range("interval"))?;
+    ok(Interval::new(0, micros / DAY, micros % DAY)?)
+}
+
+fn divide_interval(a: Args) -> Result<Value> {
+    if a.float(1) == 0.0 {
+        return Err(Error::division_by_zero());
+    }
+    ok(a.interval(0).scaled(|field| field / a.float(1))?)
+}
+
+fn date_part(a: Args, zoned: bool) -> Result<Value> {
+    ok(extract(a.text(0), &a.values[1], zoned)?.map(|number| number.to_f64()))
+}
+
+fn truncate_in_zone(a: Args) -> Result<Value> {
+    let zone = Zone::named(a.text(2))?;
+    moment(zone.to_utc(truncate(a.text(0), zone.to_local(a.timestamp(1))?)?))
+}
+
+fn date_bin(a: Args) -> Result<Value> {
+    let (stride, source, origin) = (a.interval(0), a.timestamp(1), a.timestamp(2));
+    if !is_finite(source) {
+        moment(Ok(source))
+    } else if !is_finite(origin) {
+        Err(overflow("origin out of range"))
+    } else if stride.months != 0 {
+        Err(Error::new(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "timestamps cannot be binned into intervals containing months or years",
+        ))
+    } else if stride.span() <= 0 {
+        Err(overflow("stride must be greater than zero"))
+    } else {
+        let into_bin = (i128::from(source) - i128::from(origin)).rem_euclid(stride.span());
+        moment(datetime::timestamp(0, i128::from(source) - into_bin))
+    }
+}
+
+fn justify_hours(a: Args) -> Result<Value> {
+    let ([months, days, micros], day) = (a.interval(0).fields(), i128::from(DAY));
+    let micros = days * day + micros;
+    ok(Interval::new(months, micros / day, micros % day)?)
+}
+
+fn justify_days(a: Args) -> Result<Value> {
+    let [months, days, micros] = a.interval(0).fields();
+    let days = months * 30 + days;
+    ok(Interval::new(days / 30, days % 30, micros)?)
+}
+
+/// The date in the first three arguments, where a negative year is BC.
+fn make_days(a: Args) -> Result<i64> {
+    let (year, month, day) = (a.int(0), a.int(1), a.int(2));
+    let civil = Civil::new(year + i64::from(year < 0), month, day).filter(|_| year != 0);
+    civil.map(Civil::days).ok_or_else(|| {
+        overflow(&format!("date field value out of range: {year}-{month:02}-{day:02}"))
+    })
+}
+
+/// The time in the three arguments from `first`.
+fn make_time(a: Args, first: usize) -> Result<i64> {
+    let (hour, minute, second) = (a.int(first), a.int(first + 1), a.float(first + 2));
+    let valid =
+        (0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60.0).contains(&second);
+    let micros =
+        valid.then(|| hour * HOUR + minute * MINUTE + (second * 1e6).round_ties_even() as i64);
+    micros.filter(|&micros| micros <= DAY).ok_or_else(|| {
+        overflow(&format!("time field value out of range: {hour}:{minute:02}:{second:02}"))
+    })
+}
+
+fn make_timestamp(a: Args) -> Result<Value> {
+    let local = datetime::timestamp(make_days(a)?, make_time(a, 3)?)?;
+    moment(a.maybe_text(6).map_or(Ok(local), |zone| Zone::named(zone)?.to_utc(local)))
+}
+
+fn make_interval(a: Args) -> Result<Value> {
+    let [years, months, weeks, days, hours, minutes] =
+        std::array::from_fn(|index| a.maybe_int(index).unwrap_or(0));
+    let seconds = if a.values.len() > 6 { a.float(6) } else { 0.0 };
+    let seconds = Interval::new(0, 0, SECOND)?.scaled(|field| field * seconds)?;
+    ok(Interval::new(years * 12 + months, weeks * 7 + days, hours * HOUR + minutes * MINUTE)?
+        .plus(seconds)?)
+}
+
+fn from_epoch(a: Args) -> Result<Value> {
+    moment(match a.float(0) {
+        f64::INFINITY => Ok(i64::MAX),
+        f64::NEG_INFINITY => Ok(i64::MIN),
+        seconds if seconds.is_nan() => Err(overflow("timestamp cannot be NaN")),
+        seconds => datetime::timestamp(0, (seconds * 1e6).round_ties_even() as i128),
+    })
+}

@@ -1,0 +1,121 @@
+//! Sums that are exact, so that a retraction undoes an addition and order does not matter.
+//!
+//! Floats are added as the decimals that they exactly are, and rounded once, at the end. What no
+//! addition can undo (an infinity, NaN, the greatest scale) is counted instead.
+
+use serde::{Deserialize, Serialize};
+use weir_types::{Interval, Numeric, Result, Type, Value};
+
+use crate::builtins::checked_float;
+use crate::cast::{Method, convert};
+
+/// A sum of numbers or of intervals.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sum {
+    count: i64,
+    /// The integers, or the microseconds of intervals.
+    whole: i128,
+    /// Absent from a sum of integers, which is the common kind.
+    rest: Option<Box<Rest>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Rest {
+    finite: Numeric,
+    /// In order, how many terms have each mark: an infinity, NaN, or zero at the term's scale.
+    marks: Vec<(Numeric, i64)>,
+    months: i128,
+    days: i128,
+}
+
+impl Rest {
+    fn mark(&mut self, mark: Numeric, diff: i64) {
+        match self.marks.binary_search_by(|(known, _)| known.cmp(&mark)) {
+            Ok(index) if self.marks[index].1 == -diff => drop(self.marks.remove(index)),
+            Ok(index) => self.marks[index].1 += diff,
+            Err(index) => self.marks.insert(index, (mark, diff)),
+        }
+    }
+
+    fn add(&mut self, term: &Numeric, diff: i64) {
+        if term.is_finite() {
+            self.finite =
+                self.finite.plus(&if diff == 1 { term.clone() } else { term.times(&diff.into()) });
+        } else {
+            self.mark(term.clone(), diff);
+        }
+    }
+}
+
+impl Sum {
+    pub fn add(&mut self, term: &Value, diff: i64) {
+        self.count += diff;
+        match term {
+            Value::Int(int) => self.whole += i128::from(*int) * i128::from(diff),
+            Value::Float(float) => self.rest().add(&Numeric::from_f64_exact(*float), diff),
+            Value::Numeric(number) => {
+                self.rest().add(number, diff);
+                self.rest().mark(Numeric::new(0, number.scale()), diff);
+            }
+            Value::Interval(interval) => {
+                let [months, days, micros] =
+                    interval.fields().map(|field| field * i128::from(diff));
+                self.rest().months += months;
+                self.rest().days += days;
+                self.whole += micros;
+            }
+            _ => unreachable!("a sum of {term:?}"),
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.whole += other.whole;
+        if let Some(other) = other.rest {
+            let rest = self.rest();
+            rest.add(&other.finite, 1);
+            rest.months += other.months;
+            rest.days += other.days;
+            other.marks.into_iter().for_each(|(mark, count)| rest.mark(mark, count));
+        }
+    }
+
+    pub fn count(&self) -> i64 {
+        self.count
+    }
+
+    /// The sum as a value of this type; NULL if there are no terms.
+    pub fn total(&self, ty: &Type) -> Result<Value> {
+        let whole = Numeric::from_i128(self.whole, 0);
+        let exact = match &self.rest {
+            _ if self.count == 0 => return Ok(Value::Null),
+            None => whole,
+            Some(rest) if *ty == Type::Interval => {
+                return Ok(Interval::new(rest.months, rest.days, self.whole)?.into());
+            }
+            Some(rest) => {
+                // Terms that have gone may have left the sum at a greater scale than those that remain.
+                let finite = rest.finite.trimmed();
+                rest.marks
+                    .iter()
+                    .fold(whole.plus(&finite), |sum, (mark, _)| sum.plus(mark))
+                    .bounded()?
+            }
+        };
+        match ty {
+            Type::Float8 if exact.is_finite() => checked_float(exact.to_f64(), &[], true),
+            _ => convert(exact.into(), &Type::Numeric(None), ty, Method::Assign),
+        }
+    }
+
+    pub fn heap_size(&self) -> usize {
+        let size = |rest: &Rest| {
+            size_of::<Rest>() + rest.finite.heap_size() + size_of_val(rest.marks.as_slice())
+        };
+        self.rest.as_deref().map_or(0, size)
+    }
+
+    fn rest(&mut self) -> &mut Rest {
+        self.rest.get_or_insert_default()
+    }
+}
