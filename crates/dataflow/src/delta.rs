@@ -90,6 +90,12 @@ impl Update {
         self.holes += other.holes;
     }
 
+    /// Takes away `other`, rows and all.
+    pub fn subtract(&mut self, other: Update) {
+        self.inherit(&other, -1);
+        self.delta.rows.extend(other.delta.rows.into_iter().map(|(row, diff)| (row, -diff)));
+    }
+
     /// Takes out the rows. What remains passes through every operator untouched.
     pub fn take_rows(&mut self) -> Vec<(Row, i64)> {
         std::mem::take(&mut self.delta.rows)

@@ -30,7 +30,12 @@ pub fn explain(flow: &Flow, catalog: &Catalog) -> String {
 
 fn write_tree(text: &mut String, operator: &Operator, catalog: &Catalog, depth: usize) {
     text.push_str(&format!("{}{}\n", "  ".repeat(depth), describe(operator, catalog)));
-    operator.inputs().into_iter().for_each(|input| write_tree(text, input, catalog, depth + 1));
+    let inputs = match operator {
+        // Its other inputs are this one again, or a part of it.
+        Operator::Shortcut(shortcut) => vec![&shortcut.short],
+        _ => operator.inputs(),
+    };
+    inputs.into_iter().for_each(|input| write_tree(text, input, catalog, depth + 1));
 }
 
 fn describe(operator: &Operator, catalog: &Catalog) -> String {
@@ -62,6 +67,9 @@ fn describe(operator: &Operator, catalog: &Catalog) -> String {
             let coarse = list(coarse.iter().map(|column| format!("${column}")));
             let matches = matches.iter().map(|(key, column)| format!("#{column} = ${key}"));
             format!("Narrow from ({coarse}){}", clause("where", matches))
+        }
+        Operator::Shortcut(shortcut) => {
+            format!("Shortcut unless too few come of the first {} rows", shortcut.length)
         }
         Operator::Window(Window { value, comparison, bound, .. }) => {
             format!("Window {value} {} {bound}", comparison.symbol())

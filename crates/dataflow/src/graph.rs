@@ -11,7 +11,7 @@ use weir_types::{Change, HashMap, Key, PackedRow, Position, Value};
 
 use crate::delta::Delta;
 use crate::map::Weigh;
-use crate::network::{Network, NodeId, Port, Reader};
+use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
 use crate::output::{Answer, OutputId, Outputs};
 use crate::upquery::{Upquery, UpqueryId};
@@ -123,7 +123,7 @@ impl Graph {
         }
         for (exchange, delta) in self.fed.drain(..) {
             if let Some(id) = self.network.find(&Operator::Exchange(exchange)) {
-                self.network.inbox(id, Port::Input, &Key::EMPTY).delta.add(delta);
+                self.network.inbox(id, 0, &Key::EMPTY).delta.add(delta);
             }
         }
         self.network.settle(&mut self.outputs);
@@ -132,7 +132,7 @@ impl Graph {
     fn deliver(&mut self, row: &[Value], diff: i64, leaves: impl Iterator<Item = (NodeId, Key)>) {
         for (id, key) in leaves {
             if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, row) {
-                self.network.inbox(id, Port::Input, &key).delta.push(outcome, diff);
+                self.network.inbox(id, 0, &key).delta.push(outcome, diff);
             }
         }
     }

@@ -24,21 +24,12 @@ pub(crate) struct NodeId(u32);
 
 impl Weigh for NodeId {}
 
-/// The way by which an update reaches a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Port {
-    /// From an input, other than the one below. For a source, from outside the graph.
-    Input,
-    /// From the side of a join that is looked up.
-    Partner,
-}
+/// Which input of a node an update comes from. All inputs of a union count as its first, and so does
+/// the world outside the graph, for a node that has none.
+pub(crate) type Port = usize;
 
-/// All that a node was sent in a round. Every update is consolidated, and for a key that it wants.
-#[derive(Default)]
-pub(crate) struct Inbox {
-    pub input: Batch,
-    pub partner: Batch,
-}
+/// All that a node was sent in a round, by port. Every update is consolidated, and is wanted.
+pub(crate) type Inbox = [Batch; 3];
 
 /// A running operator.
 pub(crate) trait Node: Weigh + Any + Send {
@@ -101,9 +92,10 @@ impl Network {
         }
         let sources: Vec<_> = operator.inputs().into_iter().map(|op| self.start(op)).collect();
         let id = NodeId(self.vertices.len().try_into().expect("fewer than 2^32 operators"));
-        let mut inputs: Vec<_> = sources.iter().map(|&source| (source, Port::Input)).collect();
+        let is_union = matches!(**operator, Operator::Union(_));
+        let ports = (0..).map(|port| if is_union { 0 } else { port });
+        let inputs: Vec<_> = sources.iter().copied().zip(ports).collect();
         match &**operator {
-            Operator::Join(_) => inputs[1].1 = Port::Partner,
             Operator::Leaf(leaf) => self.routes.add(leaf),
             Operator::Window(_) => drop(self.windows.insert(id)),
             _ => {}
@@ -192,18 +184,13 @@ impl Network {
 
     /// The update that node `id` will get for `key` in this round, to be added to.
     pub fn inbox(&mut self, id: NodeId, port: Port, key: &Key) -> &mut Update {
-        let inbox = self.agenda.entry(id).or_default();
-        let batch = match port {
-            Port::Input => &mut inbox.input,
-            Port::Partner => &mut inbox.partner,
-        };
-        batch.entry(key.clone()).or_default()
+        self.agenda.entry(id).or_default()[port].entry(key.clone()).or_default()
     }
 
     /// Runs a round: returns once every update has reached the outputs or come to nothing.
     pub fn settle(&mut self, outputs: &mut Outputs) {
         while let Some((id, mut inbox)) = self.agenda.pop_first() {
-            for batch in [&mut inbox.input, &mut inbox.partner] {
+            for batch in &mut inbox {
                 batch.retain(|_, update| {
                     update.delta.consolidate();
                     !update.is_empty()

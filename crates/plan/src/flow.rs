@@ -101,6 +101,8 @@ pub enum Operator {
     Narrow(Narrow),
     /// A filter that moves with the log's clock.
     Window(Window),
+    /// Enough of an operator's rows to take the first few from.
+    Shortcut(Shortcut),
 }
 
 /// Rows of a table, found through an index.
@@ -194,6 +196,23 @@ pub struct Window {
     pub bound: Expr,
 }
 
+/// The rows of `short` if they are sure to include the first `needed` of `full`; else all of `full`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shortcut {
+    /// The first `length` rows of the leaf that drives `full`.
+    pub prefix: Arc<Operator>,
+    /// What `full` computes, from only those.
+    pub short: Arc<Operator>,
+    /// All the rows.
+    pub full: Arc<Operator>,
+    /// How many rows `prefix` has if its leaf has that many.
+    pub length: usize,
+    /// How many rows are needed.
+    pub needed: usize,
+    /// The order: each key for a row of `prefix`, and the column where the output has that value.
+    pub order: Vec<(SortKey, usize)>,
+}
+
 impl Operator {
     /// The operator's inputs, left to right.
     pub fn inputs(&self) -> Vec<&Arc<Operator>> {
@@ -207,6 +226,7 @@ impl Operator {
             | Operator::Window(Window { input, .. }) => vec![input],
             Operator::Union(inputs) => inputs.iter().collect(),
             Operator::Join(Join { left, right, .. }) => vec![left, right],
+            Operator::Shortcut(Shortcut { prefix, short, full, .. }) => vec![prefix, short, full],
         }
     }
 
@@ -222,6 +242,7 @@ impl Operator {
             | Operator::Window(Window { input, .. }) => vec![input],
             Operator::Union(inputs) => inputs.iter_mut().collect(),
             Operator::Join(Join { left, right, .. }) => vec![left, right],
+            Operator::Shortcut(Shortcut { prefix, short, full, .. }) => vec![prefix, short, full],
         }
     }
 

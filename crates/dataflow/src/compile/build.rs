@@ -5,8 +5,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_expr::{Aggregate, Expr};
-use weir_plan::{Cut, Leaf, Narrow, Operator, Plan, Reduce, Selection, Top, Window};
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{
+    Cut, Join, Leaf, Narrow, Operator, Plan, Reduce, Selection, Shortcut, Top, Window,
+};
 use weir_types::{Row, Value};
 
 use super::admit::as_window;
@@ -111,20 +113,69 @@ pub(super) fn aggregate(
 
 /// Top-k within each key. `partition` need not name columns that all rows of a key share.
 pub(super) fn top_k(mut input: Arc<Operator>, partition: Vec<usize>, cut: Cut) -> Arc<Operator> {
-    if let Some((leaf, _)) = unreduced(&input)
-        && let Some(limit) = cut.limit
+    let mut is_limited = cut.limit.is_none();
+    if let Some(limit) = cut.limit
         && partition.is_empty()
-        && !cut.with_ties
     {
-        let reduce =
-            Reduce::First { order: cut.order.clone(), limit: limit.saturating_add(cut.offset) };
-        input = reselect(leaf, Selection { reduce, ..Selection::clone(&leaf.selection) });
-    } else if cut.limit.is_some() {
-        return Arc::new(Operator::TopK { input, partition, cut });
+        let needed = limit.saturating_add(cut.offset);
+        if let Some((leaf, _)) = unreduced(&input).filter(|_| !cut.with_ties) {
+            (input, is_limited) = (first(leaf, cut.order.clone(), needed), true);
+        } else {
+            input = shortcuts(input, &cut.order, needed);
+        }
     }
     match cut {
-        Cut { offset: 0, numbering: None, .. } => input,
+        Cut { offset: 0, numbering: None, .. } if is_limited => input,
         _ => Arc::new(Operator::TopK { input, partition, cut }),
+    }
+}
+
+fn first(leaf: &Leaf, order: Vec<SortKey>, limit: usize) -> Arc<Operator> {
+    let reduce = Reduce::First { order, limit };
+    reselect(leaf, Selection { reduce, ..Selection::clone(&leaf.selection) })
+}
+
+/// `rows`, tried first on a short prefix of the leaf that orders them and then on a long one. "The
+/// newest stories, with their authors" then holds a few stories and not all.
+fn shortcuts(rows: Arc<Operator>, order: &[SortKey], needed: usize) -> Arc<Operator> {
+    let short_length = needed.saturating_add(needed / 4 + 2);
+    let mut full = rows.clone();
+    for length in [short_length.saturating_mul(16), short_length] {
+        let (mut short, mut leaf_order) = (rows.clone(), order.to_vec());
+        let Some(prefix) = shorten(&mut short, &mut leaf_order, length) else { return rows };
+        let order = leaf_order.into_iter().zip(order.iter().map(|key| key.column)).collect();
+        full =
+            Arc::new(Operator::Shortcut(Shortcut { prefix, short, full, length, needed, order }));
+    }
+    full
+}
+
+/// Follows `order` down through operators that treat each row by itself, and cuts the leaf that it
+/// reaches to `length` rows. Gives the new leaf, and leaves `order` in terms of its columns.
+fn shorten(
+    operator: &mut Arc<Operator>,
+    order: &mut [SortKey],
+    length: usize,
+) -> Option<Arc<Operator>> {
+    if let Some((leaf, columns)) = unreduced(operator) {
+        // A column past the leaf's own was added on the way, by a join's other side.
+        if order.is_empty() || order.iter().any(|key| key.column >= columns.len()) {
+            return None;
+        }
+        *operator = first(leaf, order.to_vec(), length);
+        return Some(operator.clone());
+    }
+    match Arc::make_mut(operator) {
+        Operator::Map { input, project, .. } => {
+            for key in &mut *order {
+                key.column = project.get(key.column)?.as_column()?;
+            }
+            shorten(input, order, length)
+        }
+        Operator::Join(Join { left: input, .. })
+        | Operator::FlatMap { input, .. }
+        | Operator::Window(Window { input, .. }) => shorten(input, order, length),
+        _ => None,
     }
 }
 

@@ -192,13 +192,8 @@ impl<'a> Tracer<'a> {
         let (by, index) = match *by {
             By::Key(ref key) if key.is_empty() => return None,
             By::Key(ref key) => {
-                let leads = |columns: &[usize]| {
-                    columns
-                        .get(..key.len())
-                        .is_some_and(|lead| key.iter().all(|c| lead.contains(c)))
-                };
                 let mut indexes = self.catalog.indexes_of(table).iter();
-                (LeafKey::Columns(key.clone()), indexes.find(|i| i.ready && leads(&i.columns)))
+                (LeafKey::Columns(key.clone()), indexes.find(|i| i.ready && i.leads_with(key)))
             }
             By::Shard { column: None, .. } => {
                 let primary = self.catalog.primary_key(self.catalog.table(table)?);

@@ -225,17 +225,17 @@ impl Node for Join {
 
     fn wants(&self, port: Port, key: &Key) -> Option<bool> {
         Some(match port {
-            Port::Input => self.cells.contains(key),
-            Port::Partner => self.users(key).next().is_some(),
+            0 => self.cells.contains(key),
+            _ => self.users(key).next().is_some(),
         })
     }
 
-    fn apply(&mut self, inbox: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [left, right, _]: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
         let (mut batch, mut spent) = (Batch::default(), Vec::new());
-        for (partner, change) in inbox.partner {
+        for (partner, change) in right {
             self.change_partner(partner, &change, &mut batch);
         }
-        for (key, update) in inbox.input {
+        for (key, update) in left {
             let out = self.change_left(&key, update, &mut spent, network);
             batch.entry(key).or_default().add(out);
         }

@@ -210,10 +210,8 @@ impl Leaf {
 
     /// Replaces what a waiting cell has with the store's reply, rolled forward.
     pub fn fill(&mut self, key: &Key, found: Found, network: &mut Network) -> Update {
-        let stale = self.contents(key, network);
         let mut out = Update::default();
-        out.inherit(&stale, -1);
-        out.delta.rows = stale.delta.rows.into_iter().map(|(row, n)| (row, -n)).collect();
+        out.subtract(self.contents(key, network));
         self.cells.update(key, |cell| {
             let mut asked = cell.state.asked.take().expect("a cell that asked");
             cell.state.held = self.shape.load(found, &mut out.delta);
@@ -254,7 +252,7 @@ impl Node for Leaf {
         Some(self.cells.contains(key))
     }
 
-    fn apply(&mut self, inbox: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [input, ..]: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
         let apply = |(key, update): (Key, Update)| {
             let out = self.cells.update(&key, |cell| {
                 if let Some(asked) = &mut cell.state.asked {
@@ -269,7 +267,7 @@ impl Node for Leaf {
             }
             (key, out)
         };
-        inbox.input.into_iter().map(apply).collect()
+        input.into_iter().map(apply).collect()
     }
 }
 

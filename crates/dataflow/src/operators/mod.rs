@@ -4,6 +4,7 @@ mod aggregate;
 mod join;
 mod leaf;
 mod narrow;
+mod shortcut;
 mod source;
 mod stateless;
 mod top_k;
@@ -40,6 +41,9 @@ pub(crate) fn start(
             Box::new(Unary::new(inputs[0], top_k::TopK { partition, cut: cut.into() }))
         }
         Operator::Narrow(narrow) => Box::new(narrow::Narrow::new(narrow, inputs[0])),
+        Operator::Shortcut(shortcut) => {
+            Box::new(shortcut::Shortcut::new(shortcut, [inputs[0], inputs[1], inputs[2]]))
+        }
         Operator::Window(window) => Box::new(window::Window::new(window, inputs[0], time)),
     }
 }

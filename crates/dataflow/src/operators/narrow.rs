@@ -92,9 +92,9 @@ impl Node for Narrow {
         Some(self.cells.contains(coarse))
     }
 
-    fn apply(&mut self, inbox: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [input, ..]: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
         let mut batch = Batch::default();
-        for (coarse, update) in inbox.input {
+        for (coarse, update) in input {
             self.change(&coarse, update, &mut batch);
         }
         batch.into_iter().collect()

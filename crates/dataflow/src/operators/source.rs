@@ -40,12 +40,12 @@ impl Node for Source {
         Some(true)
     }
 
-    fn apply(&mut self, inbox: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [input, ..]: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
         let apply = |(key, update): (Key, Update)| {
             update.delta.rows.iter().for_each(|(row, diff)| self.cell.state.add(row, *diff));
             (key, self.cell.pass(update))
         };
-        inbox.input.into_iter().map(apply).collect()
+        input.into_iter().map(apply).collect()
     }
 }
 

@@ -91,8 +91,8 @@ impl Node for Stateless {
         None
     }
 
-    fn apply(&mut self, inbox: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
-        inbox.input.into_iter().map(|(key, update)| (key, self.step.apply(update))).collect()
+    fn apply(&mut self, [input, ..]: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
+        input.into_iter().map(|(key, update)| (key, self.step.apply(update))).collect()
     }
 }
 

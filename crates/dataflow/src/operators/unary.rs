@@ -67,7 +67,7 @@ impl<F: Fold> Node for Unary<F> {
         Some(self.cells.contains(key))
     }
 
-    fn apply(&mut self, inbox: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [input, ..]: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
         let apply = |(key, update)| {
             let update = self.cells.update(&key, |cell| {
                 let update = change(&self.fold, cell, update);
@@ -75,7 +75,7 @@ impl<F: Fold> Node for Unary<F> {
             });
             (key, update)
         };
-        inbox.input.into_iter().map(apply).collect()
+        input.into_iter().map(apply).collect()
     }
 }
 

@@ -136,10 +136,10 @@ impl Node for Window {
         Some(self.cells.contains(key))
     }
 
-    fn apply(&mut self, inbox: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
+    fn apply(&mut self, [input, ..]: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
         let mut batch = Batch::default();
         self.move_bound(network.time(), &mut batch);
-        for (key, update) in inbox.input {
+        for (key, update) in input {
             let out = self.change(&key, update);
             batch.entry(key).or_default().add(out);
         }

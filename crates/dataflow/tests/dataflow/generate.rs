@@ -1,0 +1,223 @@
+//! Random rows and plans. Values come from a tiny range, so that keys collide, tie and empty often.
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, SortKey};
+use weir_plan::{JoinKey, JoinKind, Numbering, Plan, TableFunction, TableFunctionKind, Top};
+use weir_types::{Error, Row, SqlState, TableId, Type, Value};
+
+use crate::store::Store;
+
+const WIDTH: usize = 4;
+const MAX_WIDTH: usize = 9;
+const VALUES: i64 = 4;
+
+pub struct Generator {
+    pub random: StdRng,
+    /// Each table, and how many leading columns make its primary key.
+    tables: Vec<(TableId, usize)>,
+    /// Plans made so far. Using them again makes diamonds, self-joins and views that share.
+    made: Vec<Plan>,
+    /// Whether expressions may fail.
+    pub fallible: bool,
+}
+
+impl Generator {
+    pub fn new(mut random: StdRng, store: &mut Store) -> Generator {
+        let columns = ["a", "b", "c", "d"].map(|name| (name, Type::Int8));
+        let mut table = |name, key: &[usize]| (store.create_table(name, &columns, key), key.len());
+        let tables = vec![table("r", &[0]), table("s", &[0]), table("t", &[1, 0])];
+        Generator { fallible: random.random_bool(0.2), random, tables, made: Vec::new() }
+    }
+
+    pub fn below(&mut self, bound: usize) -> usize {
+        self.random.random_range(0..bound)
+    }
+
+    pub fn one_in(&mut self, odds: usize) -> bool {
+        self.below(odds) == 0
+    }
+
+    pub fn value(&mut self) -> Value {
+        if self.one_in(7) { Value::Null } else { Value::Int(self.random.random_range(0..VALUES)) }
+    }
+
+    pub fn row(&mut self) -> (TableId, Row) {
+        let (table, key_width) = *self.tables.choose(&mut self.random).unwrap();
+        // One table has enough rows to a key to overflow the prefix that a top-k leaf keeps.
+        let ids = if table == self.tables[1].0 { 40 } else { VALUES + 1 };
+        let column = |column| match column < key_width {
+            true => Value::Int(self.random.random_range(0..ids)),
+            false => self.value(),
+        };
+        (table, (0..WIDTH).map(column).collect())
+    }
+
+    pub fn columns(&mut self, width: usize, at_most: usize) -> Vec<usize> {
+        let count = if self.one_in(6) { 0 } else { 1 + self.below(at_most) };
+        (0..count).map(|_| self.below(width)).collect()
+    }
+
+    pub fn order(&mut self, width: usize) -> Vec<SortKey> {
+        let columns = self.columns(width, 2).into_iter();
+        let key =
+            |column| SortKey { column, descending: self.one_in(2), nulls_first: self.one_in(2) };
+        columns.map(key).collect()
+    }
+
+    fn column(&mut self, width: usize) -> Expr {
+        Expr::Column(self.below(width))
+    }
+
+    fn scalar(&mut self, width: usize) -> Expr {
+        match self.below(10) {
+            0 => Expr::Literal(self.value()),
+            1 => self.column(width).minus(self.column(width)),
+            2 => Expr::Coalesce(vec![self.column(width), Expr::literal(1)]),
+            _ => self.column(width),
+        }
+    }
+
+    /// `expr`, perhaps made to fail for some rows.
+    fn fragile(&mut self, expr: Expr, width: usize) -> Expr {
+        if !self.fallible || self.one_in(2) {
+            return expr;
+        }
+        let error = Error::new(SqlState::DIVISION_BY_ZERO, format!("failure {}", self.below(3)));
+        let unlucky = [(); 2].map(|()| self.column(width).equals(Expr::Literal(self.value())));
+        Expr::when(Expr::and(unlucky), Expr::Fail(error), expr)
+    }
+
+    fn comparison(&mut self) -> Comparison {
+        use Comparison::{Eq, Ge, Gt, Le, Lt, Ne};
+        [Eq, Ge, Gt, Le, Lt, Ne, Ne, Ne][self.below(8)]
+    }
+
+    fn test(&mut self, width: usize) -> Expr {
+        let test = match self.below(6) {
+            0 => !self.column(width).is_null(),
+            _ => self.column(width).compare(self.comparison(), self.scalar(width)),
+        };
+        self.fragile(test, width)
+    }
+
+    fn aggregate(&mut self, columns: std::ops::Range<usize>) -> Aggregate {
+        use AggregateFunction::{Count, Max, Min, Sum};
+        let width = columns.len();
+        let function = [Count, Count, Sum(Type::Int8), Min, Max][self.below(5)].clone();
+        let argument = self.scalar(width);
+        let mut aggregate = match self.one_in(5) {
+            true => Aggregate::count_rows(),
+            false => Aggregate::new(function, vec![self.fragile(argument, width)]),
+        };
+        aggregate.distinct = !aggregate.args.is_empty() && self.one_in(8);
+        aggregate.filter = self.one_in(6).then(|| self.test(width));
+        aggregate.map_columns(|column| column + columns.start)
+    }
+
+    pub fn plan(&mut self, depth: usize) -> Plan {
+        if depth == 0 || self.one_in(10) {
+            return self.source();
+        }
+        let mut plan = self.operator(depth);
+        if plan.width() > MAX_WIDTH {
+            plan = self.resize(plan, WIDTH);
+        }
+        if plan.operators().count() <= 5 {
+            self.made.push(plan.clone());
+        }
+        plan
+    }
+
+    fn source(&mut self) -> Plan {
+        match self.below(15) {
+            0 => {
+                let row = |_| (0..2).map(|_| Expr::Literal(self.value())).collect();
+                Plan::Constant { rows: (0..3).map(row).collect(), width: 2 }
+            }
+            1..4 if !self.made.is_empty() => self.made.choose(&mut self.random).unwrap().clone(),
+            _ => Plan::Table { id: self.row().0, width: WIDTH },
+        }
+    }
+
+    fn resize(&mut self, plan: Plan, width: usize) -> Plan {
+        let exprs = (0..width).map(|_| self.scalar(plan.width())).collect();
+        plan.project(exprs)
+    }
+
+    fn operator(&mut self, depth: usize) -> Plan {
+        let input = self.plan(depth - 1);
+        let width = input.width();
+        match self.below(17) {
+            0 | 1 => input.filter(self.test(width)),
+            2 | 3 => {
+                let width = 1 + self.below(WIDTH);
+                self.resize(input, width)
+            }
+            4..9 => self.join(input, depth),
+            9 | 10 => self.group(input, 0..width),
+            11 => {
+                let joined = self.join(input, depth);
+                let is_one_side = joined.width() > width && !self.one_in(3);
+                let read = if is_one_side { width..joined.width() } else { 0..width };
+                self.group(joined, read)
+            }
+            12 | 13 => input.top_k(self.top(width)),
+            14 => {
+                let other = self.plan(depth - 1);
+                let other = if other.width() == width { other } else { self.resize(other, width) };
+                Plan::Union(vec![input, other])
+            }
+            15 => {
+                let start = self.column(width);
+                let args = vec![start.clone(), start.plus(Expr::literal(1)), Expr::literal(1)];
+                let function =
+                    TableFunction { kind: TableFunctionKind::Series, args, ordinality: false };
+                Plan::FlatMap { input: Box::new(input), function }
+            }
+            _ => {
+                // The clock counts microseconds from zero, so it passes through the rows' values.
+                let moment = |value| Expr::Literal(Value::Timestamp(value * 3));
+                let column = self.column(width);
+                let branch = |value| (column.clone().equals(Expr::literal(value)), moment(value));
+                let branches = (0..VALUES).map(branch).collect();
+                let value = Expr::Case { branches, otherwise: Box::new(Expr::NULL) };
+                input.filter(value.compare(self.comparison(), Expr::Now))
+            }
+        }
+    }
+
+    fn join(&mut self, left: Plan, depth: usize) -> Plan {
+        use JoinKind::{Anti, Inner, Left, Semi};
+        let depth = self.below(depth);
+        let right = self.plan(depth);
+        let count = if self.one_in(15) { 0 } else { 1 + usize::from(self.one_in(4)) };
+        let key = |_| JoinKey {
+            left: self.below(left.width()),
+            right: self.below(right.width()),
+            null_safe: self.one_in(5),
+        };
+        let on = (0..count).map(key).collect();
+        let residual = self.one_in(5).then(|| self.test(left.width() + right.width()));
+        left.join([Inner, Inner, Inner, Left, Left, Semi, Anti][self.below(7)], right, on, residual)
+    }
+
+    fn group(&mut self, input: Plan, read: std::ops::Range<usize>) -> Plan {
+        let group = if self.one_in(3) { vec![0] } else { self.columns(input.width(), 2) };
+        let count = self.below(3) + usize::from(group.is_empty());
+        input.aggregate(group, (0..count).map(|_| self.aggregate(read.clone())).collect())
+    }
+
+    fn top(&mut self, width: usize) -> Top {
+        let numbering = [Numbering::RowNumber, Numbering::Rank, Numbering::DenseRank];
+        Top {
+            partition: self.columns(width, 2),
+            order: self.order(width),
+            offset: self.one_in(4).then(|| Expr::literal(self.below(3) as i64)),
+            limit: (!self.one_in(8)).then(|| Expr::literal(self.below(4) as i64)),
+            with_ties: self.one_in(6),
+            numbering: numbering.get(self.below(10)).copied(),
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! Random views agree with recomputation, whatever the store and the cache do to them.
+//!
+//! A run interleaves transactions, reads, evictions, views coming and going, and upqueries that are
+//! answered late, out of order, twice or not at all. `WEIR_SEEDS=a..b` chooses the runs.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use weir_dataflow::{Answer, Graph, OutputId, Upquery, explain};
+use weir_expr::SortKey;
+use weir_plan::{Flow, Plan};
+use weir_types::{Key, Position, Row, ShardId};
+
+use crate::generate::Generator;
+use crate::oracle;
+use crate::store::{SHARDS, Store};
+
+const STEPS: usize = 250;
+
+/// A plan with more rows than this in any operator takes the oracle too long.
+const MAX_ROWS: usize = 400;
+
+struct View {
+    plan: Plan,
+    key: Vec<usize>,
+    order: Vec<SortKey>,
+    flow: Flow,
+    expected: BTreeMap<Position, Vec<Row>>,
+    running: Running,
+}
+
+enum Running {
+    Keyed { output: OutputId, pins: Vec<Key> },
+    Whole { partitions: Vec<OutputId>, merge: Box<Graph>, output: OutputId },
+}
+
+impl Running {
+    fn start(flow: &Flow, order: &[SortKey], graph: &mut Graph, store: &Store) -> Running {
+        match flow {
+            Flow::Keyed(root) => {
+                Running::Keyed { output: graph.add(root, order), pins: Vec::new() }
+            }
+            Flow::Whole { partitions, merge: root } => {
+                let partitions: Vec<_> = partitions.iter().map(|p| graph.add(p, &[])).collect();
+                shares(&partitions).for_each(|(_, output, key)| graph.watch(output, &key));
+                let mut merge = Box::new(store.graph());
+                Running::Whole { partitions, output: merge.add(root, order), merge }
+            }
+        }
+    }
+
+    /// Starts to read `key`, and gives its answer if that needs no upquery.
+    fn read(&mut self, key: &Key, graph: &mut Graph, store: &Store) -> Option<Answer> {
+        match self {
+            Running::Keyed { output, pins } => graph.read(*output, key).or_else(|| {
+                graph.pin(*output, key);
+                pins.push(key.clone());
+                graph.read(*output, key)
+            }),
+            Running::Whole { partitions, merge, output } => {
+                if !shares(partitions).all(|(_, output, key)| graph.is_complete(output, &key)) {
+                    return None;
+                }
+                for (exchange, output, key) in shares(partitions) {
+                    merge.feed(exchange, graph.take_delta(output, &key));
+                }
+                merge.advance(
+                    store.position(),
+                    store.at(store.position()).time,
+                    &[],
+                    &store.catalog,
+                );
+                merge.pin(*output, key);
+                merge.unpin(*output, key);
+                assert!(merge.take_upqueries().is_empty());
+                Some(merge.read(*output, key).expect("a merge is always complete"))
+            }
+        }
+    }
+
+    fn stop(self, graph: &mut Graph) {
+        match self {
+            Running::Keyed { output, .. } => graph.remove(output),
+            Running::Whole { partitions, mut merge, output } => {
+                partitions.into_iter().for_each(|partition| graph.remove(partition));
+                merge.remove(output);
+                assert_eq!((merge.stats().bytes, merge.stats().operators), (0, 0));
+            }
+        }
+    }
+}
+
+/// Each shard's share of each partition.
+fn shares(partitions: &[OutputId]) -> impl Iterator<Item = (usize, OutputId, Key)> {
+    let keys = || (0..SHARDS).map(|shard| Flow::shard_key(ShardId(shard)));
+    partitions.iter().enumerate().flat_map(move |(i, &output)| keys().map(move |k| (i, output, k)))
+}
+
+impl View {
+    fn expected(&mut self, position: Position, store: &Store) -> &[Row] {
+        self.expected.entry(position).or_insert_with(|| {
+            let mut rows = oracle::evaluate(&self.plan, store.at(position));
+            oracle::sort(&mut rows, &self.order);
+            rows
+        })
+    }
+
+    fn check(&mut self, key: &Key, answer: &Answer, store: &Store) {
+        let describe = |view: &View| {
+            let (plan, flow) =
+                (view.plan.display(&store.catalog), explain(&view.flow, &store.catalog));
+            format!("key {key:?} on {:?} of\n{plan}{flow}", view.key)
+        };
+        assert_eq!(answer.upto, store.position());
+        let Ok(rows) = &answer.rows else {
+            // Which failures a key sees depends on its flow, but never on its history.
+            let mut graph = store.graph();
+            let mut fresh = Running::start(&self.flow, &self.order, &mut graph, store);
+            fresh.read(key, &mut graph, store);
+            store.serve(&mut graph);
+            let fresh = fresh.read(key, &mut graph, store).unwrap();
+            return assert_eq!(answer.rows, fresh.rows, "{}", describe(self));
+        };
+        for position in [answer.since, answer.upto] {
+            let mut expected = self.expected(position, store).to_vec();
+            expected.retain(|row| row.key(&self.key) == *key);
+            assert_eq!(**rows, *expected, "at {position}, {}", describe(self));
+        }
+    }
+}
+
+/// What a run got round to, so that a test that checks nothing does not pass.
+#[derive(Debug, Default)]
+struct Coverage {
+    keyed_answers: usize,
+    whole_answers: usize,
+    failed_answers: usize,
+}
+
+struct Run<'a> {
+    generator: Generator,
+    store: Store,
+    graph: Graph,
+    views: Vec<View>,
+    in_flight: Vec<Upquery>,
+    coverage: &'a mut Coverage,
+}
+
+impl Run<'_> {
+    fn step(&mut self) {
+        match self.generator.below(100) {
+            0..25 => self.write(4),
+            25..55 => self.read(),
+            55..70 => self.in_flight.extend(self.graph.take_upqueries()),
+            70..88 => self.reply(),
+            88..92 => self.wake(),
+            92..95 => self.catch_up(),
+            95..98 => {
+                let budget = self.generator.below(self.graph.stats().bytes + 1);
+                self.graph.evict_to(budget);
+            }
+            98 => self.add_view(),
+            _ => {
+                self.add_view();
+                let index = self.generator.below(self.views.len());
+                self.views.remove(index).running.stop(&mut self.graph);
+            }
+        }
+    }
+
+    fn add_view(&mut self) {
+        let depth = 1 + self.generator.below(4);
+        let plan = self.generator.plan(depth);
+        let data = self.store.at(self.store.position());
+        let inputs_first = Vec::from_iter(plan.operators()).into_iter().rev();
+        if inputs_first.into_iter().any(|plan| oracle::evaluate(plan, data).len() > MAX_ROWS) {
+            return self.add_view();
+        }
+        let key = if self.generator.one_in(3) {
+            vec![0]
+        } else {
+            self.generator.columns(plan.width(), 2)
+        };
+        let order = self.generator.order(plan.width());
+        let flow = self.store.compile(&plan, &key).unwrap().flow;
+        let running = Running::start(&flow, &order, &mut self.graph, &self.store);
+        self.views.push(View { plan, key, order, flow, expected: BTreeMap::new(), running });
+    }
+
+    fn write(&mut self, at_most: usize) {
+        let is_purge = self.generator.one_in(12);
+        for _ in 0..self.generator.below(at_most + 1) * if is_purge { 12 } else { 1 } {
+            let (table, row) = self.generator.row();
+            match is_purge && at_most < 10 || self.generator.one_in(6) {
+                true => self.store.delete(table, &row),
+                false => self.store.put(table, row),
+            }
+        }
+        self.store.next.time += i64::from(self.generator.one_in(6));
+        self.store.commit(&mut self.graph);
+    }
+
+    fn read(&mut self) {
+        let index = self.generator.below(self.views.len());
+        let view = &mut self.views[index];
+        let row = self.generator.random.random::<u32>() as usize;
+        let rows = view.expected(self.store.position(), &self.store);
+        let key = match rows.get(row % rows.len().max(1)).cloned() {
+            Some(row) if !self.generator.one_in(4) => row.key(&view.key),
+            _ => Key::of(view.key.iter().map(|_| self.generator.value())),
+        };
+        if let Some(answer) = view.running.read(&key, &mut self.graph, &self.store) {
+            self.check(index, &key, &answer);
+        }
+    }
+
+    fn check(&mut self, view: usize, key: &Key, answer: &Answer) {
+        self.views[view].check(key, answer, &self.store);
+        match (&answer.rows, &self.views[view].running) {
+            (Err(_), _) => {
+                assert!(self.generator.fallible, "{answer:?}");
+                self.coverage.failed_answers += 1;
+            }
+            (Ok(rows), _) if rows.is_empty() => {}
+            (_, Running::Keyed { .. }) => self.coverage.keyed_answers += 1,
+            (_, Running::Whole { .. }) => self.coverage.whole_answers += 1,
+        }
+    }
+
+    fn reply(&mut self) {
+        for _ in 0..self.generator.below(self.in_flight.len() + 1) {
+            let upquery = self.in_flight.swap_remove(self.generator.below(self.in_flight.len()));
+            if self.generator.one_in(8) {
+                self.graph.retry(upquery.id);
+            } else {
+                self.graph.reply(upquery.id, self.store.answer(&upquery));
+            }
+            if self.generator.one_in(8) {
+                self.in_flight.push(upquery);
+            }
+        }
+    }
+
+    /// Serves the reads that were waiting for a fill, and gives up on a few of the others.
+    fn wake(&mut self) {
+        let completed = self.graph.take_completed();
+        for index in 0..self.views.len() {
+            let Running::Keyed { output, pins } = &mut self.views[index].running else { continue };
+            let (output, mut waiting) = (*output, Vec::new());
+            for key in std::mem::take(pins) {
+                let answer = self.graph.read(output, &key);
+                assert_eq!(answer.is_some(), completed.contains(&(output, key.clone())));
+                match answer {
+                    Some(answer) => self.check(index, &key, &answer),
+                    None if self.generator.one_in(4) => {}
+                    None => {
+                        waiting.push(key);
+                        continue;
+                    }
+                }
+                self.graph.unpin(output, &key);
+            }
+            if let Running::Keyed { pins, .. } = &mut self.views[index].running {
+                *pins = waiting;
+            }
+        }
+    }
+
+    fn catch_up(&mut self) {
+        for upquery in self.in_flight.drain(..) {
+            self.graph.reply(upquery.id, self.store.answer(&upquery));
+        }
+        self.store.serve(&mut self.graph);
+        self.wake();
+        for view in &self.views {
+            assert!(!matches!(&view.running, Running::Keyed { pins, .. } if !pins.is_empty()));
+        }
+        (0..4).for_each(|_| self.read());
+    }
+
+    /// Nothing is left once every key is evicted, nor of any operator once every view is gone.
+    fn finish(mut self) {
+        self.catch_up();
+        self.store.serve(&mut self.graph);
+        self.wake();
+        for view in self.views.extract_if(.., |view| matches!(view.running, Running::Whole { .. }))
+        {
+            view.running.stop(&mut self.graph);
+        }
+        self.graph.evict_to(0);
+        let stats = self.graph.stats();
+        assert_eq!((stats.bytes, stats.held_keys, stats.upqueries_outstanding), (0, 0, 0));
+        self.views.into_iter().for_each(|view| view.running.stop(&mut self.graph));
+        assert_eq!(self.graph.stats().operators, 0);
+    }
+}
+
+fn run(seed: u64, coverage: &mut Coverage) {
+    let mut store = Store::new();
+    let generator = Generator::new(StdRng::seed_from_u64(seed), &mut store);
+    let graph = store.graph();
+    let mut run =
+        Run { generator, store, graph, views: Vec::new(), in_flight: Vec::new(), coverage };
+    (0..3).for_each(|_| run.write(80));
+    (0..4).for_each(|_| run.add_view());
+    (0..STEPS).for_each(|_| run.step());
+    run.finish();
+}
+
+#[test]
+fn random_views_agree_with_recomputation() {
+    let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..1500".to_owned());
+    let (first, end) = seeds.split_once("..").expect("WEIR_SEEDS is a range");
+    let mut coverage = Coverage::default();
+    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    for seed in seeds.clone() {
+        let run = std::panic::AssertUnwindSafe(|| run(seed, &mut coverage));
+        assert!(std::panic::catch_unwind(run).is_ok(), "WEIR_SEEDS={seed}..{}", seed + 1);
+    }
+    println!("{coverage:?}");
+    let runs = seeds.count();
+    let Coverage { keyed_answers, whole_answers, failed_answers } = coverage;
+    assert!(runs < 100 || keyed_answers.min(whole_answers) > 5 * runs && failed_answers > runs / 5);
+}
