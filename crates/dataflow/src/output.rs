@@ -163,7 +163,7 @@ impl Outputs {
 
     /// Lets go of all the output's keys, and gives the node that it read.
     pub fn remove(&mut self, id: OutputId, network: &mut Network) -> Option<NodeId> {
-        let output = self.outputs[id.0 as usize].take()?;
+        let output = *self.outputs[id.0 as usize].take()?;
         self.outputs_weight -= output.weight();
         self.clock.forget(id);
         for key in output.answers.keys().chain(output.watches.keys()) {
@@ -319,7 +319,7 @@ impl Outputs {
     }
 
     fn change<T>(&mut self, id: OutputId, change: impl FnOnce(&mut Output) -> T) -> Option<T> {
-        let output = self.outputs[id.0 as usize].as_mut()?;
+        let output = self.outputs[id.0 as usize].as_deref_mut()?;
         let before = output.weight();
         let result = change(output);
         self.outputs_weight = self.outputs_weight + output.weight() - before;
