@@ -40,6 +40,18 @@ pub enum ObjectId {
     Sequence(SequenceId),
 }
 
+impl ObjectId {
+    /// The id as PostgreSQL's catalogs would show it.
+    pub fn oid(self) -> u32 {
+        match self {
+            ObjectId::Table(TableId(id))
+            | ObjectId::Index(IndexId(id))
+            | ObjectId::View(ViewId(id))
+            | ObjectId::Sequence(SequenceId(id)) => id,
+        }
+    }
+}
+
 impl Object {
     /// Its identity.
     pub fn id(&self) -> ObjectId {
@@ -67,12 +79,8 @@ impl Object {
     }
 
     fn greatest_id(&self) -> u32 {
-        match self {
-            Object::Table(table) => table.id.0,
-            Object::Index(index) => index.id.0,
-            Object::View(view) => view.readers.iter().map(|r| r.id.0).fold(view.id.0, u32::max),
-            Object::Sequence(sequence) => sequence.id.0,
-        }
+        let readers = if let Object::View(view) = self { &view.readers[..] } else { &[] };
+        readers.iter().map(|reader| reader.id.0).fold(self.id().oid(), u32::max)
     }
 }
 

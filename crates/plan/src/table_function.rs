@@ -23,6 +23,8 @@ pub struct TableFunction {
 pub enum TableFunctionKind {
     /// The integers from a start to a stop, by a step.
     Series,
+    /// The timestamps from a start to a stop, by an interval.
+    TimeSeries,
     /// The elements of an array.
     Unnest,
 }
@@ -31,7 +33,7 @@ impl TableFunctionKind {
     /// The function's name in SQL.
     pub fn name(self) -> &'static str {
         match self {
-            TableFunctionKind::Series => "generate_series",
+            TableFunctionKind::Series | TableFunctionKind::TimeSeries => "generate_series",
             TableFunctionKind::Unnest => "unnest",
         }
     }
@@ -58,7 +60,16 @@ impl TableFunction {
             (
                 TableFunctionKind::Series,
                 &[Value::Int(start), Value::Int(stop), Value::Int(step)],
-            ) => integer_series(start, stop, step)?,
+            ) => Box::new(series(start, stop, step, move |n| n.checked_add(step))?.map(Value::Int)),
+            (
+                TableFunctionKind::TimeSeries,
+                &[Value::Timestamp(start), Value::Timestamp(stop), Value::Interval(step)],
+            ) => {
+                let next = move |time| step.after(time).ok();
+                Box::new(
+                    series(start, stop, step.span().signum() as i64, next)?.map(Value::Timestamp),
+                )
+            }
             (TableFunctionKind::Unnest, [Value::Array(array)]) => {
                 let array = array.clone();
                 Box::new((0..array.len()).map(move |i| array[i].clone()))
@@ -73,11 +84,18 @@ impl TableFunction {
     }
 }
 
-fn integer_series(start: i64, stop: i64, step: i64) -> Result<Values> {
-    if step == 0 {
+/// From `start` up to `stop`, or down to it if `direction` is negative.
+fn series(
+    start: i64,
+    stop: i64,
+    direction: i64,
+    next: impl Fn(i64) -> Option<i64>,
+) -> Result<impl Iterator<Item = i64>> {
+    if direction == 0 {
         return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
     }
-    let series = std::iter::successors(Some(start), move |n| n.checked_add(step));
-    let within = move |n: &i64| if step > 0 { *n <= stop } else { *n >= stop };
-    Ok(Box::new(series.take_while(within).map(Value::Int)))
+    let before = move |a: i64, b: i64| if direction > 0 { a < b } else { a > b };
+    // A step that gets nowhere, as from an infinite time, ends the series.
+    let steps = std::iter::successors(Some(start), move |&n| next(n).filter(|&m| before(n, m)));
+    Ok(steps.take_while(move |&n| !before(stop, n)))
 }

@@ -87,3 +87,11 @@ pub(crate) fn option_flag(option: &DefElem) -> Result<bool> {
 pub(crate) fn refuse(present: bool, construct: &str) -> Result<()> {
     if present { Err(Error::unsupported(construct)) } else { Ok(()) }
 }
+
+/// Returns an error with a SQLSTATE and a formatted message.
+macro_rules! bail {
+    ($code:ident, $($message:tt)+) => {
+        return Err(weir_types::Error::new(weir_types::SqlState::$code, format!($($message)+)))
+    };
+}
+pub(crate) use bail;

@@ -4,12 +4,15 @@
 //! honoured or refused with `0A000`. No statement, however deep or large, yields a plan too deep to
 //! recurse over.
 
-#[allow(dead_code, unused)]
+mod algebra;
 mod ast;
 mod bind;
+mod decorrelate;
+mod limits;
 mod optimize;
 mod parse;
 mod statement;
+mod symbol;
 
 pub use bind::{Arguments, Environment, bind};
 pub use optimize::inline_views;

@@ -1,13 +1,40 @@
-//! Syntax trees to plans.
-#![allow(dead_code)]
+//! Syntax trees to plans: resolves names, checks types, and lowers SQL's many constructs to the few
+//! operators of [`Plan`](weir_plan::Plan).
 
-use pg_query::Node;
-use pg_query::protobuf::{RangeVar, TypeName};
-use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Query, Table};
+mod call;
+mod control;
+mod copy;
+mod deferred;
+mod expr;
+mod from;
+mod group;
+mod insert;
+mod join;
+mod name;
+mod operator;
+mod query;
+mod scope;
+mod select;
+mod subquery;
+mod types;
+mod update;
+
+use std::collections::BTreeSet;
+
+use pg_query::{Node, NodeEnum};
+use weir_expr::{Expr, Resolver};
+use weir_plan::{Catalog, Column, ObjectId, Query, Table};
 use weir_types::{Result, Type};
 
-use crate::{Bound, Parsed};
+pub use self::control::Arguments;
+use self::deferred::Deferred;
+pub(crate) use self::from::relation_name;
+use self::query::Cte;
+use self::scope::Scope;
+pub(crate) use self::types::type_name;
+use crate::ast::{self, bail, cast};
+use crate::limits::Budget;
+use crate::{Bound, Parsed, Statement};
 
 /// What a statement can ask about the session that it runs in.
 pub trait Environment {
@@ -18,53 +45,114 @@ pub trait Environment {
 /// Binds a statement. `params` are the types that the client declared for the first parameters;
 /// `Type::Unknown` leaves one to be inferred.
 pub fn bind(
-    _parsed: &Parsed,
-    _catalog: &Catalog,
-    _params: &[Type],
-    _environment: &dyn Environment,
+    parsed: &Parsed,
+    catalog: &Catalog,
+    params: &[Type],
+    environment: &dyn Environment,
 ) -> Result<Bound> {
-    todo!()
-}
-
-/// The arguments of an `EXECUTE`, which cannot be bound until the parameters' types are known.
-#[derive(Clone, Debug)]
-pub struct Arguments(Vec<Node>);
-
-impl Arguments {
-    /// An expression, naming no columns, for each of the prepared statement's `params`.
-    pub fn bind(&self, _params: &[Type], _catalog: &Catalog) -> Result<Vec<Expr>> {
-        todo!()
+    let mut binder = Binder::new(catalog, Some(environment));
+    binder.resolver.params = params.to_vec();
+    let statement = match parsed.node.as_deref() {
+        Some(node) => binder.statement(node, parsed.text())?,
+        None => Statement::Empty,
+    };
+    let params = binder.resolver.params;
+    if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
+        bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
-}
-
-/// The type that `name` names.
-pub(crate) fn type_name(_name: &TypeName) -> Result<Type> {
-    todo!()
-}
-
-/// The name of a relation without its schema, which must be `public`.
-pub(crate) fn relation_name(_relation: &RangeVar) -> Result<&str> {
-    todo!()
+    Ok(Bound { statement, params, reads_settings: binder.reads_settings })
 }
 
 /// A column's `DEFAULT`.
-pub(crate) fn default(_node: &Node, _column: &Column, _catalog: &Catalog) -> Result<Expr> {
-    todo!()
+pub(crate) fn default(node: &Node, column: &Column, catalog: &Catalog) -> Result<Expr> {
+    let mut binder = Binder::new(catalog, None);
+    let value = binder.within(Scope::default(), |binder| binder.expr(node)).map_err(|error| {
+        if error.code != weir_types::SqlState::UNDEFINED_COLUMN {
+            return error;
+        }
+        let message = "cannot use column reference in DEFAULT expression";
+        weir_types::Error::new(weir_types::SqlState::FEATURE_NOT_SUPPORTED, message)
+    })?;
+    binder.require_simple(&value.0, "DEFAULT expressions")?;
+    binder.assign(value, column)
 }
 
 /// A `CHECK` on the rows of `table`, which need not be in the catalog yet.
-pub(crate) fn check(_node: &Node, _table: &Table, _catalog: &Catalog) -> Result<Expr> {
-    todo!()
+pub(crate) fn check(node: &Node, table: &Table, catalog: &Catalog) -> Result<Expr> {
+    let mut binder = Binder::new(catalog, None);
+    let scope = Scope::of(scope::Relation::of_table(table));
+    let condition = binder.within(scope, |binder| binder.condition(node, "CHECK"))?;
+    binder.require_simple(&condition, "check constraints")?;
+    Ok(condition)
 }
 
 /// A view's query. Plain views that it names are inlined, and materialized ones are not.
-pub(crate) fn view(_node: &Node, _catalog: &Catalog) -> Result<ViewQuery> {
-    todo!()
+pub(crate) fn view(node: &Node, catalog: &Catalog) -> Result<ViewQuery> {
+    let mut binder = Binder::new(catalog, None);
+    let rows = binder.query(cast!(node, SelectStmt))?;
+    ast::refuse(binder.locking, "FOR UPDATE or FOR SHARE in a view")?;
+    Ok(ViewQuery { query: binder.finish(rows)?, uses: binder.uses.into_iter().collect() })
 }
 
 /// A view's query, and what it depends on.
 pub(crate) struct ViewQuery {
     pub query: Query,
     /// The tables and views that its text names, which the optimized plan may no longer show.
-    pub uses: Vec<weir_plan::ObjectId>,
+    pub uses: Vec<ObjectId>,
+}
+
+/// The state of binding one statement.
+struct Binder<'a> {
+    catalog: &'a Catalog,
+    /// Absent for a definition, which outlives any session and has no parameters.
+    environment: Option<&'a dyn Environment>,
+    resolver: Resolver,
+    budget: Budget,
+    /// The names in reach, outermost first. A scope's position here is its level.
+    scopes: Vec<Scope>,
+    /// The `WITH` queries in reach, outermost first.
+    ctes: Vec<Cte>,
+    deferred: Vec<Deferred>,
+    uses: BTreeSet<ObjectId>,
+    locking: bool,
+    reads_settings: bool,
+}
+
+impl<'a> Binder<'a> {
+    fn new(catalog: &'a Catalog, environment: Option<&'a dyn Environment>) -> Binder<'a> {
+        Binder {
+            catalog,
+            environment,
+            resolver: Resolver::default(),
+            budget: Budget::default(),
+            scopes: Vec::new(),
+            ctes: Vec::new(),
+            deferred: Vec::new(),
+            uses: BTreeSet::new(),
+            locking: false,
+            reads_settings: false,
+        }
+    }
+
+    fn statement(&mut self, node: &NodeEnum, text: &str) -> Result<Statement> {
+        Ok(match node {
+            NodeEnum::SelectStmt(select) => {
+                let rows = self.query(select)?;
+                Statement::Query { query: self.finish(rows)?, locking: self.locking }
+            }
+            NodeEnum::InsertStmt(insert) => {
+                Statement::Insert(self.with(&insert.with_clause, |binder| binder.insert(insert))?)
+            }
+            NodeEnum::UpdateStmt(update) => {
+                Statement::Update(self.with(&update.with_clause, |binder| binder.update(update))?)
+            }
+            NodeEnum::DeleteStmt(delete) => {
+                Statement::Delete(self.with(&delete.with_clause, |binder| binder.delete(delete))?)
+            }
+            NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
+            NodeEnum::CopyStmt(copy) => self.copy(copy)?,
+            NodeEnum::ExplainStmt(explain) => self.explain(explain, text)?,
+            other => control::bind(other, text)?,
+        })
+    }
 }

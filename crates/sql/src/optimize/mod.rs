@@ -1,9 +1,66 @@
 //! Rewrites that make a plan cheaper without changing its rows.
+//!
+//! There are no statistics and no costs: each rule is one that always helps. Choosing indexes, and
+//! the direction in which to run a join, is left to whoever knows which keys are given.
+
+mod facts;
+mod join;
+mod prune;
+mod pushdown;
 
 use weir_plan::{Catalog, Plan};
-use weir_types::Result;
+use weir_types::{Error, Result, SqlState};
+
+pub(crate) use self::facts::{has_at_most_one_row, is_never_null};
+pub(crate) use self::join::key_condition;
+use self::prune::Ties;
+use crate::algebra::truncate;
+use crate::limits::{self, Budget};
+
+/// A plan fresh from the binder, optimized.
+pub(crate) fn optimize(plan: Plan) -> Result<Plan> {
+    run(plan, Ties::Open)
+}
 
 /// `plan` with each materialized view replaced by its definition, optimized as a whole.
-pub fn inline_views(_plan: &Plan, _catalog: &Catalog) -> Result<Plan> {
-    todo!()
+pub fn inline_views(plan: &Plan, catalog: &Catalog) -> Result<Plan> {
+    let mut plan = plan.clone();
+    if !has_views(&plan) {
+        return Ok(plan);
+    }
+    let mut budget = Budget::default();
+    // A layer at a time, so that the depth is checked before anything recurses further.
+    while has_views(&plan) {
+        expand_layer(&mut plan, catalog, &mut budget)?;
+        limits::check(&plan)?;
+    }
+    run(plan, Ties::Settled)
+}
+
+fn has_views(plan: &Plan) -> bool {
+    plan.operators().any(|operator| matches!(operator, Plan::View { .. }))
+}
+
+fn expand_layer(plan: &mut Plan, catalog: &Catalog, budget: &mut Budget) -> Result<()> {
+    if let Plan::View { id, width } = *plan {
+        let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
+        *plan = truncate(budget.copy(&catalog.view(id).ok_or_else(gone)?.query.plan)?, width);
+        return Ok(());
+    }
+    plan.children_mut().into_iter().try_for_each(|input| expand_layer(input, catalog, budget))
+}
+
+fn run(mut plan: Plan, ties: Ties) -> Result<Plan> {
+    limits::check(&plan)?;
+    fold(&mut plan);
+    let plan = pushdown::push(plan, Vec::new());
+    let mut plan = prune::prune(plan, ties);
+    fold(&mut plan);
+    limits::check(&plan)?;
+    Ok(plan)
+}
+
+fn fold(plan: &mut Plan) {
+    plan.exprs_mut().into_iter().for_each(|expr| expr.fold());
+    plan.children_mut().into_iter().for_each(fold);
 }

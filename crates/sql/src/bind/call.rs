@@ -1,0 +1,323 @@
+//! Calls of functions: scalar, aggregate, window and set-returning, and those that ask about the
+//! session or the catalog, which are answered here and now.
+
+use pg_query::Node;
+use pg_query::protobuf::{
+    FuncCall, SortBy, SortByDir, SortByNulls, SqlValueFunction, SqlValueFunctionOp, WindowDef,
+};
+use weir_expr::{Aggregate, CastContext, Expr, Resolver, SortKey, Typed};
+use weir_plan::{Numbering, Object, TableFunctionKind};
+use weir_types::{Error, Result, Type, Value};
+
+use super::Binder;
+use super::deferred::{Kind, WindowFunction};
+use crate::ast::{self, bail, cast, refuse};
+use crate::symbol::Symbol;
+
+/// The bit of a window's frame options that says that a frame was written.
+const FRAME_GIVEN: i32 = 1;
+
+/// Set-returning functions whose rows the resolver can compute as an array.
+const ARRAY_BACKED: [&str; 6] = [
+    "generate_subscripts",
+    "jsonb_array_elements",
+    "jsonb_array_elements_text",
+    "jsonb_object_keys",
+    "regexp_split_to_table",
+    "string_to_table",
+];
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
+        let name = ast::builtin_name(&call.funcname)?;
+        refuse(call.agg_within_group, "WITHIN GROUP")?;
+        refuse(call.func_variadic, "VARIADIC")?;
+        if let Some(window) = &call.over {
+            return self.window_call(name, call, window);
+        }
+        if Resolver::is_aggregate(name) {
+            return self.aggregate_call(name, call);
+        }
+        if numbering(name).is_some() {
+            bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        refuse(is_missing_aggregate(name), &format!("the aggregate {name}"))?;
+        reject_aggregate_syntax(name, call)?;
+        let args = self.exprs(&call.args)?;
+        if let Some((kind, args, ty)) = self.table_function(name, &args)? {
+            return Ok((self.defer(Kind::SetFunction(kind), args)?, ty));
+        }
+        match self.session_function(name, &args)? {
+            Some(value) => Ok(value),
+            None => self.resolver.function(name, args),
+        }
+    }
+
+    fn aggregate_call(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
+        let (aggregate, args, ty) = self.aggregate(name, call)?;
+        for arg in &args {
+            if self.has(arg, Kind::is_aggregate) {
+                bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
+            }
+            if self.has(arg, Kind::is_window) {
+                bail!(
+                    GROUPING_ERROR,
+                    "aggregate function calls cannot contain window function calls"
+                );
+            }
+            self.require_per_group(arg, "aggregate function calls")?;
+        }
+        let outer = |node: &Expr| matches!(Symbol::of(node), Some(Symbol::Outer { .. }));
+        let outer_only = args.iter().all(|arg| arg.columns().is_empty())
+            && args.iter().any(|arg| arg.contains(&outer));
+        refuse(outer_only, "an aggregate over the columns of an outer query")?;
+        Ok((self.defer(Kind::Aggregate(aggregate), args)?, ty))
+    }
+
+    /// An aggregate over the columns of a row of arguments, those arguments, and the result's type.
+    fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<(Aggregate, Vec<Expr>, Type)> {
+        if name == "count" && call.args.is_empty() && !call.agg_star {
+            bail!(
+                WRONG_OBJECT_TYPE,
+                "count(*) must be used to call a parameterless aggregate function"
+            );
+        }
+        let operands = self.exprs(&call.args)?;
+        let written: Vec<Expr> = operands.iter().map(|(expr, _)| expr.clone()).collect();
+        let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
+        aggregate.distinct = call.agg_distinct;
+        if let Some(filter) = &call.agg_filter {
+            aggregate.filter = Some(self.condition(filter, "FILTER")?);
+        }
+        let mut args = Vec::new();
+        for expr in aggregate.exprs_mut() {
+            // A constant stays in place, so that `string_agg(x, ',')` needs no projection.
+            if expr.as_literal().is_none() {
+                args.push(std::mem::replace(expr, Expr::Column(args.len())));
+            }
+        }
+        let order = self.sort_keys(&call.agg_order, &mut args)?;
+        if aggregate.distinct && order.iter().any(|key| !written.contains(&args[key.column])) {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+            );
+        }
+        if aggregate.function.is_ordered() {
+            aggregate.order = order;
+        }
+        Ok((aggregate, args, ty))
+    }
+
+    fn window_call(&mut self, name: &str, call: &FuncCall, window: &WindowDef) -> Result<Typed> {
+        refuse(!window.name.is_empty() || !window.refname.is_empty(), "a named window")?;
+        refuse(window.frame_options & FRAME_GIVEN != 0, "a window frame")?;
+        let (function, mut args, ty) = if let Some(numbering) = numbering(name) {
+            reject_aggregate_syntax(name, call)?;
+            if !call.args.is_empty() {
+                bail!(UNDEFINED_FUNCTION, "function {name} takes no arguments");
+            }
+            let mut args = Vec::new();
+            let order = self.sort_keys(&window.order_clause, &mut args)?;
+            (WindowFunction::Numbering(numbering, order), args, Type::Int8)
+        } else if Resolver::is_aggregate(name) {
+            refuse(!window.order_clause.is_empty(), "an aggregate over a window with ORDER BY")?;
+            refuse(call.agg_distinct, "DISTINCT in a window function")?;
+            let (aggregate, args, ty) = self.aggregate(name, call)?;
+            (WindowFunction::Aggregate(aggregate), args, ty)
+        } else {
+            return Err(Error::unsupported(format!("the window function {name}"))
+                .with_hint("Use row_number, rank, dense_rank or an aggregate."));
+        };
+        let mut partition = Vec::new();
+        for node in &window.partition_clause {
+            partition.push(args.len());
+            args.push(self.settled(node)?.0);
+        }
+        for arg in &args {
+            self.require_per_group(arg, "window definitions")?;
+        }
+        Ok((self.defer(Kind::Window { partition, function }, args)?, ty))
+    }
+
+    /// An `ORDER BY` whose expressions are appended to `args`, and are its columns.
+    fn sort_keys(&mut self, nodes: &[Node], args: &mut Vec<Expr>) -> Result<Vec<SortKey>> {
+        let mut keys = Vec::new();
+        for node in nodes {
+            let by = cast!(node, SortBy);
+            keys.push(sort_key(by, args.len())?);
+            args.push(self.settled(ast::required(&by.node)?)?.0);
+        }
+        Ok(keys)
+    }
+
+    /// If `name` yields rows: the function, its arguments, and the type of its values.
+    pub(super) fn table_function(
+        &mut self,
+        name: &str,
+        args: &[Typed],
+    ) -> Result<Option<(TableFunctionKind, Vec<Expr>, Type)>> {
+        use TableFunctionKind::*;
+        let types: Vec<Type> = args.iter().map(|(_, ty)| ty.base()).collect();
+        let moment = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+        let (kind, takes, yields) = match (name, types.as_slice()) {
+            ("generate_series", [a, b, _]) if moment(a) || moment(b) => {
+                let zoned =
+                    [a, b].iter().any(|ty| **ty == Type::TimestampTz) || a == b && *a == Type::Date;
+                let ty = if zoned { Type::TimestampTz } else { Type::Timestamp };
+                (TimeSeries, vec![ty.clone(), ty.clone(), Type::Interval], ty)
+            }
+            ("generate_series", [_, _] | [_, _, _]) => {
+                let integers = types.iter().all(|ty| ty.is_integer() || *ty == Type::Unknown);
+                refuse(!integers, "generate_series of other than integers and timestamps")?;
+                let ty = if types.contains(&Type::Int8) { Type::Int8 } else { Type::Int4 };
+                (Series, vec![ty.clone(); types.len()], ty)
+            }
+            ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
+            ("unnest", [_, _, ..]) => return Err(Error::unsupported("unnest of several arrays")),
+            _ if ARRAY_BACKED.contains(&name) => {
+                let (array, ty) =
+                    self.resolver.function(&format!("rows of {name}"), args.to_vec())?;
+                return Ok(ty.element().map(|element| (Unnest, vec![array], element.clone())));
+            }
+            _ => return Ok(None),
+        };
+        let mut exprs = Vec::new();
+        for (arg, ty) in args.iter().zip(&takes) {
+            exprs.push(self.resolver.cast(arg.clone(), ty, CastContext::Implicit)?);
+        }
+        if kind == Series && exprs.len() == 2 {
+            exprs.push(Expr::literal(1));
+        }
+        Ok(Some((kind, exprs, yields)))
+    }
+
+    /// `CURRENT_DATE` and the like.
+    pub(super) fn keyword_function(&mut self, function: &SqlValueFunction) -> Result<Typed> {
+        use SqlValueFunctionOp::*;
+        let ty = match function.op() {
+            SvfopCurrentTimestamp => Type::TimestampTz,
+            SvfopLocaltimestamp => Type::Timestamp,
+            SvfopCurrentDate => Type::Date,
+            SvfopLocaltime => Type::Time,
+            SvfopCurrentRole | SvfopCurrentUser | SvfopUser | SvfopSessionUser => {
+                return Ok((Expr::literal(self.setting("session_authorization")?), Type::Name));
+            }
+            SvfopCurrentCatalog => return Ok((Expr::literal("weir"), Type::Name)),
+            SvfopCurrentSchema => return Ok((Expr::literal("public"), Type::Name)),
+            SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("CURRENT_TIME")),
+            _ => return Err(Error::unsupported("a precision on the current time")),
+        };
+        Ok((self.resolver.cast((Expr::Now, Type::TimestampTz), &ty, CastContext::Explicit)?, ty))
+    }
+
+    fn session_function(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
+        let constants: Vec<_> = args.iter().map(|(expr, _)| expr.as_literal()).collect();
+        Ok(Some(match (name, constants.as_slice()) {
+            ("version", []) => {
+                let compatible = self.setting("server_version")?.unwrap_or_default();
+                let number = compatible.split(' ').next().unwrap_or_default();
+                let version = format!("PostgreSQL {number} (Weir {})", env!("CARGO_PKG_VERSION"));
+                (Expr::literal(version), Type::Text)
+            }
+            ("current_database", []) => (Expr::literal("weir"), Type::Name),
+            ("current_schema", []) => (Expr::literal("public"), Type::Name),
+            ("current_schemas", [Some(Value::Bool(implicit))]) => {
+                let schemas = ["pg_catalog", "public"].map(Value::text);
+                (Expr::literal(schemas[usize::from(!implicit)..].to_vec()), Type::array(Type::Name))
+            }
+            ("current_setting", [Some(Value::Text(setting)), lenient @ ..])
+                if lenient.len() < 2 =>
+            {
+                let value = self.setting(&setting.to_lowercase())?;
+                if value.is_none() && lenient != [Some(&Value::Bool(true))] {
+                    bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{setting}\"");
+                }
+                (Expr::literal(value), Type::Text)
+            }
+            ("nextval", [Some(sequence)]) => {
+                let object = match sequence {
+                    Value::Text(name) => Some(self.object_in_text(name)?),
+                    _ => self
+                        .catalog
+                        .objects()
+                        .find(|o| sequence.as_int() == Some(o.id().oid().into())),
+                };
+                let Some(Object::Sequence(sequence)) = object else {
+                    bail!(WRONG_OBJECT_TYPE, "the argument of nextval is not a sequence");
+                };
+                (Expr::NextValue(sequence.id), Type::Int8)
+            }
+            ("nextval" | "current_setting", [None, ..]) => {
+                return Err(Error::unsupported(format!("{name} of a name that is not a constant")));
+            }
+            ("currval" | "lastval" | "setval" | "set_config", _) => {
+                return Err(Error::unsupported(format!("the function {name}")));
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn setting(&mut self, name: &str) -> Result<Option<String>> {
+        let Some(environment) = self.environment else {
+            return Err(Error::unsupported("a function of the session in a definition"));
+        };
+        self.reads_settings = true;
+        Ok(environment.setting(name))
+    }
+
+    /// The object that a string such as `'public."Votes"'` names.
+    pub(super) fn object_in_text(&self, text: &str) -> Result<&Object> {
+        let name =
+            text.strip_prefix("public.").or(text.strip_prefix("\"public\".")).unwrap_or(text);
+        let name = match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+            Some(quoted) => quoted.replace("\"\"", "\""),
+            None => name.to_ascii_lowercase(),
+        };
+        let Some(object) = self.catalog.named(&name) else {
+            bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
+        };
+        Ok(object)
+    }
+}
+
+/// The direction that `by` asks for, on `column`.
+pub(super) fn sort_key(by: &SortBy, column: usize) -> Result<SortKey> {
+    refuse(by.sortby_dir() == SortByDir::SortbyUsing, "ORDER BY ... USING")?;
+    let descending = by.sortby_dir() == SortByDir::SortbyDesc;
+    let nulls_first = match by.sortby_nulls() {
+        SortByNulls::SortbyNullsFirst => true,
+        SortByNulls::SortbyNullsLast => false,
+        _ => descending,
+    };
+    Ok(SortKey { column, descending, nulls_first })
+}
+
+fn numbering(name: &str) -> Option<Numbering> {
+    match name {
+        "row_number" => Some(Numbering::RowNumber),
+        "rank" => Some(Numbering::Rank),
+        "dense_rank" => Some(Numbering::DenseRank),
+        _ => None,
+    }
+}
+
+/// Whether PostgreSQL has an aggregate of this name, though Weir has not.
+fn is_missing_aggregate(name: &str) -> bool {
+    ["stddev", "var_", "variance", "covar_", "corr", "regr_"].iter().any(|p| name.starts_with(p))
+        || name.ends_with("_agg")
+        || matches!(name, "bit_and" | "bit_or" | "bit_xor" | "any_value")
+}
+
+fn reject_aggregate_syntax(name: &str, call: &FuncCall) -> Result<()> {
+    let clauses = [
+        (call.agg_star, "(*)"),
+        (call.agg_distinct, "DISTINCT"),
+        (!call.agg_order.is_empty(), "ORDER BY"),
+        (call.agg_filter.is_some(), "FILTER"),
+    ];
+    if let Some((_, clause)) = clauses.iter().find(|(present, _)| *present) {
+        bail!(WRONG_OBJECT_TYPE, "{clause} specified, but {name} is not an aggregate function");
+    }
+    Ok(())
+}

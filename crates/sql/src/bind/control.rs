@@ -1,0 +1,151 @@
+//! Statements that touch no rows: transaction control, settings, prepared statements and `EXPLAIN`.
+
+use pg_query::protobuf::{
+    DiscardMode, ExplainStmt, TransactionStmt, TransactionStmtKind, VariableSetKind,
+    VariableSetStmt,
+};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Column};
+use weir_types::{Error, Result, Type};
+
+use super::scope::Scope;
+use super::{Binder, type_name};
+use crate::ast::{self, bail, cast, refuse};
+use crate::{Isolation, Parsed, Statement, TransactionModes};
+
+pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
+    Ok(match node {
+        NodeEnum::TransactionStmt(statement) => transaction(statement)?,
+        NodeEnum::VariableSetStmt(statement) => set(statement)?,
+        NodeEnum::VariableShowStmt(show) => {
+            Statement::Show(Some(show.name.to_lowercase()).filter(|name| name != "all"))
+        }
+        NodeEnum::DiscardStmt(discard) => match discard.target() {
+            DiscardMode::DiscardPlans => Statement::Discard("DISCARD PLANS"),
+            DiscardMode::DiscardSequences => Statement::Discard("DISCARD SEQUENCES"),
+            DiscardMode::DiscardTemp => Statement::Discard("DISCARD TEMP"),
+            _ => Statement::DiscardAll,
+        },
+        NodeEnum::PrepareStmt(prepare) => {
+            let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName)));
+            Statement::Prepare {
+                name: prepare.name.clone(),
+                statement: Parsed::new(ast::node(ast::required(&prepare.query)?)?.clone(), text),
+                params: params.collect::<Result<_>>()?,
+            }
+        }
+        NodeEnum::ExecuteStmt(execute) => Statement::Execute {
+            name: execute.name.clone(),
+            arguments: Arguments(execute.params.clone()),
+        },
+        NodeEnum::DeallocateStmt(deallocate) => {
+            Statement::Deallocate((!deallocate.isall).then(|| deallocate.name.clone()))
+        }
+        _ => return Err(Error::unsupported(command_name(text))),
+    })
+}
+
+/// The keywords that a statement starts with.
+fn command_name(text: &str) -> String {
+    const MAX_WORDS: usize = 4;
+    let tokens = pg_query::scan_tokens(text).unwrap_or_default();
+    let is_word = |token: &pg_query::protobuf::ScanToken| token.keyword_kind > 0;
+    let words =
+        tokens.iter().skip_while(|token| !is_word(token)).take_while(|token| is_word(token));
+    let words = words.take(MAX_WORDS).map(|token| &text[token.start as usize..token.end as usize]);
+    words.collect::<Vec<_>>().join(" ").to_uppercase()
+}
+
+fn transaction(statement: &TransactionStmt) -> Result<Statement> {
+    use TransactionStmtKind::*;
+    let savepoint = statement.savepoint_name.clone();
+    Ok(match statement.kind() {
+        TransStmtBegin => Statement::Begin(modes(&statement.options)?),
+        TransStmtStart => Statement::StartTransaction(modes(&statement.options)?),
+        TransStmtCommit => Statement::Commit { chain: statement.chain },
+        TransStmtRollback => Statement::Rollback { chain: statement.chain },
+        TransStmtSavepoint => Statement::Savepoint(savepoint),
+        TransStmtRelease => Statement::Release(savepoint),
+        TransStmtRollbackTo => Statement::RollbackTo(savepoint),
+        _ => return Err(Error::unsupported("two-phase commit")),
+    })
+}
+
+fn modes(options: &[Node]) -> Result<TransactionModes> {
+    let mut modes = TransactionModes::default();
+    for option in options {
+        let option = cast!(option, DefElem);
+        match option.defname.as_str() {
+            "transaction_isolation" => {
+                modes.isolation = Isolation::from_name(&ast::option_text(option)?);
+            }
+            "transaction_read_only" => modes.read_only = Some(ast::option_flag(option)?),
+            // DEFERRABLE asks for a snapshot that is safe to read without conflicts. All are.
+            _ => {}
+        }
+    }
+    Ok(modes)
+}
+
+fn set(set: &VariableSetStmt) -> Result<Statement> {
+    let (name, local) = (set.name.to_lowercase(), set.is_local);
+    Ok(match (set.kind(), name.as_str()) {
+        (VariableSetKind::VarSetValue, _) => {
+            let values = set.args.iter().map(ast::constant_text).collect::<Option<Vec<_>>>();
+            let Some(values) = values else { bail!(SYNTAX_ERROR, "SET {name} takes constants") };
+            Statement::Set { name, value: Some(values.join(", ")), local }
+        }
+        (VariableSetKind::VarSetDefault, _) => Statement::Set { name, value: None, local },
+        (VariableSetKind::VarReset, _) => Statement::Reset(Some(name)),
+        (VariableSetKind::VarResetAll, _) => Statement::Reset(None),
+        (VariableSetKind::VarSetMulti, "transaction") => {
+            Statement::SetTransaction(modes(&set.args)?)
+        }
+        (VariableSetKind::VarSetMulti, "session characteristics") => {
+            Statement::SetSessionCharacteristics(modes(&set.args)?)
+        }
+        (VariableSetKind::VarSetMulti, _) => {
+            return Err(Error::unsupported(format!("SET {}", set.name)));
+        }
+        _ => return Err(Error::unsupported("SET ... FROM CURRENT")),
+    })
+}
+
+impl Binder<'_> {
+    pub(super) fn explain(&mut self, explain: &ExplainStmt, text: &str) -> Result<Statement> {
+        for option in &explain.options {
+            let option = cast!(option, DefElem);
+            // What is shown is the only form there is: text, with no costs and no measurements.
+            let differs = match option.defname.as_str() {
+                "format" => ast::option_text(option)? != "text",
+                _ => ast::option_flag(option)?,
+            };
+            refuse(differs, &format!("EXPLAIN ({})", option.defname.to_uppercase()))?;
+        }
+        let statement = self.statement(ast::node(ast::required(&explain.query)?)?, text)?;
+        refuse(matches!(statement, Statement::Execute { .. }), "EXPLAIN EXECUTE")?;
+        Ok(Statement::Explain(Box::new(statement)))
+    }
+}
+
+/// The arguments of an `EXECUTE`, which cannot be bound until the parameters' types are known.
+#[derive(Clone, Debug)]
+pub struct Arguments(Vec<Node>);
+
+impl Arguments {
+    /// An expression, naming no columns, for each of the prepared statement's `params`.
+    pub fn bind(&self, params: &[Type], catalog: &Catalog) -> Result<Vec<Expr>> {
+        if self.0.len() != params.len() {
+            bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement");
+        }
+        Binder::new(catalog, None).within(Scope::default(), |binder| {
+            let argument = |(index, (node, ty)): (usize, (&Node, &Type))| {
+                let value = binder.expr(node)?;
+                binder.require_simple(&value.0, "EXECUTE parameters")?;
+                binder.assign(value, &Column::new(format!("${}", index + 1), ty.clone()))
+            };
+            self.0.iter().zip(params).enumerate().map(argument).collect()
+        })
+    }
+}

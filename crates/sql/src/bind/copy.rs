@@ -1,0 +1,113 @@
+//! `COPY`, to and from the client. A node's own files and programs are out of a client's reach.
+
+use pg_query::protobuf::{CopyStmt, DefElem};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{CopyEncoding, CopyFormat, CopyIn, OutputColumn};
+use weir_types::{Error, Result};
+
+use super::Binder;
+use super::insert::{defaults, listed_columns};
+use super::query::Rows;
+use crate::Statement;
+use crate::ast::{self, bail, cast, refuse};
+
+impl Binder<'_> {
+    pub(super) fn copy(&mut self, copy: &CopyStmt) -> Result<Statement> {
+        if copy.is_program || !copy.filename.is_empty() {
+            return Err(Error::unsupported("COPY with a file or program on the server")
+                .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
+        }
+        refuse(copy.where_clause.is_some(), "COPY ... WHERE")?;
+        let format = format(&copy.options)?;
+        if copy.is_from {
+            return self.copy_in(copy, format).map(Statement::CopyIn);
+        }
+        let rows = match (&copy.relation, copy.query.as_deref().map(ast::node).transpose()?) {
+            (_, Some(NodeEnum::SelectStmt(select))) => self.query(select)?,
+            (Some(relation), _) => {
+                let source = self.named_item(relation)?;
+                let names = ast::names(&copy.attlist)?;
+                let columns = self.within(source.scope, |binder| match names.is_empty() {
+                    true => binder.star(&[]),
+                    false => names.iter().map(|&n| Ok((n.into(), binder.column(&[n])?))).collect(),
+                })?;
+                let exprs = columns.iter().map(|(_, (expr, _))| expr.clone()).collect();
+                let columns = columns.iter().map(|(name, (_, ty))| (&**name, ty.clone()));
+                Rows::new(source.plan.project(exprs), columns)
+            }
+            _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
+        };
+        Ok(Statement::CopyOut { query: self.finish(rows)?, format })
+    }
+
+    fn copy_in(&self, copy: &CopyStmt, format: CopyFormat) -> Result<CopyIn> {
+        let table = self.target(copy.relation.as_ref())?;
+        let (mut row, mut fields) = (defaults(table), Vec::new());
+        for number in listed_columns(table, &ast::names(&copy.attlist)?)? {
+            let column = &table.columns[number];
+            row[number] = Expr::Column(fields.len());
+            fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
+        }
+        Ok(CopyIn { table: table.id, fields, row, format })
+    }
+}
+
+fn format(nodes: &[Node]) -> Result<CopyFormat> {
+    let mut options: Vec<&DefElem> = Vec::new();
+    for node in nodes {
+        let option = cast!(node, DefElem);
+        check_option(option)?;
+        if options.iter().any(|earlier| earlier.defname == option.defname) {
+            bail!(SYNTAX_ERROR, "conflicting or redundant options");
+        }
+        options.push(option);
+    }
+    let given = |name: &str| options.iter().copied().find(|option| option.defname == name);
+    let text = |name: &str| given(name).map(ast::option_text).transpose();
+    let byte = |name: &str, default: u8| match text(name)?.as_deref().map(str::as_bytes) {
+        None => Ok(default),
+        Some(&[byte]) if !b"\r\n".contains(&byte) => Ok(byte),
+        Some(_) => bail!(FEATURE_NOT_SUPPORTED, "COPY {name} must be a single one-byte character"),
+    };
+    let (encoding, delimiter, null) = match text("format")?.as_deref().unwrap_or("text") {
+        "csv" => {
+            let quote = byte("quote", b'"')?;
+            (CopyEncoding::Csv { quote, escape: byte("escape", quote)? }, b',', "")
+        }
+        "text" | "binary" if let Some(option) = given("quote").or(given("escape")) => {
+            bail!(FEATURE_NOT_SUPPORTED, "COPY {} available only in CSV mode", option.defname)
+        }
+        "text" => (CopyEncoding::Text, b'\t', "\\N"),
+        "binary" if let Some(option) = given("delimiter").or(given("null")).or(given("header")) => {
+            bail!(SYNTAX_ERROR, "cannot specify {} in BINARY mode", option.defname.to_uppercase())
+        }
+        "binary" => (CopyEncoding::Binary, b'\t', "\\N"),
+        other => bail!(INVALID_PARAMETER_VALUE, "COPY format \"{other}\" not recognized"),
+    };
+    let delimiter = byte("delimiter", delimiter)?;
+    let null = text("null")?.unwrap_or_else(|| null.to_owned());
+    let clashes = match encoding {
+        CopyEncoding::Csv { quote, .. } => delimiter == quote,
+        _ => matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9'),
+    };
+    if clashes || null.as_bytes().contains(&delimiter) {
+        bail!(INVALID_PARAMETER_VALUE, "COPY delimiter cannot be \"{}\"", char::from(delimiter));
+    }
+    refuse(text("header").is_ok_and(|h| h.as_deref() == Some("match")), "HEADER MATCH")?;
+    let header = given("header").map(ast::option_flag).transpose()?.unwrap_or(false);
+    Ok(CopyFormat { encoding, delimiter, null, header })
+}
+
+fn check_option(option: &DefElem) -> Result<()> {
+    match option.defname.as_str() {
+        "format" | "delimiter" | "null" | "header" | "quote" | "escape" => Ok(()),
+        // Weir's rows never need vacuuming, which is all that freezing asks for.
+        "freeze" => ast::option_flag(option).map(drop),
+        "encoding" => {
+            let name = ast::option_text(option)?.to_lowercase().replace('-', "");
+            refuse(name != "utf8", "an encoding other than UTF8")
+        }
+        other => Err(Error::unsupported(format!("the COPY option {other}"))),
+    }
+}

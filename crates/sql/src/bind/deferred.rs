@@ -1,0 +1,227 @@
+//! The parts of an expression that need an operator of their own.
+//!
+//! An aggregate, a window function, a set-returning function or a subquery cannot be computed from
+//! one row. So it is set aside, a [symbol](crate::symbol) takes its place, and binding goes on. Once
+//! the clause knows which rows the expression is for, a [`Stage`] adds the operator to their plan
+//! and puts the resulting column where the symbol was.
+
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{JoinKey, JoinKind, Numbering, Plan, TableFunction, TableFunctionKind, Top};
+use weir_types::{Error, HashMap, Result, SqlState};
+
+use super::Binder;
+use super::subquery::Subquery;
+use crate::algebra::extend;
+use crate::ast::bail;
+use crate::limits;
+use crate::symbol::{Symbol, as_deferred};
+
+const MAX_DEFERRED: usize = 4096;
+
+/// Something set aside. All that it takes from the current row is in `args`.
+#[derive(Clone, PartialEq)]
+pub(super) struct Deferred {
+    pub args: Vec<Expr>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Kind {
+    /// An aggregate whose column `i` is argument `i`.
+    Aggregate(Aggregate),
+    /// A function over the rows that share some arguments.
+    Window {
+        partition: Vec<usize>,
+        function: WindowFunction,
+    },
+    SetFunction(TableFunctionKind),
+    Subquery(Subquery),
+}
+
+/// Column `i` is argument `i`.
+#[derive(Clone, PartialEq)]
+pub(super) enum WindowFunction {
+    Numbering(Numbering, Vec<SortKey>),
+    Aggregate(Aggregate),
+}
+
+impl Kind {
+    pub fn is_aggregate(&self) -> bool {
+        matches!(self, Kind::Aggregate(_))
+    }
+
+    pub fn is_window(&self) -> bool {
+        matches!(self, Kind::Window { .. })
+    }
+
+    pub fn is_set_function(&self) -> bool {
+        matches!(self, Kind::SetFunction(_))
+    }
+}
+
+/// A plan being given the columns that some expressions need. Its existing columns stay put.
+pub(super) struct Stage {
+    pub plan: Plan,
+    realized: HashMap<usize, Expr>,
+}
+
+impl Stage {
+    pub fn new(plan: Plan) -> Stage {
+        Stage { plan, realized: HashMap::default() }
+    }
+
+    /// Replaces the plan by what `step` makes of it.
+    pub fn then(&mut self, step: impl FnOnce(Plan) -> Result<Plan>) -> Result<()> {
+        self.plan = step(std::mem::replace(&mut self.plan, Plan::unit()))?;
+        limits::check(&self.plan)
+    }
+
+    /// The column that holds each of `exprs`, adding those that are missing.
+    pub fn columns(&mut self, exprs: Vec<Expr>) -> Vec<usize> {
+        let places;
+        (self.plan, places) = extend(std::mem::replace(&mut self.plan, Plan::unit()), exprs);
+        places
+    }
+}
+
+impl Binder<'_> {
+    /// A symbol for `kind` applied to `args`. The same computation gets the same symbol.
+    pub(super) fn defer(&mut self, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
+        let volatile = matches!(&kind, Kind::Subquery(query) if limits::is_volatile(&query.plan));
+        let deferred = Deferred { args, kind };
+        if !volatile && let Some(index) = self.deferred.iter().position(|old| *old == deferred) {
+            return Ok(Symbol::Deferred(index).expr());
+        }
+        if self.deferred.len() == MAX_DEFERRED {
+            return Err(limits::too_complex());
+        }
+        self.deferred.push(deferred);
+        Ok(Symbol::Deferred(self.deferred.len() - 1).expr())
+    }
+
+    /// The deferred parts of `expr`, and theirs in turn, that pass `test`.
+    pub(super) fn deferred_in(&self, expr: &Expr, test: fn(&Kind) -> bool) -> Vec<usize> {
+        let mut found = Vec::new();
+        let mut waiting = vec![expr];
+        while let Some(expr) = waiting.pop() {
+            expr.visit(&mut |node| {
+                if let Some(index) = as_deferred(node).filter(|index| !found.contains(index)) {
+                    found.push(index);
+                    waiting.extend(&self.deferred[index].args);
+                }
+            });
+        }
+        found.retain(|&index| test(&self.deferred[index].kind));
+        found
+    }
+
+    pub(super) fn has(&self, expr: &Expr, test: fn(&Kind) -> bool) -> bool {
+        !self.deferred_in(expr, test).is_empty()
+    }
+
+    /// The function and its arguments, if `expr` is just a call of one that yields rows.
+    pub(super) fn as_set_function(&self, expr: &Expr) -> Option<(TableFunctionKind, Vec<Expr>)> {
+        let Deferred { args, kind } = &self.deferred[as_deferred(expr)?];
+        if let Kind::SetFunction(kind) = kind { Some((*kind, args.clone())) } else { None }
+    }
+
+    /// Refuses what needs more than one row, in a clause that sees rows one at a time.
+    pub(super) fn require_per_row(&self, expr: &Expr, clause: &str) -> Result<()> {
+        if self.has(expr, Kind::is_aggregate) {
+            bail!(GROUPING_ERROR, "aggregate functions are not allowed in {clause}");
+        }
+        self.require_per_group(expr, clause)
+    }
+
+    /// The same, in a clause that sees groups one at a time.
+    pub(super) fn require_per_group(&self, expr: &Expr, clause: &str) -> Result<()> {
+        if self.has(expr, Kind::is_window) {
+            bail!(WINDOWING_ERROR, "window functions are not allowed in {clause}");
+        }
+        if self.has(expr, Kind::is_set_function) {
+            bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in {clause}");
+        }
+        Ok(())
+    }
+
+    /// Refuses everything deferred, in a clause that has no plan to add operators to.
+    pub(super) fn require_simple(&self, expr: &Expr, clause: &str) -> Result<()> {
+        self.require_per_row(expr, clause)?;
+        if self.has(expr, |_| true) {
+            return Err(Error::unsupported(format!("a subquery in {clause}")));
+        }
+        Ok(())
+    }
+
+    /// `expr` over the columns of `stage`, which gains what that takes.
+    pub(super) fn realize(&mut self, stage: &mut Stage, mut expr: Expr) -> Result<Expr> {
+        let mut wanted = Vec::new();
+        expr.visit(&mut |node| wanted.extend(as_deferred(node)));
+        if wanted.is_empty() {
+            return Ok(expr);
+        }
+        for index in wanted {
+            if !stage.realized.contains_key(&index) {
+                let value = self.compute(stage, self.deferred[index].clone())?;
+                stage.realized.insert(index, value);
+            }
+        }
+        expr.visit_mut(&mut |node| {
+            if let Some(index) = as_deferred(node) {
+                *node = stage.realized[&index].clone();
+            }
+        });
+        Ok(expr)
+    }
+
+    pub(super) fn realize_all(&mut self, stage: &mut Stage, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+        exprs.into_iter().map(|expr| self.realize(stage, expr)).collect()
+    }
+
+    fn compute(&mut self, stage: &mut Stage, Deferred { args, kind }: Deferred) -> Result<Expr> {
+        let args = self.realize_all(stage, args)?;
+        match kind {
+            Kind::Aggregate(_) => {
+                let message = "aggregate functions are not allowed here";
+                return Err(Error::new(SqlState::GROUPING_ERROR, message));
+            }
+            Kind::Subquery(subquery) => {
+                let columns = stage.columns(args);
+                return self.subquery_value(stage, subquery, &columns);
+            }
+            Kind::SetFunction(kind) => {
+                let function = TableFunction { kind, args, ordinality: false };
+                stage.then(|plan| Ok(Plan::FlatMap { input: Box::new(plan), function }))?;
+            }
+            Kind::Window { partition, function } => {
+                let columns = stage.columns(args);
+                let partition = partition.iter().map(|&arg| columns[arg]).collect();
+                stage.then(|plan| self.window(plan, partition, function, &columns))?;
+            }
+        }
+        Ok(Expr::Column(stage.plan.width() - 1))
+    }
+
+    /// `plan` with the function's value as its last column.
+    fn window(
+        &mut self,
+        plan: Plan,
+        partition: Vec<usize>,
+        function: WindowFunction,
+        columns: &[usize],
+    ) -> Result<Plan> {
+        Ok(match function {
+            WindowFunction::Numbering(numbering, mut order) => {
+                order.iter_mut().for_each(|key| key.column = columns[key.column]);
+                plan.top_k(Top { partition, order, numbering: Some(numbering), ..Top::default() })
+            }
+            WindowFunction::Aggregate(aggregate) => {
+                let key = |(right, &left)| JoinKey { left, right, null_safe: true };
+                let on = partition.iter().enumerate().map(key).collect();
+                let aggregate = aggregate.map_columns(|arg| columns[arg]);
+                let totals = self.budget.repeat(&plan)?.aggregate(partition, vec![aggregate]);
+                plan.join(JoinKind::Inner, totals, on, None)
+            }
+        })
+    }
+}

@@ -1,0 +1,197 @@
+//! The items of a `FROM` clause.
+
+use std::sync::Arc;
+
+use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
+use pg_query::{Node, NodeEnum};
+use weir_expr::SortKey;
+use weir_plan::{Object, Plan, Table, TableFunction, View};
+use weir_types::{Error, Result, Type};
+
+use super::Binder;
+use super::deferred::Stage;
+use super::query::Rows;
+use super::scope::{Relation, Scope};
+use crate::ast::{self, bail, cast, refuse};
+
+/// Rows to read, and the names of their columns.
+pub(super) struct Source {
+    pub plan: Plan,
+    pub scope: Scope,
+    /// The order that a subquery or view asked for. SQL does not promise that it carries over to a
+    /// query with no order of its own, but in PostgreSQL it does, and applications rely on that.
+    pub order: Vec<SortKey>,
+}
+
+impl Source {
+    pub fn new(plan: Plan, scope: Scope) -> Source {
+        Source { plan, scope, order: Vec::new() }
+    }
+
+    fn of_rows(
+        rows: Rows,
+        name: &str,
+        alias: Option<&pg_query::protobuf::Alias>,
+    ) -> Result<Source> {
+        let columns = rows.columns.into_iter().map(|column| (column.name, column.ty));
+        let scope = Scope::of(Relation::new(name, columns).aliased(alias)?);
+        Ok(Source { plan: rows.plan, scope, order: rows.order })
+    }
+}
+
+/// The name of a relation without its schema, which must be `public`.
+pub(crate) fn relation_name(relation: &RangeVar) -> Result<&str> {
+    refuse(!matches!(&*relation.catalogname, "" | "weir"), "a reference to another database")?;
+    match relation.schemaname.as_str() {
+        "" | "public" => Ok(&relation.relname),
+        schema @ ("pg_catalog" | "information_schema" | "pg_temp") => {
+            Err(Error::unsupported(format!("the relation {schema}.{}", relation.relname)))
+        }
+        schema => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// The product of `items`, after `first` if there is one.
+    pub(super) fn product_of(&mut self, first: Option<Source>, items: &[Node]) -> Result<Source> {
+        let base = self.scopes.len();
+        let mut source = first;
+        for item in items {
+            source = Some(match source {
+                Some(left) => self.cross_join(left, item, base)?,
+                None => self.item(item, base)?,
+            });
+        }
+        Ok(source.unwrap_or_else(|| Source::new(Plan::unit(), Scope::default())))
+    }
+
+    /// One item. The scopes from `base` on are those of the items before it.
+    pub(super) fn item(&mut self, item: &Node, base: usize) -> Result<Source> {
+        match ast::node(item)? {
+            NodeEnum::RangeVar(relation) => self.named_item(relation),
+            NodeEnum::JoinExpr(join) => self.join(join, base),
+            NodeEnum::RangeSubselect(subquery) if subquery.lateral => {
+                self.laterally(base, |binder| binder.subquery_item(subquery))
+            }
+            NodeEnum::RangeSubselect(subquery) => self.subquery_item(subquery),
+            NodeEnum::RangeFunction(function) => self.laterally(base, |binder| {
+                binder.within(Scope::default(), |binder| binder.function_item(function))
+            }),
+            NodeEnum::RangeTableSample(_) => Err(Error::unsupported("TABLESAMPLE")),
+            _ => Err(Error::unsupported("XMLTABLE or JSON_TABLE")),
+        }
+    }
+
+    fn laterally<T>(&mut self, base: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        self.scopes[base..].iter_mut().for_each(|scope| scope.hidden = false);
+        let result = bind(self);
+        self.scopes[base..].iter_mut().for_each(|scope| scope.hidden = true);
+        result
+    }
+
+    pub(super) fn object(&self, relation: &RangeVar) -> Result<&'a Object> {
+        let name = relation_name(relation)?;
+        match self.catalog.named(name) {
+            Some(object) => Ok(object),
+            None if name.starts_with("pg_") => {
+                Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
+            }
+            None if relation.schemaname.is_empty() => {
+                bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+            }
+            None => bail!(UNDEFINED_TABLE, "relation \"public.{name}\" does not exist"),
+        }
+    }
+
+    /// The table that a statement writes to.
+    pub(super) fn target(&self, relation: Option<&RangeVar>) -> Result<&'a Arc<Table>> {
+        match self.object(relation.ok_or_else(ast::malformed)?)? {
+            Object::Table(table) => Ok(table),
+            Object::View(view) if view.materialized => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", view.name)
+            }
+            Object::View(_) => Err(Error::unsupported("writing to a view")),
+            other => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", other.name()),
+        }
+    }
+
+    pub(super) fn named_item(&mut self, relation: &RangeVar) -> Result<Source> {
+        let (name, alias) = (&relation.relname, relation.alias.as_ref());
+        if relation.schemaname.is_empty()
+            && let Some(rows) = self.cte(name)?
+        {
+            return Source::of_rows(rows, name, alias);
+        }
+        let object = self.object(relation)?;
+        self.uses.insert(object.id());
+        match object {
+            Object::Table(table) => self.table_item(table, relation),
+            Object::View(view) => Source::of_rows(self.view_rows(view)?, name, alias),
+            Object::Sequence(_) => Err(Error::unsupported("reading a sequence as a table")),
+            Object::Index(_) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
+        }
+    }
+
+    pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
+        let key = self.catalog.primary_key(table).columns.clone();
+        let named =
+            Relation { key, ..Relation::of_table(table) }.aliased(relation.alias.as_ref())?;
+        Ok(Source::new(Plan::Table { id: table.id, width: table.columns.len() }, Scope::of(named)))
+    }
+
+    fn view_rows(&mut self, view: &View) -> Result<Rows> {
+        let width = view.query.columns.len();
+        let mut order = view.query.order.clone();
+        let plan = if view.materialized {
+            if order.iter().any(|key| key.column >= width) {
+                order.clear();
+            }
+            Plan::View { id: view.id, width }
+        } else {
+            self.budget.copy(&view.query.plan)?
+        };
+        let columns = view.query.columns.iter().map(|column| (&*column.name, column.ty.clone()));
+        Ok(Rows { order, ..Rows::new(plan, columns) })
+    }
+
+    fn subquery_item(&mut self, item: &RangeSubselect) -> Result<Source> {
+        let rows = self.subselect(ast::required(&item.subquery)?)?;
+        Source::of_rows(rows, "", item.alias.as_ref())
+    }
+
+    fn function_item(&mut self, item: &RangeFunction) -> Result<Source> {
+        refuse(item.is_rowsfrom, "ROWS FROM")?;
+        refuse(!item.coldeflist.is_empty(), "a column definition list")?;
+        let [function] = &item.functions[..] else { return Err(ast::malformed()) };
+        let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
+        let (value, ty) = self.settled(node)?;
+        let name = super::name::heading(node);
+
+        let mut stage = Stage::new(Plan::unit());
+        let set_function = self.as_set_function(&value);
+        let args = set_function.as_ref().map_or_else(|| vec![value], |(_, args)| args.clone());
+        for arg in &args {
+            self.require_per_row(arg, "functions in FROM")?;
+        }
+        let mut args = self.realize_all(&mut stage, args)?;
+        let (width, ordinality) = (stage.plan.width(), item.ordinality);
+        let plan = if let Some((kind, _)) = set_function {
+            let function = TableFunction { kind, args, ordinality };
+            let added = width..width + function.width();
+            Plan::FlatMap { input: Box::new(stage.plan), function }.select(added)
+        } else {
+            args.extend(ordinality.then(|| weir_expr::Expr::literal(1)));
+            stage.plan.project(args)
+        };
+
+        let alias = item.alias.as_ref();
+        let heading = match alias {
+            _ if name.starts_with("jsonb_array_elements") => "value",
+            Some(alias) => &alias.aliasname,
+            None => name,
+        };
+        let columns = [(heading, ty)].into_iter();
+        let columns = columns.chain(ordinality.then_some(("ordinality", Type::Int8)));
+        Source::of_rows(Rows::new(plan, columns), name, alias)
+    }
+}

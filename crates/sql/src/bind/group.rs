@@ -1,0 +1,120 @@
+//! `GROUP BY` and aggregates.
+//!
+//! A query's expressions are bound over its input rows like any others, and then rewritten here to be
+//! over its groups. A column that is left over after that is an error, unless its table's primary key
+//! is grouped by: then grouping by the column too changes nothing, and makes it available.
+
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_types::Result;
+
+use super::Binder;
+use super::deferred::{Deferred, Kind, Stage};
+use crate::ast::bail;
+use crate::symbol::as_deferred;
+
+/// What the row for a group holds.
+struct Grouping {
+    keys: Vec<Expr>,
+    /// The deferred parts that are aggregates.
+    aggregates: Vec<usize>,
+}
+
+impl Binder<'_> {
+    /// Groups the rows of `stage` by `keys`, and rewrites `exprs` to be over the groups. `given` is the
+    /// order that the rows come in.
+    pub(super) fn group(
+        &mut self,
+        mut stage: Stage,
+        keys: Vec<Expr>,
+        exprs: &mut [Expr],
+        given: &[SortKey],
+    ) -> Result<Stage> {
+        let mut grouping = Grouping { keys: Vec::new(), aggregates: Vec::new() };
+        keys.into_iter().for_each(|key| add(&mut grouping.keys, key));
+        exprs.iter().try_for_each(|expr| self.collect(expr, &mut grouping))?;
+        exprs.iter_mut().try_for_each(|expr| self.regroup(expr, &grouping))?;
+
+        // Keys and sort keys must be columns. They are all computed by one projection.
+        let key_count = grouping.keys.len();
+        let mut needed = self.realize_all(&mut stage, grouping.keys)?;
+        let mut aggregates: Vec<Aggregate> = Vec::new();
+        for index in grouping.aggregates {
+            let Deferred { args, kind: Kind::Aggregate(mut aggregate) } =
+                self.deferred[index].clone()
+            else {
+                unreachable!("only aggregates were collected")
+            };
+            let args = self.realize_all(&mut stage, args)?;
+            aggregate.exprs_mut().for_each(|expr| *expr = expr.substitute(&args));
+            needed.extend(aggregate.order.iter().map(|key| args[key.column].clone()));
+            aggregates.push(aggregate);
+        }
+        let mut places = stage.columns(needed);
+        let sort_keys = aggregates.iter_mut().flat_map(|aggregate| &mut aggregate.order);
+        sort_keys.zip(places.drain(key_count..)).for_each(|(key, column)| key.column = column);
+        for aggregate in &mut aggregates {
+            if aggregate.function.is_ordered() && aggregate.order.is_empty() && !aggregate.distinct
+            {
+                aggregate.order = given.to_vec();
+            }
+        }
+        Ok(Stage::new(stage.plan.aggregate(places, aggregates)))
+    }
+
+    /// Adds to `grouping` what `expr` needs.
+    fn collect(&mut self, expr: &Expr, grouping: &mut Grouping) -> Result<()> {
+        self.budget.charge(grouping.keys.len() / 16)?;
+        if grouping.keys.contains(expr) {
+            return Ok(());
+        }
+        if let Some(index) = as_deferred(expr) {
+            if self.deferred[index].kind.is_aggregate() {
+                add(&mut grouping.aggregates, index);
+                return Ok(());
+            }
+            let args = self.deferred[index].args.clone();
+            self.budget.charge(args.len())?;
+            return args.iter().try_for_each(|arg| self.collect(arg, grouping));
+        }
+        let Some(column) = expr.as_column() else {
+            return expr.children().try_for_each(|child| self.collect(child, grouping));
+        };
+        let determined = self.scope().relations.iter().any(|relation| {
+            relation.fields.iter().any(|field| field.column == column)
+                && !relation.key.is_empty()
+                && relation.key.iter().all(|&key| grouping.keys.contains(&Expr::Column(key)))
+        });
+        if !determined {
+            bail!(
+                GROUPING_ERROR,
+                "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                self.scope().describe(column)
+            );
+        }
+        grouping.keys.push(expr.clone());
+        Ok(())
+    }
+
+    fn regroup(&mut self, expr: &mut Expr, grouping: &Grouping) -> Result<()> {
+        if let Some(column) = grouping.keys.iter().position(|key| key == expr) {
+            *expr = Expr::Column(column);
+        } else if let Some(index) = as_deferred(expr) {
+            if let Some(position) = grouping.aggregates.iter().position(|&other| other == index) {
+                *expr = Expr::Column(grouping.keys.len() + position);
+            } else {
+                let Deferred { mut args, kind } = self.deferred[index].clone();
+                args.iter_mut().try_for_each(|arg| self.regroup(arg, grouping))?;
+                *expr = self.defer(kind, args)?;
+            }
+        } else {
+            expr.children_mut().try_for_each(|child| self.regroup(child, grouping))?;
+        }
+        Ok(())
+    }
+}
+
+fn add<T: PartialEq>(set: &mut Vec<T>, item: T) {
+    if !set.contains(&item) {
+        set.push(item);
+    }
+}

@@ -1,0 +1,233 @@
+//! `INSERT`, which is bound to a plan of whole rows, defaults included.
+
+use pg_query::protobuf::{
+    InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
+};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Table};
+use weir_types::{Error, IndexId, Result, SqlState};
+
+use super::Binder;
+use super::scope::{Relation, Scope};
+use crate::ast::{bail, cast, refuse};
+use crate::optimize::optimize;
+
+/// The columns that an `INSERT` gives values for.
+struct Destination<'a> {
+    table: &'a Table,
+    columns: Vec<usize>,
+    /// Whether the statement listed them. If not, it may give values for only the first few.
+    listed: bool,
+    overriding: OverridingKind,
+}
+
+impl Destination<'_> {
+    fn check_count(&self, values: usize) -> Result<()> {
+        if values > self.columns.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        }
+        if self.listed && values < self.columns.len() {
+            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+        Ok(())
+    }
+
+    /// Puts a value that the statement gave into `row`, as the column's identity allows.
+    fn set(&self, row: &mut [Expr], column: usize, value: Expr) -> Result<()> {
+        let Column { name, identity, .. } = &self.table.columns[column];
+        match (identity, self.overriding) {
+            (Some(_), OverridingKind::OverridingUserValue) => {}
+            (Some(Identity::Always), OverridingKind::OverridingNotSet) => {
+                let message = format!("cannot insert a non-DEFAULT value into column \"{name}\"");
+                return Err(Error::new(SqlState::GENERATED_ALWAYS, message)
+                    .with_hint("Use OVERRIDING SYSTEM VALUE to override."));
+            }
+            _ => row[column] = value,
+        }
+        Ok(())
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn insert(&mut self, insert: &InsertStmt) -> Result<Insert> {
+        let table = self.target(insert.relation.as_ref())?;
+        let mut names = Vec::new();
+        for column in &insert.cols {
+            let column = cast!(column, ResTarget);
+            refuse(!column.indirection.is_empty(), "assigning to part of a column")?;
+            names.push(column.name.as_str());
+        }
+        let destination = Destination {
+            table,
+            columns: listed_columns(table, &names)?,
+            listed: !names.is_empty(),
+            overriding: insert.r#override(),
+        };
+        let source = match insert.select_stmt.as_deref() {
+            None => Plan::Constant { rows: vec![defaults(table)], width: table.columns.len() },
+            Some(select) => match cast!(select, SelectStmt) {
+                values if is_plain_values(values) => {
+                    let rows = &values.values_lists;
+                    self.within(Scope::default(), |binder| binder.given_rows(&destination, rows))?
+                }
+                select => self.selected_rows(&destination, select)?,
+            },
+        };
+        let alias = insert.relation.as_ref().and_then(|relation| relation.alias.as_ref());
+        let scope = Scope::of(Relation::of_table(table).aliased(alias)?);
+        let on_conflict = insert.on_conflict_clause.as_deref();
+        let on_conflict = on_conflict.map(|clause| self.on_conflict(table, &scope, clause));
+        let on_conflict = on_conflict.transpose()?;
+        let returning = self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
+        Ok(Insert { table: table.id, source, on_conflict, returning })
+    }
+
+    fn given_rows(&mut self, destination: &Destination, lists: &[Node]) -> Result<Plan> {
+        let table = destination.table;
+        let length = cast!(lists[0], List).items.len();
+        destination.check_count(length)?;
+        let mut rows = Vec::with_capacity(lists.len());
+        for list in lists {
+            let items = &cast!(list, List).items;
+            if items.len() != length {
+                bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+            }
+            self.budget.charge((table.columns.len() - length) / 8)?;
+            let mut row = defaults(table);
+            for (item, &column) in items.iter().zip(&destination.columns) {
+                if !is_default(item) {
+                    let value = self.expr(item)?;
+                    let value = self.assign(value, &table.columns[column])?;
+                    destination.set(&mut row, column, value)?;
+                }
+            }
+            rows.push(row);
+        }
+        match self.constant(rows, table.columns.len())? {
+            plan @ Plan::Constant { .. } => Ok(plan),
+            plan => optimize(plan),
+        }
+    }
+
+    fn selected_rows(&mut self, destination: &Destination, select: &SelectStmt) -> Result<Plan> {
+        let rows = self.query(select)?;
+        destination.check_count(rows.columns.len())?;
+        let mut row = defaults(destination.table);
+        for (value, &column) in rows.values().into_iter().zip(&destination.columns) {
+            let value = self.assign(value, &destination.table.columns[column])?;
+            destination.set(&mut row, column, value)?;
+        }
+        optimize(rows.plan.project(row))
+    }
+
+    fn on_conflict(
+        &mut self,
+        table: &Table,
+        scope: &Scope,
+        clause: &OnConflictClause,
+    ) -> Result<OnConflict> {
+        let arbiters = self.arbiters(table, clause.infer.as_deref())?;
+        if clause.action() == OnConflictAction::OnconflictNothing {
+            return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
+        }
+        if clause.infer.is_none() {
+            bail!(
+                SYNTAX_ERROR,
+                "ON CONFLICT DO UPDATE requires inference specification or constraint name"
+            );
+        }
+        let excluded = Relation { name: "excluded".to_owned(), ..Relation::of_table(table) };
+        let scope = scope.clone().merged(Scope::of(excluded).shifted(table.columns.len()))?;
+        self.within(scope, |binder| {
+            let row = binder.assignments(table, &clause.target_list)?;
+            let filter = clause.where_clause.as_deref();
+            let filter = filter.map(|node| binder.condition(node, "WHERE")).transpose()?;
+            for expr in row.iter().chain(&filter) {
+                binder.require_simple(expr, "ON CONFLICT")?;
+            }
+            Ok(OnConflict { arbiters, action: ConflictAction::Update { row, filter } })
+        })
+    }
+
+    fn arbiters(&self, table: &Table, infer: Option<&InferClause>) -> Result<Vec<IndexId>> {
+        let mut unique = self.catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+        let Some(infer) = infer else { return Ok(unique.map(|index| index.id).collect()) };
+        if !infer.conname.is_empty() {
+            let Some(index) = unique.find(|index| index.name == infer.conname) else {
+                let (name, table) = (&infer.conname, &table.name);
+                bail!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{name}\" for table \"{table}\" does not exist"
+                );
+            };
+            return Ok(vec![index.id]);
+        }
+        refuse(infer.where_clause.is_some(), "a predicate in the target of ON CONFLICT")?;
+        let mut wanted = std::collections::BTreeSet::new();
+        for element in &infer.index_elems {
+            let element = cast!(element, IndexElem);
+            let plain = element.collation.is_empty() && element.opclass.is_empty();
+            refuse(element.expr.is_some() || !plain, "an expression in the target of ON CONFLICT")?;
+            let Some(column) = table.column_named(&element.name) else {
+                bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
+            };
+            wanted.insert(column);
+        }
+        let matching = unique.filter(|index| wanted == index.columns.iter().copied().collect());
+        let arbiters: Vec<IndexId> = matching.map(|index| index.id).collect();
+        if arbiters.is_empty() {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+        }
+        Ok(arbiters)
+    }
+}
+
+/// The row that `DEFAULT VALUES` would add.
+pub(super) fn defaults(table: &Table) -> Vec<Expr> {
+    table.columns.iter().map(default_of).collect()
+}
+
+pub(super) fn default_of(column: &Column) -> Expr {
+    column.default.clone().filter(|_| !column.dropped).unwrap_or(Expr::NULL)
+}
+
+pub(super) fn is_default(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::SetToDefault(_)))
+}
+
+/// The numbers of the columns in a list, or of all if it is empty.
+pub(super) fn listed_columns(table: &Table, names: &[&str]) -> Result<Vec<usize>> {
+    if names.is_empty() {
+        return Ok(table.visible_columns().map(|(column, _)| column).collect());
+    }
+    let mut columns = Vec::new();
+    for name in names {
+        let column = column_of(table, name)?;
+        if columns.contains(&column) {
+            bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}
+
+pub(super) fn column_of(table: &Table, name: &str) -> Result<usize> {
+    let Some(column) = table.column_named(name) else {
+        bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", table.name);
+    };
+    Ok(column)
+}
+
+/// Only a bare `VALUES` may say `DEFAULT`, and takes its types from the table.
+fn is_plain_values(select: &SelectStmt) -> bool {
+    !select.values_lists.is_empty()
+        && select.sort_clause.is_empty()
+        && select.limit_count.is_none()
+        && select.limit_offset.is_none()
+        && select.locking_clause.is_empty()
+        && select.with_clause.is_none()
+}

@@ -1,0 +1,179 @@
+//! Joins in a `FROM` clause. Right and full joins are lowered to left and anti joins.
+
+use pg_query::Node;
+use pg_query::protobuf::{JoinExpr, JoinType};
+use weir_expr::{Expr, Typed};
+use weir_plan::{JoinKind, Plan};
+use weir_types::{Result, Type};
+
+use super::Binder;
+use super::deferred::Stage;
+use super::from::Source;
+use super::scope::{Field, Relation, Scope};
+use crate::algebra::{columns, conjunction, extend, filter, truncate};
+use crate::ast::{self, bail, refuse};
+use crate::decorrelate::Correlation;
+use crate::limits;
+use crate::symbol::Level;
+
+/// A column of `USING`, with both sides converted to one type.
+struct Shared {
+    name: String,
+    left: Expr,
+    right: Expr,
+    ty: Type,
+}
+
+impl Binder<'_> {
+    pub(super) fn cross_join(&mut self, left: Source, item: &Node, base: usize) -> Result<Source> {
+        let right = self.right_side(&left, item, base)?;
+        let plan = self.join_plans(JoinType::JoinInner, left.plan, right.plan, Expr::TRUE)?;
+        Ok(Source::new(plan, left.scope.merged(right.scope)?))
+    }
+
+    pub(super) fn join(&mut self, join: &JoinExpr, base: usize) -> Result<Source> {
+        let mut left = self.item(ast::required(&join.larg)?, base)?;
+        let mut right = self.right_side(&left, ast::required(&join.rarg)?, base)?;
+        let names: Vec<String> = if join.is_natural {
+            let in_both = |name: &String| right.scope.fields.iter().any(|f| f.name == *name);
+            left.scope.fields.iter().map(|field| field.name.clone()).filter(in_both).collect()
+        } else {
+            ast::names(&join.using_clause)?.into_iter().map(str::to_owned).collect()
+        };
+        let mut shared: Vec<Shared> = Vec::new();
+        for name in names {
+            if shared.iter().any(|earlier| earlier.name == name) {
+                bail!(
+                    DUPLICATE_COLUMN,
+                    "column name \"{name}\" appears more than once in USING clause"
+                );
+            }
+            let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
+            let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
+            let sides = sides.into_iter().collect::<Result<_>>()?;
+            let (mut sides, ty) = self.resolver.unify("JOIN/USING", sides)?;
+            shared.push(Shared { name, left: sides.remove(0), right: sides.remove(0), ty });
+        }
+        let mut scope = left.scope.merged(right.scope)?;
+        let condition = match &join.quals {
+            Some(node) => self.within(scope.clone(), |binder| binder.condition(node, "JOIN/ON"))?,
+            None => {
+                Expr::and(shared.iter().map(|both| both.left.clone().equals(both.right.clone())))
+            }
+        };
+        self.require_per_row(&condition, "JOIN conditions")?;
+        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition)?;
+
+        let values = shared.iter().map(|both| match join.jointype() {
+            JoinType::JoinFull => Expr::Coalesce(vec![both.left.clone(), both.right.clone()]),
+            JoinType::JoinRight => both.right.clone(),
+            _ => both.left.clone(),
+        });
+        let (plan, places) = extend(plan, values);
+        let field = |(Shared { name, ty, .. }, column)| Field { name, ty, column };
+        let fields: Vec<Field> = shared.into_iter().zip(places).map(field).collect();
+        scope.fields.splice(0..0, fields.clone());
+        if let Some(alias) = &join.join_using_alias {
+            let relations = vec![Relation { fields, ..Relation::default() }.aliased(Some(alias))?];
+            scope = scope.merged(Scope { relations, ..Scope::default() })?;
+        }
+        if let Some(alias) = &join.alias {
+            let whole = Relation { fields: scope.fields, ..Relation::default() };
+            scope = Scope::of(whole.aliased(Some(alias))?);
+        }
+        Ok(Source::new(plan, scope))
+    }
+
+    /// The item to the right of `left`, with its names numbered for `left ++ right`.
+    fn right_side(&mut self, left: &Source, item: &Node, base: usize) -> Result<Source> {
+        let scope = Scope { hidden: true, ..left.scope.clone() };
+        let right = self.within(scope, |binder| binder.item(item, base))?;
+        Ok(Source::new(right.plan, right.scope.shifted(left.plan.width())))
+    }
+
+    fn join_plans(&mut self, kind: JoinType, left: Plan, right: Plan, on: Expr) -> Result<Plan> {
+        // The level that `left` had while `right` was bound.
+        let level = Level(self.scopes.len());
+        let (lateral, subqueries) = (level.is_in_plan(&right), self.has(&on, |_| true));
+        let plan = match kind {
+            JoinType::JoinInner | JoinType::JoinLeft if !lateral && !subqueries => {
+                let kind =
+                    if kind == JoinType::JoinLeft { JoinKind::Left } else { JoinKind::Inner };
+                left.join(kind, right, Vec::new(), conjunction([on]))
+            }
+            JoinType::JoinInner => {
+                let width = left.width() + right.width();
+                let mut stage = Stage::new(self.lateral(JoinKind::Inner, level, left, right)?);
+                self.restrict(&mut stage, on)?;
+                truncate(stage.plan, width)
+            }
+            JoinType::JoinLeft => {
+                let matches = self.matches(level, left.width(), right, on)?;
+                self.lateral(JoinKind::Left, level, left, matches)?
+            }
+            _ if lateral => bail!(
+                INVALID_COLUMN_REFERENCE,
+                "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
+            ),
+            _ => {
+                refuse(subqueries, "a subquery in the condition of a RIGHT or FULL join")?;
+                self.keep_right(kind == JoinType::JoinFull, left, right, on)?
+            }
+        };
+        limits::check(&plan)?;
+        Ok(plan)
+    }
+
+    fn lateral(&mut self, kind: JoinKind, level: Level, left: Plan, right: Plan) -> Result<Plan> {
+        let columns: Vec<usize> = (0..left.width()).collect();
+        Correlation { level, columns: &columns, budget: &mut self.budget }.apply(kind, left, right)
+    }
+
+    /// The rows of `right` that match the left row, as a subquery correlated with that row.
+    fn matches(&mut self, level: Level, left_width: usize, right: Plan, on: Expr) -> Result<Plan> {
+        let right_width = right.width();
+        let row = (0..left_width).map(|column| level.value(column));
+        let row: Vec<Expr> = row.chain(columns(0..right_width)).collect();
+        if !self.has(&on, |_| true) {
+            return Ok(filter(right, [on.substitute(&row)]));
+        }
+        let mut stage = Stage::new(right.project(row));
+        self.restrict(&mut stage, on)?;
+        Ok(stage.plan.select(left_width..left_width + right_width))
+    }
+
+    /// A right join, or with `full`, a full one.
+    fn keep_right(&mut self, full: bool, left: Plan, right: Plan, on: Expr) -> Result<Plan> {
+        let (left_width, right_width) = (left.width(), right.width());
+        let swap = |c: usize| if c < left_width { c + right_width } else { c - left_width };
+        let swapped = conjunction([on.map_columns(swap)]);
+        if !full {
+            let joined = right.join(JoinKind::Left, left, Vec::new(), swapped);
+            return Ok(joined.select((0..left_width + right_width).map(swap)));
+        }
+        let (left_again, right_again) = (self.budget.repeat(&left)?, self.budget.repeat(&right)?);
+        let unmatched = right_again.join(JoinKind::Anti, left_again, Vec::new(), swapped);
+        let padded = [vec![Expr::NULL; left_width], columns(0..right_width)].concat();
+        let on = conjunction([self.budget.repeat_expr(&on)?]);
+        Ok(Plan::Union(vec![
+            left.join(JoinKind::Left, right, Vec::new(), on),
+            unmatched.project(padded),
+        ]))
+    }
+}
+
+/// Removes a column of `USING` from what unqualified names see of one side.
+fn take_field(scope: &mut Scope, name: &str, side: &str) -> Result<Typed> {
+    let mut named = scope.fields.extract_if(.., |field| field.name == name);
+    match (named.next(), named.next()) {
+        (Some(field), None) => Ok((Expr::Column(field.column), field.ty)),
+        (Some(_), Some(_)) => bail!(
+            AMBIGUOUS_COLUMN,
+            "common column name \"{name}\" appears more than once in {side} table"
+        ),
+        (None, _) => bail!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" specified in USING clause does not exist in {side} table"
+        ),
+    }
+}

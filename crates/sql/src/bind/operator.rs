@@ -1,0 +1,155 @@
+//! Operators, the keyword forms that stand for them, and comparisons of rows.
+
+use pg_query::protobuf::{AExpr, AExprKind, SubLinkType};
+use pg_query::{Node, NodeEnum};
+use weir_expr::{Comparison, Expr, Typed};
+use weir_types::{Error, Result, Type};
+
+use super::Binder;
+use crate::ast::{self, bail, cast};
+use crate::limits;
+
+/// An ordering of rows nests once for each column.
+const MAX_ORDERED_COLUMNS: usize = 32;
+
+impl Binder<'_> {
+    pub(super) fn operation(&mut self, operation: &AExpr) -> Result<Typed> {
+        use AExprKind::*;
+        let symbol = ast::builtin_name(&operation.name)?;
+        let right = ast::required(&operation.rexpr)?;
+        let Some(left) = operation.lexpr.as_deref() else {
+            let operand = self.expr(right)?;
+            return self.resolver.operator(symbol, vec![operand]);
+        };
+        let test = match operation.kind() {
+            AexprOp if is_row(left) => {
+                let (left, right) = (self.row_or_value(left)?, self.row_beside_row(right)?);
+                self.compare_rows(symbol, left, right)?
+            }
+            AexprOp | AexprLike | AexprIlike | AexprSimilar => {
+                let operands = vec![self.expr(left)?, self.expr(right)?];
+                return self.resolver.operator(symbol, operands);
+            }
+            AexprNullif => {
+                let operands = vec![self.expr(left)?, self.expr(right)?];
+                return self.resolver.function("nullif", operands);
+            }
+            kind @ (AexprOpAny | AexprOpAll) => {
+                let (value, array) = (self.expr(left)?, self.expr(right)?);
+                self.resolver.quantified(symbol, kind == AexprOpAll, value, array)?
+            }
+            AexprNotDistinct => self.not_distinct(left, right)?,
+            AexprDistinct => !self.not_distinct(left, right)?,
+            AexprIn if symbol == "=" => self.in_list(left, &cast!(right, List).items)?,
+            AexprIn => !self.in_list(left, &cast!(right, List).items)?,
+            AexprBetween => self.between(left, right, false)?,
+            AexprNotBetween => !self.between(left, right, false)?,
+            AexprBetweenSym => self.between(left, right, true)?,
+            AexprNotBetweenSym => !self.between(left, right, true)?,
+            Undefined => return Err(ast::malformed()),
+        };
+        Ok((test, Type::Bool))
+    }
+
+    /// The values of a row constructor, or else the one value of an expression.
+    pub(super) fn row_or_value(&mut self, node: &Node) -> Result<Vec<Typed>> {
+        match ast::node(node)? {
+            NodeEnum::RowExpr(row) => self.exprs(&row.args),
+            _ => Ok(vec![self.expr(node)?]),
+        }
+    }
+
+    /// The same, where a row is expected, so that a subquery may have several columns.
+    pub(super) fn row_beside_row(&mut self, node: &Node) -> Result<Vec<Typed>> {
+        match ast::node(node)? {
+            NodeEnum::SubLink(link) if link.sub_link_type() == SubLinkType::ExprSublink => {
+                self.row_subquery(link)
+            }
+            _ => self.row_or_value(node),
+        }
+    }
+
+    /// `left symbol right`, column by column.
+    pub(super) fn compare_rows(
+        &mut self,
+        symbol: &str,
+        left: Vec<Typed>,
+        right: Vec<Typed>,
+    ) -> Result<Expr> {
+        let mut pairs = pair_up(left, right)?;
+        if pairs.len() == 1 {
+            let test = self.resolver.operator(symbol, <[_; 2]>::from(pairs.remove(0)).into())?;
+            return self.resolver.condition("the comparison", test);
+        }
+        let Some(comparison) = Comparison::from_symbol(symbol) else {
+            return Err(Error::unsupported(format!("the operator {symbol} between rows")));
+        };
+        let pairs = pairs.into_iter().map(|(a, b)| self.resolver.comparable(symbol, a, b));
+        let mut pairs = pairs.collect::<Result<Vec<_>>>()?.into_iter();
+        let strict = match comparison {
+            Comparison::Eq => return Ok(Expr::and(pairs.map(|(a, b)| a.equals(b)))),
+            Comparison::Ne => return Ok(!Expr::and(pairs.map(|(a, b)| a.equals(b)))),
+            _ if pairs.len() > MAX_ORDERED_COLUMNS => return Err(limits::too_complex()),
+            Comparison::Lt | Comparison::Le => Comparison::Lt,
+            Comparison::Gt | Comparison::Ge => Comparison::Gt,
+        };
+        let (a, b) = pairs.next_back().ok_or_else(ast::malformed)?;
+        pairs.try_rfold(a.compare(comparison, b), |rest, (a, b)| {
+            let tie = self.budget.repeat_expr(&a)?.equals(self.budget.repeat_expr(&b)?);
+            Ok(Expr::or([a.compare(strict, b), Expr::and([tie, rest])]))
+        })
+    }
+
+    fn not_distinct(&mut self, left: &Node, right: &Node) -> Result<Expr> {
+        let pairs = pair_up(self.row_or_value(left)?, self.row_or_value(right)?)?;
+        let tests = pairs.into_iter().map(|(a, b)| self.resolver.not_distinct(a, b));
+        Ok(Expr::and(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    fn in_list(&mut self, value: &Node, list: &[Node]) -> Result<Expr> {
+        if !is_row(value) {
+            let (value, list) = (self.expr(value)?, self.exprs(list)?);
+            // Without a common type, the value is repeated for each item.
+            self.budget.charge((limits::size(&value.0) - 1) * (list.len() - 1))?;
+            return self.resolver.in_list(value, list);
+        }
+        let row = self.row_or_value(value)?;
+        let mut tests = Vec::new();
+        for item in list {
+            let row = row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
+            let item = self.row_or_value(item)?;
+            tests.push(self.compare_rows("=", row, item)?);
+        }
+        Ok(Expr::or(tests))
+    }
+
+    fn between(&mut self, value: &Node, bounds: &Node, symmetric: bool) -> Result<Expr> {
+        let [low, high] = &cast!(bounds, List).items[..] else { return Err(ast::malformed()) };
+        let (value, low, high) = (self.expr(value)?, self.expr(low)?, self.expr(high)?);
+        let mut ranges = Vec::new();
+        if symmetric {
+            ranges.push((self.repeat(&high)?, self.repeat(&low)?));
+        }
+        ranges.push((low, high));
+        let mut tests = Vec::new();
+        for (low, high) in ranges {
+            let operands = [vec![self.repeat(&value)?, low], vec![self.repeat(&value)?, high]];
+            let [above, below] = operands;
+            let above = self.resolver.operator(">=", above)?.0;
+            tests.push(Expr::and([above, self.resolver.operator("<=", below)?.0]));
+        }
+        Ok(Expr::or(tests))
+    }
+}
+
+fn is_row(node: &Node) -> bool {
+    matches!(node.node, Some(NodeEnum::RowExpr(_)))
+}
+
+fn pair_up(left: Vec<Typed>, right: Vec<Typed>) -> Result<Vec<(Typed, Typed)>> {
+    if left.len() != right.len() {
+        bail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    ast::refuse(left.is_empty(), "comparing rows of zero length")?;
+    Ok(left.into_iter().zip(right).collect())
+}

@@ -1,0 +1,272 @@
+//! Whole queries: `WITH`, set operations, `VALUES`, and the `ORDER BY` and `LIMIT` that end them.
+
+use pg_query::protobuf::{LimitOption, LockWaitPolicy, SelectStmt, SetOperation, WithClause};
+use pg_query::{Node, NodeEnum};
+use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
+use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::Binder;
+use super::deferred::Stage;
+use super::scope::{Relation, Scope};
+use super::select::Targets;
+use crate::algebra::{distinct, same_prefix};
+use crate::ast::{self, bail, cast, refuse};
+use crate::limits;
+use crate::optimize::optimize;
+
+const MAX_CTES: usize = 1024;
+
+/// The result of a query. Columns of the plan past the visible ones are there to be sorted by.
+#[derive(Clone)]
+pub(super) struct Rows {
+    pub plan: Plan,
+    pub order: Vec<SortKey>,
+    pub columns: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub(super) struct Output {
+    pub name: String,
+    pub ty: Type,
+    /// The literal or parameter in this column, if its type is left to whatever uses the rows.
+    pub open: Option<Expr>,
+}
+
+impl Rows {
+    pub fn new<'a>(plan: Plan, columns: impl IntoIterator<Item = (&'a str, Type)>) -> Rows {
+        let output = |(name, ty): (&str, _)| Output { name: name.to_owned(), ty, open: None };
+        Rows { plan, order: Vec::new(), columns: columns.into_iter().map(output).collect() }
+    }
+
+    /// Each visible column, as an expression over the plan.
+    pub fn values(&self) -> Vec<Typed> {
+        let value = |(column, output): (usize, &Output)| {
+            (output.open.clone().unwrap_or(Expr::Column(column)), output.ty.clone())
+        };
+        self.columns.iter().enumerate().map(value).collect()
+    }
+}
+
+/// A query of a `WITH` clause. Each reference gets a copy, to be optimized where it stands.
+pub(super) struct Cte {
+    name: String,
+    rows: Rows,
+    used: bool,
+}
+
+impl Binder<'_> {
+    pub(super) fn query(&mut self, select: &SelectStmt) -> Result<Rows> {
+        refuse(select.into_clause.is_some(), "SELECT INTO")?;
+        self.with(&select.with_clause, |binder| {
+            let rows = if select.op() != SetOperation::SetopNone {
+                let rows = binder.set_operation(select)?;
+                binder.sort_result(rows, &select.sort_clause)?
+            } else if !select.values_lists.is_empty() {
+                let rows = binder.values(&select.values_lists)?;
+                binder.sort_result(rows, &select.sort_clause)?
+            } else {
+                binder.select(select)?
+            };
+            for clause in &select.locking_clause {
+                let skips =
+                    cast!(clause, LockingClause).wait_policy() == LockWaitPolicy::LockWaitSkip;
+                refuse(skips, "SKIP LOCKED")?;
+                binder.locking = true;
+            }
+            let rows = binder.limit(rows, select)?;
+            limits::check(&rows.plan)?;
+            Ok(rows)
+        })
+    }
+
+    /// Gives the type `text` to columns whose type is still open.
+    pub(super) fn settle(&mut self, mut rows: Rows) -> Result<Rows> {
+        for column in &mut rows.columns {
+            if let Some(open) = column.open.take() {
+                column.ty = self.resolver.settle((open, Type::Unknown))?.1;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The outermost query, ready to run.
+    pub(super) fn finish(&mut self, rows: Rows) -> Result<Query> {
+        let Rows { plan, order, columns } = self.settle(rows)?;
+        let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
+        Ok(Query { plan: optimize(plan)?, order, columns: columns.collect() })
+    }
+
+    /// Runs `bind` with the queries of a `WITH` clause in reach.
+    pub(super) fn with<T>(
+        &mut self,
+        clause: &Option<WithClause>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let Some(clause) = clause else { return bind(self) };
+        refuse(clause.recursive, "WITH RECURSIVE")?;
+        let first = self.ctes.len();
+        for cte in &clause.ctes {
+            let cte = cast!(cte, CommonTableExpr);
+            let name = cte.ctename.clone();
+            if self.ctes[first..].iter().any(|earlier| earlier.name == name) {
+                bail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
+            }
+            if self.ctes.len() == MAX_CTES {
+                return Err(limits::too_complex());
+            }
+            refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE")?;
+            let query = ast::required(&cte.ctequery)?;
+            let writes = !matches!(query.node, Some(NodeEnum::SelectStmt(_)));
+            refuse(writes, "INSERT, UPDATE or DELETE in WITH")?;
+            let mut rows = self.subselect(query)?;
+            let (available, specified) = (rows.columns.len(), cte.aliascolnames.len());
+            if specified > available {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "WITH query \"{name}\" has {available} columns available but {specified} columns specified"
+                );
+            }
+            for (column, alias) in rows.columns.iter_mut().zip(ast::names(&cte.aliascolnames)?) {
+                column.name = alias.to_owned();
+            }
+            self.ctes.push(Cte { name, rows, used: false });
+        }
+        let result = bind(self);
+        self.ctes.truncate(first);
+        result
+    }
+
+    pub(super) fn cte(&mut self, name: &str) -> Result<Option<Rows>> {
+        let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == name) else { return Ok(None) };
+        let Rows { plan, order, columns } = &cte.rows;
+        let plan = if cte.used { self.budget.repeat(plan)? } else { self.budget.copy(plan)? };
+        cte.used = true;
+        Ok(Some(Rows { plan, order: order.clone(), columns: columns.clone() }))
+    }
+
+    fn set_operation(&mut self, select: &SelectStmt) -> Result<Rows> {
+        let (construct, kind) = match select.op() {
+            SetOperation::SetopIntersect => ("INTERSECT", Some(JoinKind::Semi)),
+            SetOperation::SetopExcept => ("EXCEPT", Some(JoinKind::Anti)),
+            _ => ("UNION", None),
+        };
+        let left = self.query(ast::required(&select.larg)?)?;
+        let right = self.query(ast::required(&select.rarg)?)?;
+        let width = left.columns.len();
+        if right.columns.len() != width {
+            bail!(SYNTAX_ERROR, "each {construct} query must have the same number of columns");
+        }
+        let (mut of_left, mut of_right, mut types) = (Vec::new(), Vec::new(), Vec::new());
+        for (a, b) in left.values().into_iter().zip(right.values()) {
+            let (mut both, ty) = self.resolver.unify(construct, vec![a, b])?;
+            of_right.extend(both.pop());
+            of_left.extend(both.pop());
+            types.push(ty);
+        }
+        let (a, b) = (left.plan.project(of_left), right.plan.project(of_right));
+        let plan = match kind {
+            None if select.all => Plan::Union(vec![a, b]),
+            None => distinct(Plan::Union(vec![a, b])),
+            // With its copies numbered, a bag is a set.
+            Some(kind) if select.all => {
+                let (a, b) = (number_copies(a), number_copies(b));
+                a.join(kind, b, same_prefix(width + 1), None).select(0..width)
+            }
+            Some(kind) => distinct(a).join(kind, b, same_prefix(width), None),
+        };
+        Ok(Rows::new(plan, left.columns.iter().map(|column| &*column.name).zip(types)))
+    }
+
+    fn values(&mut self, lists: &[Node]) -> Result<Rows> {
+        let mut rows = Vec::new();
+        for list in lists {
+            let items = &cast!(list, List).items;
+            rows.push(self.within(Scope::default(), |binder| binder.exprs(items))?);
+        }
+        let width = rows[0].len();
+        if rows.iter().any(|row| row.len() != width) {
+            bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        let common = |c: usize| Resolver::common_type("VALUES", rows.iter().map(|row| &row[c].1));
+        let types = (0..width).map(common).collect::<Result<Vec<Type>>>()?;
+        let mut converted = Vec::new();
+        for row in rows {
+            let row = row.into_iter().zip(&types);
+            let row = row.map(|(value, ty)| self.resolver.cast(value, ty, CastContext::Implicit));
+            converted.push(row.collect::<Result<_>>()?);
+        }
+        let names: Vec<String> = (1..=width).map(|number| format!("column{number}")).collect();
+        Ok(Rows::new(self.constant(converted, width)?, names.iter().map(|name| &**name).zip(types)))
+    }
+
+    /// Rows that are written out, in that order, though they may hold subqueries.
+    pub(super) fn constant(&mut self, rows: Vec<Vec<Expr>>, width: usize) -> Result<Plan> {
+        let is_deferred = |node: &Expr| crate::symbol::as_deferred(node).is_some();
+        if !rows.iter().flatten().any(|expr| expr.contains(&is_deferred)) {
+            return Ok(Plan::Constant { rows, width });
+        }
+        let mut plans = Vec::new();
+        for row in rows {
+            row.iter().try_for_each(|expr| self.require_per_row(expr, "VALUES"))?;
+            let mut stage = Stage::new(Plan::unit());
+            let row = self.realize_all(&mut stage, row)?;
+            plans.push(stage.plan.project(row));
+        }
+        Ok(if plans.len() == 1 { plans.remove(0) } else { Plan::Union(plans) })
+    }
+
+    /// The `ORDER BY` of a set operation or of `VALUES`, which sees only the result's columns.
+    fn sort_result(&mut self, rows: Rows, clause: &[Node]) -> Result<Rows> {
+        if clause.is_empty() {
+            return Ok(rows);
+        }
+        let names = rows.columns.iter().map(|column| column.name.clone());
+        let types = rows.columns.iter().map(|column| column.ty.clone());
+        let scope = Scope::of(Relation::new("", names.clone().zip(types)));
+        let mut targets = Targets::new(names.zip(rows.values()).collect());
+        let order = self.within(scope, |binder| binder.order_by(clause, &mut targets))?;
+        if targets.values.len() > rows.columns.len() {
+            let message = "invalid UNION/INTERSECT/EXCEPT ORDER BY clause";
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(
+                "Only result column names can be used, not expressions or functions.",
+            ));
+        }
+        Ok(Rows { order, ..rows })
+    }
+
+    fn limit(&mut self, rows: Rows, select: &SelectStmt) -> Result<Rows> {
+        let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
+        let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
+        if offset.is_none() && limit.is_none() {
+            return Ok(rows);
+        }
+        let with_ties = select.limit_option() == LimitOption::WithTies;
+        let top = Top { order: rows.order.clone(), offset, limit, with_ties, ..Top::default() };
+        Ok(Rows { plan: rows.plan.top_k(top), ..rows })
+    }
+
+    fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {
+        let Some(node) = node else { return Ok(None) };
+        let value = self.within(Scope::default(), |binder| binder.expr(node))?;
+        self.require_simple(&value.0, clause)?;
+        refuse(value.0.is_volatile(), &format!("a volatile function in {clause}"))?;
+        if CastContext::required(&value.1, &Type::Int8).is_none_or(|c| c > CastContext::Assignment)
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "argument of {clause} must be type bigint, not type {}",
+                value.1
+            );
+        }
+        let count = self.resolver.cast(value, &Type::Int8, CastContext::Assignment)?;
+        let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
+        Ok((!idle).then_some(count))
+    }
+}
+
+/// Each row, followed by how many equal rows there are up to it.
+fn number_copies(plan: Plan) -> Plan {
+    let partition = (0..plan.width()).collect();
+    plan.top_k(Top { partition, numbering: Some(Numbering::RowNumber), ..Top::default() })
+}

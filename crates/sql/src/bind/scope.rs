@@ -1,0 +1,204 @@
+//! What the names in an expression can refer to.
+//!
+//! A name means a column of the innermost scope that has it. In the scope being bound, that is an
+//! [`Expr::Column`]; in one further out, it is a [symbol](crate::symbol) that makes the query
+//! correlated.
+
+use pg_query::protobuf::Alias;
+use weir_expr::{Expr, Typed};
+use weir_plan::Table;
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::Binder;
+use crate::ast::{self, bail};
+use crate::symbol::Level;
+
+/// A named column of the row being read.
+#[derive(Clone, Debug)]
+pub(super) struct Field {
+    pub name: String,
+    pub ty: Type,
+    pub column: usize,
+}
+
+/// A table or the like, under the name that the query gave it.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Relation {
+    pub name: String,
+    pub fields: Vec<Field>,
+    /// Columns that determine all the others, if any are known.
+    pub key: Vec<usize>,
+}
+
+impl Relation {
+    /// A relation whose columns are numbered from zero.
+    pub fn new(name: &str, columns: impl IntoIterator<Item = (String, Type)>) -> Relation {
+        let field = |(column, (name, ty))| Field { name, ty, column };
+        let fields = columns.into_iter().enumerate().map(field).collect();
+        Relation { name: name.to_owned(), fields, key: Vec::new() }
+    }
+
+    pub fn of_table(table: &Table) -> Relation {
+        let fields = table.visible_columns().map(|(column, definition)| Field {
+            name: definition.name.clone(),
+            ty: definition.ty.clone(),
+            column,
+        });
+        Relation { name: table.name.clone(), fields: fields.collect(), key: Vec::new() }
+    }
+
+    pub fn aliased(mut self, alias: Option<&Alias>) -> Result<Relation> {
+        let Some(alias) = alias else { return Ok(self) };
+        self.name.clone_from(&alias.aliasname);
+        let (available, specified) = (self.fields.len(), alias.colnames.len());
+        if specified > available {
+            bail!(
+                INVALID_COLUMN_REFERENCE,
+                "table \"{}\" has {available} columns available but {specified} columns specified",
+                self.name
+            );
+        }
+        for (field, name) in self.fields.iter_mut().zip(ast::names(&alias.colnames)?) {
+            field.name = name.to_owned();
+        }
+        Ok(self)
+    }
+}
+
+/// The names for one row.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Scope {
+    pub relations: Vec<Relation>,
+    /// What `*` and unqualified names see. A join's `USING` makes this differ from the relations'.
+    pub fields: Vec<Field>,
+    /// Whether it belongs to an earlier item of the `FROM` being bound, and so is only for `LATERAL`.
+    pub hidden: bool,
+}
+
+impl Scope {
+    pub fn of(relation: Relation) -> Scope {
+        Scope { fields: relation.fields.clone(), relations: vec![relation], hidden: false }
+    }
+
+    /// Renumbers every column.
+    pub fn shifted(mut self, by: usize) -> Scope {
+        self.fields.iter_mut().for_each(|field| field.column += by);
+        for relation in &mut self.relations {
+            relation.fields.iter_mut().for_each(|field| field.column += by);
+            relation.key.iter_mut().for_each(|column| *column += by);
+        }
+        self
+    }
+
+    /// The names of both, whose columns are already numbered as one row.
+    pub fn merged(mut self, other: Scope) -> Result<Scope> {
+        for relation in other.relations {
+            if self.relation(&relation.name).is_some() {
+                bail!(DUPLICATE_ALIAS, "table name \"{}\" specified more than once", relation.name);
+            }
+            self.relations.push(relation);
+        }
+        self.fields.extend(other.fields);
+        Ok(self)
+    }
+
+    fn relation(&self, name: &str) -> Option<&Relation> {
+        self.relations.iter().find(|relation| !name.is_empty() && relation.name == name)
+    }
+
+    /// A column as an error message should name it.
+    pub fn describe(&self, column: usize) -> String {
+        let of = |fields: &[Field]| Some(fields.iter().find(|f| f.column == column)?.name.clone());
+        let qualified = |r: &Relation| Some(format!("{}.{}", r.name, of(&r.fields)?));
+        self.relations.iter().find_map(qualified).or_else(|| of(&self.fields)).unwrap_or_default()
+    }
+}
+
+/// The one field called `name`, if there is any.
+pub(super) fn find<'a>(fields: &'a [Field], name: &str) -> Result<Option<&'a Field>> {
+    let mut named = fields.iter().filter(|field| field.name == name);
+    let first = named.next();
+    if named.next().is_some() {
+        bail!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous");
+    }
+    Ok(first)
+}
+
+impl Binder<'_> {
+    /// Runs `bind` with `scope` as the innermost.
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.scopes.push(scope);
+        let result = bind(self);
+        self.scopes.pop();
+        result
+    }
+
+    pub(super) fn scope(&self) -> &Scope {
+        self.scopes.last().expect("expressions are bound within a scope")
+    }
+
+    /// The level of the innermost scope.
+    pub(super) fn level(&self) -> Level {
+        Level(self.scopes.len() - 1)
+    }
+
+    /// The column with this name, qualified or not.
+    pub(super) fn column(&self, parts: &[&str]) -> Result<Typed> {
+        let (name, qualifier) = parts.split_last().ok_or_else(ast::malformed)?;
+        if !qualifier.is_empty() {
+            let (level, relation) = self.qualifier(qualifier)?;
+            let Some(field) = find(&relation.fields, name)? else {
+                bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
+            };
+            return Ok(self.reference(level, field));
+        }
+        for (level, scope) in self.visible_scopes() {
+            if let Some(field) = find(&scope.fields, name)? {
+                return Ok(self.reference(level, field));
+            }
+        }
+        ast::refuse(self.qualifier(parts).is_ok(), "a reference to a whole row")?;
+        bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
+    }
+
+    /// The columns of `*` or `qualifier.*`.
+    pub(super) fn star(&self, qualifier: &[&str]) -> Result<Vec<(String, Typed)>> {
+        let (level, fields) = if qualifier.is_empty() {
+            if self.scope().relations.is_empty() {
+                bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+            }
+            (self.level(), &self.scope().fields)
+        } else {
+            self.qualifier(qualifier).map(|(level, relation)| (level, &relation.fields))?
+        };
+        Ok(fields.iter().map(|field| (field.name.clone(), self.reference(level, field))).collect())
+    }
+
+    fn qualifier(&self, parts: &[&str]) -> Result<(Level, &Relation)> {
+        let ([name] | ["public" | "pg_catalog" | "information_schema", name]) = parts else {
+            return Err(Error::unsupported(format!("the qualifier {}", parts.join("."))));
+        };
+        let found = self.visible_scopes().find_map(|(at, scope)| Some((at, scope.relation(name)?)));
+        found.ok_or_else(|| {
+            let hidden = self.scopes.iter().any(|scope| scope.relation(name).is_some());
+            let problem = if hidden { "invalid reference to" } else { "missing" };
+            let message = format!("{problem} FROM-clause entry for table \"{name}\"");
+            Error::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+
+    fn visible_scopes(&self) -> impl Iterator<Item = (Level, &Scope)> {
+        let scopes = self.scopes.iter().enumerate().rev();
+        scopes.filter(|(_, scope)| !scope.hidden).map(|(level, scope)| (Level(level), scope))
+    }
+
+    fn reference(&self, level: Level, field: &Field) -> Typed {
+        let own = level == self.level();
+        let expr = if own { Expr::Column(field.column) } else { level.value(field.column) };
+        (expr, field.ty.clone())
+    }
+}

@@ -1,0 +1,285 @@
+//! One `SELECT`, clause by clause in the order that they take effect.
+
+use pg_query::protobuf::{SelectStmt, a_const};
+use pg_query::{Node, NodeEnum};
+use weir_expr::{Expr, SortKey, Typed};
+use weir_plan::{Plan, Top};
+use weir_types::{Result, Type};
+
+use super::call::sort_key;
+use super::deferred::{Kind, Stage};
+use super::expr::star_qualifier;
+use super::query::{Output, Rows};
+use super::{Binder, name, scope};
+use crate::algebra::distinct;
+use crate::ast::{self, bail, cast, refuse};
+use crate::symbol::Symbol;
+
+/// PostgreSQL's limit.
+const MAX_TARGETS: usize = 1664;
+
+/// What a `SELECT` computes: its visible columns, then whatever else it sorts or groups by.
+pub(super) struct Targets {
+    pub names: Vec<String>,
+    pub values: Vec<Typed>,
+}
+
+impl Targets {
+    pub fn new(visible: Vec<(String, Typed)>) -> Targets {
+        let (names, values) = visible.into_iter().unzip();
+        Targets { names, values }
+    }
+
+    fn place(&mut self, value: Typed) -> Result<usize> {
+        if let Some(column) = self.values.iter().position(|(expr, _)| *expr == value.0) {
+            return Ok(column);
+        }
+        self.values.push(value);
+        check_count(self.values.len())?;
+        Ok(self.values.len() - 1)
+    }
+
+    fn named(&self, name: &str, clause: &str) -> Result<Option<usize>> {
+        let mut named = (0..self.names.len()).filter(|&column| self.names[column] == name);
+        let Some(first) = named.next() else { return Ok(None) };
+        if named.any(|other| self.values[other].0 != self.values[first].0) {
+            bail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
+        }
+        Ok(Some(first))
+    }
+}
+
+fn check_count(targets: usize) -> Result<()> {
+    if targets > MAX_TARGETS {
+        bail!(TOO_MANY_COLUMNS, "target lists can have at most {MAX_TARGETS} entries");
+    }
+    Ok(())
+}
+
+enum Distinct {
+    No,
+    Rows,
+    On(Vec<usize>),
+}
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &SelectStmt) -> Result<Rows> {
+        refuse(!select.window_clause.is_empty(), "a named window")?;
+        let source = self.product_of(None, &select.from_clause)?;
+        self.within(source.scope, |binder| binder.clauses(select, source.plan, source.order))
+    }
+
+    fn clauses(&mut self, select: &SelectStmt, plan: Plan, given: Vec<SortKey>) -> Result<Rows> {
+        let mut stage = Stage::new(plan);
+        let mut targets = Targets::new(self.target_list(&select.target_list)?);
+        self.where_clause(&mut stage, select.where_clause.as_deref())?;
+        let having = select.having_clause.as_deref();
+        let having = having.map(|node| self.condition(node, "HAVING")).transpose()?;
+        let mut order = self.order_by(&select.sort_clause, &mut targets)?;
+        let distinct = self.distinct_clause(&select.distinct_clause, &mut targets, &order)?;
+        let group = self.group_by(&select.group_clause, &targets)?;
+
+        let grouped = !group.is_empty()
+            || having.is_some()
+            || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_aggregate));
+        if order.is_empty() && !grouped && matches!(distinct, Distinct::No) {
+            for key in &given {
+                let column = targets.place((Expr::Column(key.column), Type::Unknown))?;
+                order.push(SortKey { column, ..*key });
+            }
+        }
+        let output = |(name, (expr, ty)): (String, &Typed)| Output {
+            name,
+            ty: ty.clone(),
+            open: (*ty == Type::Unknown).then(|| expr.clone()),
+        };
+        let columns = targets.names.into_iter().zip(&targets.values).map(output).collect();
+        let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
+        if grouped {
+            let having = having.unwrap_or(Expr::TRUE);
+            self.require_per_group(&having, "HAVING")?;
+            exprs.push(having);
+            stage = self.group(stage, group, &mut exprs, &given)?;
+            self.restrict(&mut stage, exprs.pop().expect("it was pushed above"))?;
+        }
+        let plan = distinct.apply(self.project(stage, exprs)?, &order);
+        Ok(Rows { plan, order, columns })
+    }
+
+    pub(super) fn where_clause(&mut self, stage: &mut Stage, node: Option<&Node>) -> Result<()> {
+        let Some(node) = node else { return Ok(()) };
+        let predicate = self.condition(node, "WHERE")?;
+        self.require_per_row(&predicate, "WHERE")?;
+        self.restrict(stage, predicate)
+    }
+
+    /// The columns that a `SELECT` or a `RETURNING` lists.
+    pub(super) fn target_list(&mut self, list: &[Node]) -> Result<Vec<(String, Typed)>> {
+        let mut targets = Vec::new();
+        for target in list {
+            let target = cast!(target, ResTarget);
+            let node = ast::required(&target.val)?;
+            if let NodeEnum::ColumnRef(reference) = ast::node(node)?
+                && let Some(qualifier) = star_qualifier(reference)
+            {
+                targets.extend(self.star(&ast::names(qualifier)?)?);
+            } else {
+                let name = if target.name.is_empty() { name::heading(node) } else { &target.name };
+                targets.push((name.to_owned(), self.expr(node)?));
+            }
+            check_count(targets.len())?;
+        }
+        Ok(targets)
+    }
+
+    /// Windows see the rows before a set-returning function multiplies them.
+    fn project(&mut self, mut stage: Stage, exprs: Vec<Expr>) -> Result<Plan> {
+        let all = Expr::Array(exprs);
+        let several = self.deferred_in(&all, Kind::is_set_function).len() > 1;
+        refuse(several, "more than one set-returning function in a select list")?;
+        for window in self.deferred_in(&all, Kind::is_window) {
+            self.realize(&mut stage, Symbol::Deferred(window).expr())?;
+        }
+        let Expr::Array(exprs) = self.realize(&mut stage, all)? else {
+            unreachable!("realizing keeps an expression's shape")
+        };
+        Ok(stage.plan.project(exprs))
+    }
+
+    pub(super) fn order_by(
+        &mut self,
+        clause: &[Node],
+        targets: &mut Targets,
+    ) -> Result<Vec<SortKey>> {
+        let mut order: Vec<SortKey> = Vec::new();
+        for node in clause {
+            let by = cast!(node, SortBy);
+            let column = self.sort_target(ast::required(&by.node)?, "ORDER BY", targets)?;
+            let key = sort_key(by, column)?;
+            if order.iter().all(|earlier| earlier.column != column) {
+                order.push(key);
+            }
+        }
+        Ok(order)
+    }
+
+    fn distinct_clause(
+        &mut self,
+        clause: &[Node],
+        targets: &mut Targets,
+        order: &[SortKey],
+    ) -> Result<Distinct> {
+        match clause {
+            [] => Ok(Distinct::No),
+            [Node { node: None }] => {
+                if targets.values.len() > targets.names.len() {
+                    bail!(
+                        INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                    );
+                }
+                for value in &mut targets.values {
+                    *value = self.comparable(value.clone())?;
+                }
+                Ok(Distinct::Rows)
+            }
+            _ => {
+                let on = clause.iter().map(|node| self.sort_target(node, "DISTINCT ON", targets));
+                let mut on = on.collect::<Result<Vec<_>>>()?;
+                on.sort_unstable();
+                on.dedup();
+                if !order.iter().take(on.len()).all(|key| on.contains(&key.column)) {
+                    bail!(
+                        INVALID_COLUMN_REFERENCE,
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                    );
+                }
+                Ok(Distinct::On(on))
+            }
+        }
+    }
+
+    fn group_by(&mut self, clause: &[Node], targets: &Targets) -> Result<Vec<Expr>> {
+        let mut group = Vec::new();
+        for node in clause {
+            if let NodeEnum::RowExpr(row) = ast::node(node)? {
+                group.extend(self.group_by(&row.args, targets)?);
+                continue;
+            }
+            // Unlike in ORDER BY, an input column outranks an output column of the same name.
+            let is_input = match bare_name(node) {
+                Some(name) => scope::find(&self.scope().fields, name)?.is_some(),
+                None => false,
+            };
+            let listed = if is_input { None } else { listed(node, "GROUP BY", targets)? };
+            let value = match listed {
+                Some(column) => targets.values[column].clone(),
+                None => self.expr(node)?,
+            };
+            self.require_per_row(&value.0, "GROUP BY")?;
+            group.push(self.comparable(value)?.0);
+            check_count(group.len())?;
+        }
+        Ok(group)
+    }
+
+    /// The target that an item of `ORDER BY` or `DISTINCT ON` means, added if it is new.
+    fn sort_target(&mut self, node: &Node, clause: &str, targets: &mut Targets) -> Result<usize> {
+        let column = match listed(node, clause, targets)? {
+            Some(column) => column,
+            None => targets.place(self.expr(node)?)?,
+        };
+        targets.values[column] = self.comparable(targets.values[column].clone())?;
+        Ok(column)
+    }
+
+    /// A value that is to be sorted or grouped by.
+    fn comparable(&mut self, value: Typed) -> Result<Typed> {
+        if value.1 == Type::Json {
+            bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
+        }
+        self.resolver.settle(value)
+    }
+}
+
+impl Distinct {
+    fn apply(self, plan: Plan, order: &[SortKey]) -> Plan {
+        match self {
+            Distinct::No => plan,
+            Distinct::Rows => distinct(plan),
+            Distinct::On(partition) => {
+                let order = order.iter().skip(partition.len()).copied().collect();
+                plan.top_k(Top {
+                    partition,
+                    order,
+                    limit: Some(Expr::literal(1)),
+                    ..Top::default()
+                })
+            }
+        }
+    }
+}
+
+/// The visible target that `node` names or numbers, if it does.
+fn listed(node: &Node, clause: &str, targets: &Targets) -> Result<Option<usize>> {
+    let NodeEnum::AConst(constant) = ast::node(node)? else {
+        return bare_name(node).map_or(Ok(None), |name| targets.named(name, clause));
+    };
+    let Some(a_const::Val::Ival(position)) = &constant.val else {
+        bail!(SYNTAX_ERROR, "non-integer constant in {clause}");
+    };
+    match usize::try_from(position.ival) {
+        Ok(position @ 1..) if position <= targets.names.len() => Ok(Some(position - 1)),
+        _ => bail!(
+            INVALID_COLUMN_REFERENCE,
+            "{clause} position {} is not in select list",
+            position.ival
+        ),
+    }
+}
+
+fn bare_name(node: &Node) -> Option<&str> {
+    let NodeEnum::ColumnRef(reference) = node.node.as_ref()? else { return None };
+    let [Node { node: Some(NodeEnum::String(name)) }] = &reference.fields[..] else { return None };
+    Some(&name.sval)
+}

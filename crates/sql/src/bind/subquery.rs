@@ -1,0 +1,291 @@
+//! Subqueries in expressions, and the filters that may hold them.
+//!
+//! `EXISTS`, `IN` and their negations become semi and anti joins where they are a whole conjunct of
+//! a filter, since only "true or not" matters there. Anywhere else a subquery becomes a column, and
+//! `IN` keeps its three-valued answer.
+
+use pg_query::Node;
+use pg_query::protobuf::{SubLink, SubLinkType};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, Typed};
+use weir_plan::{JoinKind, Plan};
+use weir_types::{Error, Result, SqlState, Type, Value};
+
+use super::Binder;
+use super::deferred::{Kind, Stage};
+use super::query::Rows;
+use crate::algebra::{filter, truncate};
+use crate::ast::{self, bail, cast};
+use crate::decorrelate::Correlation;
+use crate::optimize::{has_at_most_one_row, is_never_null};
+use crate::symbol::{Level, as_deferred};
+
+/// A subquery. To it, value `i` of `level` is argument `i` of the deferred part.
+#[derive(Clone, PartialEq)]
+pub(super) struct Subquery {
+    pub plan: Plan,
+    level: Level,
+    question: Question,
+}
+
+#[derive(Clone, PartialEq)]
+enum Question {
+    /// The only value of the only row.
+    Value,
+    /// Whether there is a row.
+    Exists,
+    /// The `OR` of this test over all rows.
+    Any(Expr),
+}
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
+        let select = ast::required(&link.subselect)?;
+        match link.sub_link_type() {
+            SubLinkType::ExprSublink => {
+                let rows = self.single_column(select)?;
+                self.scalar(&rows, 0)
+            }
+            SubLinkType::ExistsSublink => {
+                let plan = without_limit(self.subselect(select)?.plan).select([]);
+                Ok((self.defer_subquery(plan, Question::Exists, Vec::new())?, Type::Bool))
+            }
+            SubLinkType::AnySublink => Ok((self.quantified(link, false)?, Type::Bool)),
+            SubLinkType::AllSublink => Ok((!self.quantified(link, true)?, Type::Bool)),
+            SubLinkType::ArraySublink => self.array_subquery(select),
+            _ => Err(ast::malformed()),
+        }
+    }
+
+    /// Each value of the one row of a subquery that stands for a row.
+    pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Vec<Typed>> {
+        let rows = self.subselect(ast::required(&link.subselect)?)?;
+        (0..rows.columns.len()).map(|column| self.scalar(&rows, column)).collect()
+    }
+
+    pub(super) fn subselect(&mut self, select: &Node) -> Result<Rows> {
+        let rows = self.query(cast!(select, SelectStmt))?;
+        self.settle(rows)
+    }
+
+    fn single_column(&mut self, select: &Node) -> Result<Rows> {
+        let rows = self.subselect(select)?;
+        if rows.columns.len() != 1 {
+            bail!(SYNTAX_ERROR, "subquery must return only one column");
+        }
+        Ok(rows)
+    }
+
+    fn scalar(&mut self, rows: &Rows, column: usize) -> Result<Typed> {
+        let plan = self.budget.copy(&rows.plan)?.select([column]);
+        let value = self.defer_subquery(plan, Question::Value, Vec::new())?;
+        Ok((value, rows.columns[column].ty.clone()))
+    }
+
+    fn array_subquery(&mut self, select: &Node) -> Result<Typed> {
+        let Rows { plan, order, columns } = self.single_column(select)?;
+        let element = (Expr::Column(0), columns[0].ty.clone());
+        let (aggregate, ty) = self.resolver.aggregate("array_agg", vec![element])?;
+        let plan = plan.aggregate(Vec::new(), vec![Aggregate { order, ..aggregate }]);
+        let array = self.defer_subquery(plan, Question::Value, Vec::new())?;
+        Ok((Expr::Coalesce(vec![array, Expr::literal(Vec::<Value>::new())]), ty))
+    }
+
+    /// `operands op ANY (subquery)`, or with `negate`, whether the test fails for any row.
+    fn quantified(&mut self, link: &SubLink, negate: bool) -> Result<Expr> {
+        let mut operands = self.row_or_value(ast::required(&link.testexpr)?)?;
+        let rows = self.subselect(ast::required(&link.subselect)?)?;
+        let width = rows.columns.len();
+        if width != operands.len() {
+            let problem = if width > operands.len() { "many" } else { "few" };
+            bail!(SYNTAX_ERROR, "subquery has too {problem} columns");
+        }
+        let mut args = Vec::new();
+        for (operand, _) in &mut operands {
+            if !operand.is_constant() || self.has(operand, |_| true) {
+                args.push(std::mem::replace(operand, self.level().value(args.len())));
+            }
+        }
+        let symbol =
+            if link.oper_name.is_empty() { "=" } else { ast::builtin_name(&link.oper_name)? };
+        let test = self.compare_rows(symbol, operands, rows.values())?;
+        let question = Question::Any(if negate { !test } else { test });
+        self.defer_subquery(truncate(rows.plan, width), question, args)
+    }
+
+    /// Adds the columns that `plan` takes from the current row to `args`, and sets it aside.
+    fn defer_subquery(
+        &mut self,
+        mut plan: Plan,
+        question: Question,
+        mut args: Vec<Expr>,
+    ) -> Result<Expr> {
+        let level = self.level();
+        let used = level.used_by(&plan);
+        let place = |column| args.len() + used.partition_point(|&other| other < column);
+        level.replace_in_plan(&mut plan, &|column| level.value(place(column)));
+        args.extend(used.into_iter().map(Expr::Column));
+        self.defer(Kind::Subquery(Subquery { plan, level, question }), args)
+    }
+
+    /// Keeps the rows of `stage` for which `predicate` is true.
+    pub(super) fn restrict(&mut self, stage: &mut Stage, predicate: Expr) -> Result<()> {
+        let conjuncts = predicate.into_conjuncts().into_iter();
+        let (with_subqueries, plain): (Vec<_>, _) = conjuncts.partition(|c| self.has(c, |_| true));
+        stage.then(|plan| Ok(filter(plan, plain)))?;
+        for conjunct in with_subqueries {
+            let (symbol, kind) = match &conjunct {
+                Expr::Not(operand) => (&**operand, JoinKind::Anti),
+                _ => (&conjunct, JoinKind::Semi),
+            };
+            if let Some(deferred) = as_deferred(symbol).map(|index| self.deferred[index].clone())
+                && let Kind::Subquery(subquery) = deferred.kind
+                && subquery.question != Question::Value
+            {
+                let args = self.realize_all(stage, deferred.args)?;
+                let columns = stage.columns(args);
+                self.restrict_by_join(stage, kind, subquery, &columns)?;
+            } else {
+                let conjunct = self.realize(stage, conjunct)?;
+                stage.then(|plan| Ok(plan.filter(conjunct)))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn restrict_by_join(
+        &mut self,
+        stage: &mut Stage,
+        kind: JoinKind,
+        Subquery { plan, level, question }: Subquery,
+        columns: &[usize],
+    ) -> Result<()> {
+        let mut site = Site { stage, level, columns };
+        let Question::Any(test) = question else { return self.apply(&mut site, kind, plan) };
+        if kind == JoinKind::Semi {
+            return self.apply(&mut site, kind, plan.filter(test));
+        }
+        if test.as_equality().is_none() {
+            let undecided = test.conjuncts().into_iter().map(|part| {
+                match self.may_be_null(&site, &plan, part) {
+                    true => Expr::Coalesce(vec![part.clone(), Expr::TRUE]),
+                    false => part.clone(),
+                }
+            });
+            let undecided = Expr::and(undecided.collect::<Vec<_>>());
+            return self.apply(&mut site, kind, plan.filter(undecided));
+        }
+        // NULLs are looked for separately, so that the join keeps its key.
+        let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
+        site.stage.then(|plan| Ok(filter(plan, [!unknown])))?;
+        self.apply(&mut site, kind, plan.filter(test))
+    }
+
+    /// The subquery's answer, as an expression over the columns of `stage`.
+    pub(super) fn subquery_value(
+        &mut self,
+        stage: &mut Stage,
+        Subquery { plan, level, question }: Subquery,
+        columns: &[usize],
+    ) -> Result<Expr> {
+        let mut site = Site { stage, level, columns };
+        match question {
+            Question::Value if has_at_most_one_row(&plan, self.catalog) => {
+                self.apply(&mut site, JoinKind::Left, plan)?;
+                Ok(Expr::Column(site.stage.plan.width() - 1))
+            }
+            Question::Value => {
+                let only = Aggregate::new(AggregateFunction::Min, vec![Expr::Column(0)]);
+                let [count, only] =
+                    self.totals(&mut site, plan, [Aggregate::count_rows(), only])?;
+                let message = "more than one row returned by a subquery used as an expression";
+                let error = Error::new(SqlState::CARDINALITY_VIOLATION, message);
+                let several = count.compare(Comparison::Gt, Expr::literal(1));
+                Ok(Expr::when(several, Expr::Fail(error), only))
+            }
+            Question::Exists => self.exists(&mut site, plan),
+            Question::Any(test) => {
+                let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
+                let found = self.exists(&mut site, plan.filter(test))?;
+                Ok(Expr::when(found, Expr::TRUE, Expr::when(unknown, Expr::NULL, Expr::FALSE)))
+            }
+        }
+    }
+
+    /// Whether `test` is NULL for any row of `plan`.
+    fn unknown_unless_found(&mut self, site: &mut Site, plan: &Plan, test: &Expr) -> Result<Expr> {
+        if !self.may_be_null(site, plan, test) {
+            return Ok(Expr::FALSE);
+        }
+        let plan = self.budget.repeat(plan)?;
+        let Some((operand, value)) = test.as_equality() else {
+            return self.exists(site, plan.filter(test.clone().is_null()));
+        };
+        let values = Aggregate::new(AggregateFunction::Count, vec![value.clone()]);
+        let counts = plan.aggregate(Vec::new(), vec![Aggregate::count_rows(), values]);
+        // The counts change with every write, and these seldom do.
+        let any_null = Expr::Column(0).compare(Comparison::Gt, Expr::Column(1));
+        let flags = counts.project(vec![positive(Expr::Column(0)), any_null]);
+        self.apply(site, JoinKind::Inner, flags)?;
+        let width = site.stage.plan.width();
+        let mut operand = operand.clone();
+        site.level.replace(&mut operand, &|index| Expr::Column(site.columns[index]));
+        let (any_row, any_null) = (Expr::Column(width - 2), Expr::Column(width - 1));
+        Ok(Expr::or([any_null, Expr::and([any_row, operand.is_null()])]))
+    }
+
+    fn may_be_null(&self, site: &Site, plan: &Plan, test: &Expr) -> bool {
+        let never_null = |side: &Expr| match (side.as_column(), site.level.index_of(side)) {
+            (Some(column), _) => is_never_null(plan, column, self.catalog),
+            (_, Some(index)) => is_never_null(&site.stage.plan, site.columns[index], self.catalog),
+            _ => side.as_literal().is_some_and(|value| !value.is_null()),
+        };
+        !matches!(test, Expr::Compare(_, a, b) if never_null(a) && never_null(b))
+    }
+
+    fn exists(&mut self, site: &mut Site, plan: Plan) -> Result<Expr> {
+        let count = plan.aggregate(Vec::new(), vec![Aggregate::count_rows()]);
+        self.apply(site, JoinKind::Inner, count.project(vec![positive(Expr::Column(0))]))?;
+        Ok(Expr::Column(site.stage.plan.width() - 1))
+    }
+
+    fn totals<const N: usize>(
+        &mut self,
+        site: &mut Site,
+        plan: Plan,
+        aggregates: [Aggregate; N],
+    ) -> Result<[Expr; N]> {
+        self.apply(site, JoinKind::Inner, plan.aggregate(Vec::new(), aggregates.into()))?;
+        let first = site.stage.plan.width() - N;
+        Ok(std::array::from_fn(|index| Expr::Column(first + index)))
+    }
+
+    fn apply(&mut self, site: &mut Site, kind: JoinKind, inner: Plan) -> Result<()> {
+        let mut correlation =
+            Correlation { level: site.level, columns: site.columns, budget: &mut self.budget };
+        site.stage.then(|outer| correlation.apply(kind, outer, inner))
+    }
+}
+
+/// The rows that a subquery is being joined to, and the columns that it takes from them.
+struct Site<'a> {
+    stage: &'a mut Stage,
+    level: Level,
+    columns: &'a [usize],
+}
+
+fn positive(count: Expr) -> Expr {
+    count.compare(Comparison::Gt, Expr::literal(0))
+}
+
+/// A `LIMIT 1` or more makes no difference to whether there is a row.
+fn without_limit(plan: Plan) -> Plan {
+    match plan {
+        Plan::TopK { input, top }
+            if top.offset.is_none()
+                && matches!(top.limit, Some(Expr::Literal(Value::Int(1..)))) =>
+        {
+            *input
+        }
+        plan => plan,
+    }
+}

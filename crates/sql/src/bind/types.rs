@@ -1,0 +1,66 @@
+//! Names of types.
+
+use pg_query::protobuf::TypeName;
+use weir_types::{Error, Precision, Result, Type};
+
+use crate::ast::{self, bail, refuse};
+
+/// Types that PostgreSQL has and Weir has not, as opposed to misspellings.
+const MISSING: &str = "bit box cidr circle daterange inet int4range int8range jsonpath line lseg \
+    macaddr macaddr8 money numrange path pg_lsn point polygon record regconfig regnamespace regproc \
+    regprocedure regrole tid timetz tsquery tsrange tstzrange tsvector unknown varbit void xid xml";
+
+const MAX_LENGTH: i32 = 10 << 20;
+
+/// The type that `name` names.
+pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
+    refuse(name.setof, "SETOF")?;
+    refuse(name.pct_type, "%TYPE")?;
+    refuse(name.array_bounds.len() > 1, "an array of more than one dimension")?;
+    let word = ast::builtin_name(&name.names)?;
+    if MISSING.split_whitespace().any(|missing| missing == word) {
+        return Err(Error::unsupported(format!("the type {word}")));
+    }
+    let Some(base) = Type::from_name(word) else {
+        bail!(UNDEFINED_OBJECT, "type \"{word}\" does not exist");
+    };
+    let modifiers = name.typmods.iter().map(|node| ast::constant_text(node)?.parse().ok());
+    let Some(modifiers) = modifiers.collect::<Option<Vec<i32>>>() else {
+        bail!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers");
+    };
+    let ty = modified(base, &modifiers)?;
+    Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
+}
+
+fn modified(base: Type, modifiers: &[i32]) -> Result<Type> {
+    Ok(match (&base, modifiers) {
+        (_, []) | (Type::Time | Type::Timestamp | Type::TimestampTz, [6]) => base,
+        (Type::Varchar(_), &[length]) => Type::Varchar(Some(string_length(length, "varchar")?)),
+        (Type::Bpchar(_), &[length]) => Type::Bpchar(Some(string_length(length, "char")?)),
+        (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,
+        (Type::Numeric(_), &[precision, scale]) => numeric(precision, scale)?,
+        (Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval, _) => {
+            return Err(Error::unsupported(format!("a precision or fields on the type {base}"))
+                .with_hint("Times are kept to the microsecond."));
+        }
+        _ => bail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", base.name()),
+    })
+}
+
+fn string_length(length: i32, ty: &str) -> Result<u32> {
+    match length {
+        ..1 => bail!(INVALID_PARAMETER_VALUE, "length for type {ty} must be at least 1"),
+        1..=MAX_LENGTH => Ok(length.unsigned_abs()),
+        _ => bail!(INVALID_PARAMETER_VALUE, "length for type {ty} cannot exceed {MAX_LENGTH}"),
+    }
+}
+
+fn numeric(precision: i32, scale: i32) -> Result<Type> {
+    let Ok(precision @ 1..=1000) = u16::try_from(precision) else {
+        bail!(INVALID_PARAMETER_VALUE, "NUMERIC precision {precision} must be between 1 and 1000");
+    };
+    let Ok(scale @ -1000..=1000) = i16::try_from(scale) else {
+        bail!(INVALID_PARAMETER_VALUE, "NUMERIC scale {scale} must be between -1000 and 1000");
+    };
+    Ok(Type::Numeric(Some(Precision { precision, scale })))
+}

@@ -1,0 +1,182 @@
+//! `UPDATE`, `DELETE` and `TRUNCATE`, and the `RETURNING` of all writes.
+
+use pg_query::protobuf::{
+    DeleteStmt, DropBehavior, RangeVar, ReturningClause, TruncateStmt, UpdateStmt,
+};
+use pg_query::{Node, NodeEnum};
+use weir_expr::{Expr, Typed};
+use weir_plan::{Delete, Identity, OutputColumn, Plan, Returning, Table, Update};
+use weir_types::{Error, Result, SqlState, TableId};
+
+use super::Binder;
+use super::deferred::Stage;
+use super::from::Source;
+use super::insert::{column_of, default_of, is_default};
+use crate::algebra::columns;
+use crate::ast::{self, bail, cast, refuse};
+use crate::optimize::optimize;
+
+impl Binder<'_> {
+    pub(super) fn update(&mut self, update: &UpdateStmt) -> Result<Update> {
+        let table = self.target(update.relation.as_ref())?;
+        let source = self.written_rows(table, update.relation.as_ref(), &update.from_clause)?;
+        self.within(source.scope, |binder| {
+            let mut stage = Stage::new(source.plan);
+            binder.where_clause(&mut stage, update.where_clause.as_deref())?;
+            let mut returning = binder.returning(&update.returning_clause)?;
+            let new = binder.assignments(table, &update.target_list)?;
+            new.iter().try_for_each(|expr| binder.require_per_row(expr, "UPDATE"))?;
+            let new = binder.realize_all(&mut stage, new)?;
+            let row = [columns(0..new.len()), new].concat();
+            let source = source_plan(stage.plan, row, table, returning.as_mut())?;
+            Ok(Update { table: table.id, source, returning })
+        })
+    }
+
+    pub(super) fn delete(&mut self, delete: &DeleteStmt) -> Result<Delete> {
+        let table = self.target(delete.relation.as_ref())?;
+        let source = self.written_rows(table, delete.relation.as_ref(), &delete.using_clause)?;
+        self.within(source.scope, |binder| {
+            let mut stage = Stage::new(source.plan);
+            binder.where_clause(&mut stage, delete.where_clause.as_deref())?;
+            let mut returning = binder.returning(&delete.returning_clause)?;
+            let row = columns(0..table.columns.len());
+            let source = source_plan(stage.plan, row, table, returning.as_mut())?;
+            Ok(Delete { table: table.id, source, returning })
+        })
+    }
+
+    fn written_rows(
+        &mut self,
+        table: &Table,
+        relation: Option<&RangeVar>,
+        others: &[Node],
+    ) -> Result<Source> {
+        let target = self.table_item(table, relation.ok_or_else(ast::malformed)?)?;
+        self.product_of(Some(target), others)
+    }
+
+    /// The whole row that a `SET` list makes. The scope's first columns are the old row.
+    pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Vec<Expr>> {
+        let mut row: Vec<Option<Expr>> = vec![None; table.columns.len()];
+        let mut several = Vec::new();
+        for assignment in list {
+            let assignment = cast!(assignment, ResTarget);
+            refuse(!assignment.indirection.is_empty(), "assigning to part of a column")?;
+            let (name, node) = (&assignment.name, ast::required(&assignment.val)?);
+            let number = column_of(table, name)?;
+            let column = &table.columns[number];
+            let value = match ast::node(node)? {
+                NodeEnum::MultiAssignRef(part) => {
+                    if part.colno == 1 {
+                        several = self.assigned_row(ast::required(&part.source)?)?;
+                    }
+                    if several.len() != part.ncolumns as usize {
+                        bail!(SYNTAX_ERROR, "number of columns does not match number of values");
+                    }
+                    several[part.colno as usize - 1].take()
+                }
+                _ => self.unless_default(node)?,
+            };
+            let value = match value {
+                None => default_of(column),
+                Some(_) if column.identity == Some(Identity::Always) => {
+                    bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
+                }
+                Some(value) => self.assign(value, column)?,
+            };
+            if row[number].replace(value).is_some() {
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
+            }
+        }
+        let kept = |column: usize| match table.columns[column].dropped {
+            true => Expr::NULL,
+            false => Expr::Column(column),
+        };
+        Ok(row.into_iter().enumerate().map(|(c, set)| set.unwrap_or_else(|| kept(c))).collect())
+    }
+
+    /// The right side of `SET (a, b) = ...`.
+    fn assigned_row(&mut self, node: &Node) -> Result<Vec<Option<Typed>>> {
+        match ast::node(node)? {
+            NodeEnum::RowExpr(row) => row.args.iter().map(|arg| self.unless_default(arg)).collect(),
+            _ => Ok(self.row_beside_row(node)?.into_iter().map(Some).collect()),
+        }
+    }
+
+    fn unless_default(&mut self, node: &Node) -> Result<Option<Typed>> {
+        (!is_default(node)).then(|| self.expr(node)).transpose()
+    }
+
+    pub(super) fn returning(
+        &mut self,
+        clause: &Option<ReturningClause>,
+    ) -> Result<Option<Returning>> {
+        let Some(clause) = clause else { return Ok(None) };
+        refuse(!clause.options.is_empty(), "RETURNING WITH")?;
+        let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
+        for (name, value) in self.target_list(&clause.exprs)? {
+            let (expr, ty) = self.resolver.settle(value)?;
+            self.require_simple(&expr, "RETURNING")?;
+            returning.exprs.push(expr);
+            returning.columns.push(OutputColumn { name, ty });
+        }
+        Ok(Some(returning))
+    }
+
+    pub(super) fn truncate(&self, truncate: &TruncateStmt) -> Result<Vec<TableId>> {
+        refuse(truncate.restart_seqs, "RESTART IDENTITY")?;
+        let mut tables = Vec::new();
+        for relation in &truncate.relations {
+            let table = self.target(Some(cast!(relation, RangeVar)))?.id;
+            if !tables.contains(&table) {
+                tables.push(table);
+            }
+        }
+        while let Some(referrer) = self.referrer(&tables) {
+            if truncate.behavior() != DropBehavior::DropCascade {
+                let message = "cannot truncate a table referenced in a foreign key constraint";
+                let hint = format!(
+                    "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                    referrer.name
+                );
+                return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
+            }
+            tables.push(referrer.id);
+        }
+        Ok(tables)
+    }
+
+    /// A table that is not among `tables` but refers to one that is.
+    fn referrer(&self, tables: &[TableId]) -> Option<&Table> {
+        let mut others = self.catalog.tables().filter(|table| !tables.contains(&table.id));
+        let refers = others.find(|table| {
+            let mut targets =
+                table.foreign_keys.iter().filter_map(|k| self.catalog.index(k.references));
+            targets.any(|index| tables.contains(&index.table))
+        });
+        refers.map(|table| &**table)
+    }
+}
+
+/// `row` for each row of `plan`, followed by what `returning` reads of other tables. `returning` is
+/// rewritten to be over that, where the table's own columns are the last copy of them in `row`.
+fn source_plan(
+    plan: Plan,
+    mut row: Vec<Expr>,
+    table: &Table,
+    returning: Option<&mut Returning>,
+) -> Result<Plan> {
+    let width = table.columns.len();
+    let latest = row.len() - width;
+    for expr in returning.into_iter().flat_map(|returning| &mut returning.exprs) {
+        *expr = expr.map_columns(|column| {
+            if column < width {
+                return latest + column;
+            }
+            row.push(Expr::Column(column));
+            row.len() - 1
+        });
+    }
+    optimize(plan.project(row))
+}

@@ -1,0 +1,157 @@
+//! Detaches any subquery, by computing it for every outer value at once.
+//!
+//! The *domain* is the set of different values that the subquery takes from the outer rows. Each
+//! operator is rewritten so that its rows start with the domain row that they belong to, and rows
+//! of different domain rows never meet. This is the method of Neumann and Kemper's "Unnesting
+//! Arbitrary Queries". Its cost is that the outer plan is computed twice.
+
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{JoinKey, JoinKind, Plan, Top};
+use weir_types::{Error, Result};
+
+use super::{Correlation, Detached, fill_empty_groups};
+use crate::algebra::{columns, distinct, product, same_prefix};
+use crate::limits::{self, Budget};
+use crate::symbol::Level;
+
+pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -> Result<Detached> {
+    let Correlation { level, columns: outer_columns, ref mut budget } = *correlation;
+    let values = level.used_by(&inner);
+    let rows = distinct(budget.repeat(outer)?.select(values.iter().map(|&i| outer_columns[i])));
+    let plan = Domain { level, values: &values, rows, budget }.push_into(inner)?;
+    limits::check(&plan)?;
+    let same = |(column, &index)| Expr::Column(column).not_distinct(level.value(index));
+    let predicates = values.iter().enumerate().map(same).collect();
+    Ok(Detached { exprs: columns(values.len()..plan.width()), plan, predicates })
+}
+
+struct Domain<'a> {
+    level: Level,
+    /// Which of the level's values each column holds, in order.
+    values: &'a [usize],
+    rows: Plan,
+    budget: &'a mut Budget,
+}
+
+impl Domain<'_> {
+    /// Each row of the domain, followed by each row that `plan` has for it.
+    fn push_into(&mut self, plan: Plan) -> Result<Plan> {
+        if !self.level.is_in_plan(&plan) {
+            return Ok(product(self.rows()?, plan));
+        }
+        Ok(match plan {
+            Plan::Table { .. } | Plan::View { .. } => unreachable!("a leaf is not correlated"),
+            Plan::Constant { rows, .. } => {
+                let rows = rows.iter().map(|row| Ok(self.rows()?.project(self.projection(row))));
+                Plan::Union(rows.collect::<Result<_>>()?)
+            }
+            Plan::Filter { input, predicate } => {
+                self.push_into(*input)?.filter(self.expr(&predicate))
+            }
+            Plan::Project { input, exprs } => {
+                self.push_into(*input)?.project(self.projection(&exprs))
+            }
+            Plan::FlatMap { input, mut function } => {
+                function.args.iter_mut().for_each(|arg| *arg = self.expr(arg));
+                Plan::FlatMap { input: Box::new(self.push_into(*input)?), function }
+            }
+            Plan::Union(inputs) => {
+                let inputs = inputs.into_iter().map(|input| self.push_into(input));
+                Plan::Union(inputs.collect::<Result<_>>()?)
+            }
+            Plan::Join { kind, left, right, on, residual } => {
+                self.join(kind, *left, *right, &on, residual)?
+            }
+            Plan::Aggregate { input, group, aggregates } => {
+                self.aggregate(*input, &group, aggregates)?
+            }
+            Plan::TopK { input, top } => {
+                if top.offset.iter().chain(&top.limit).any(|count| self.level.is_in(count)) {
+                    return Err(Error::unsupported("a LIMIT or OFFSET taken from an outer query"));
+                }
+                let order = top.order.iter().map(|key| self.sort_key(key)).collect();
+                let partition = self.prefixed(&top.partition);
+                self.push_into(*input)?.top_k(Top { partition, order, ..top })
+            }
+        })
+    }
+
+    fn join(
+        &mut self,
+        kind: JoinKind,
+        left: Plan,
+        right: Plan,
+        on: &[JoinKey],
+        residual: Option<Expr>,
+    ) -> Result<Plan> {
+        let (width, left_width, right_width) = (self.width(), left.width(), right.width());
+        let left = self.push_into(left)?;
+        let (right, prefix) = match self.level.is_in_plan(&right) {
+            true => (self.push_into(right)?, width),
+            false => (right, 0),
+        };
+        let mut keys = same_prefix(prefix);
+        keys.extend(on.iter().map(|k| JoinKey {
+            left: width + k.left,
+            right: prefix + k.right,
+            ..*k
+        }));
+        let skip_prefix = |column| if column < left_width { column } else { column + prefix };
+        let residual = residual.map(|residual| self.expr(&residual.map_columns(skip_prefix)));
+        let joined = left.join(kind, right, keys, residual);
+        if !kind.keeps_right() {
+            return Ok(joined);
+        }
+        let own: Vec<usize> = (0..left_width + right_width).map(skip_prefix).collect();
+        Ok(joined.select(self.prefixed(&own)))
+    }
+
+    fn aggregate(
+        &mut self,
+        input: Plan,
+        group: &[usize],
+        mut aggregates: Vec<Aggregate>,
+    ) -> Result<Plan> {
+        for aggregate in &mut aggregates {
+            aggregate.exprs_mut().for_each(|expr| *expr = self.expr(expr));
+            aggregate.order.iter_mut().for_each(|key| *key = self.sort_key(key));
+        }
+        let groups = self.push_into(input)?.aggregate(self.prefixed(group), aggregates.clone());
+        if !group.is_empty() {
+            return Ok(groups);
+        }
+        let width = self.width();
+        let joined = self.rows()?.join(JoinKind::Left, groups, same_prefix(width), None);
+        let values = 2 * width..joined.width();
+        Ok(fill_empty_groups(joined.select((0..width).chain(values)), width, &aggregates))
+    }
+
+    fn rows(&mut self) -> Result<Plan> {
+        self.budget.copy(&self.rows)
+    }
+
+    fn width(&self) -> usize {
+        self.values.len()
+    }
+
+    /// `expr` over rows that start with the domain's columns.
+    fn expr(&self, expr: &Expr) -> Expr {
+        let mut expr = expr.map_columns(|column| self.width() + column);
+        let place = |index| self.values.binary_search(&index).expect("the domain has every value");
+        self.level.replace(&mut expr, &|index| Expr::Column(place(index)));
+        expr
+    }
+
+    fn sort_key(&self, key: &SortKey) -> SortKey {
+        SortKey { column: self.width() + key.column, ..*key }
+    }
+
+    fn projection(&self, exprs: &[Expr]) -> Vec<Expr> {
+        columns(0..self.width()).into_iter().chain(exprs.iter().map(|e| self.expr(e))).collect()
+    }
+
+    /// The domain's columns, then `columns` of the rest.
+    fn prefixed(&self, columns: &[usize]) -> Vec<usize> {
+        (0..self.width()).chain(columns.iter().map(|column| self.width() + column)).collect()
+    }
+}

@@ -1,0 +1,96 @@
+//! Bounds on what one statement can make of itself.
+//!
+//! Short text can ask for a huge plan: each CTE that names the last one twice doubles it. So
+//! whatever is used twice is copied through a [`Budget`], and whatever stacks operators calls
+//! [`check`]. Every later pass, in this crate or another, may then recurse over a plan freely.
+
+use weir_expr::Expr;
+use weir_plan::Plan;
+use weir_types::{Error, Result, SqlState};
+
+const MAX_PLAN_DEPTH: usize = 256;
+const MAX_OPERATORS: usize = 5000;
+const MAX_COPIED_NODES: usize = 1_000_000;
+
+/// PostgreSQL's limit on the columns of a join.
+const MAX_WIDTH: usize = 32767;
+
+/// The size beyond which an expression is neither inlined into nor duplicated by the optimizer.
+pub(crate) const SMALL_EXPR_NODES: usize = 128;
+
+/// How much more a statement may copy.
+pub(crate) struct Budget {
+    nodes: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget { nodes: MAX_COPIED_NODES }
+    }
+}
+
+impl Budget {
+    pub fn charge(&mut self, nodes: usize) -> Result<()> {
+        self.nodes = self.nodes.checked_sub(nodes).ok_or_else(too_complex)?;
+        Ok(())
+    }
+
+    /// A copy that is sure to have the same value as `expr`.
+    pub fn repeat_expr(&mut self, expr: &Expr) -> Result<Expr> {
+        if expr.is_volatile() {
+            return Err(volatile_twice());
+        }
+        self.charge(size(expr))?;
+        Ok(expr.clone())
+    }
+
+    /// A copy that is sure to have the same rows as `plan`.
+    pub fn repeat(&mut self, plan: &Plan) -> Result<Plan> {
+        if is_volatile(plan) {
+            return Err(volatile_twice());
+        }
+        self.copy(plan)
+    }
+
+    /// A copy of `plan`, whose volatile expressions will be evaluated afresh.
+    pub fn copy(&mut self, plan: &Plan) -> Result<Plan> {
+        for operator in plan.operators() {
+            self.charge(1 + operator.exprs().into_iter().map(size).sum::<usize>())?;
+        }
+        Ok(plan.clone())
+    }
+}
+
+/// Refuses a plan that is too deep, too wide or too large.
+pub(crate) fn check(plan: &Plan) -> Result<()> {
+    let mut stack = vec![(plan, 1)];
+    let mut operators = 0;
+    while let Some((plan, depth)) = stack.pop() {
+        operators += 1;
+        if depth > MAX_PLAN_DEPTH || operators > MAX_OPERATORS {
+            return Err(too_complex());
+        }
+        stack.extend(plan.children().into_iter().map(|input| (input, depth + 1)));
+    }
+    if plan.width() > MAX_WIDTH { Err(too_complex()) } else { Ok(()) }
+}
+
+/// The number of nodes in `expr`.
+pub(crate) fn size(expr: &Expr) -> usize {
+    let mut nodes = 0;
+    expr.visit(&mut |_| nodes += 1);
+    nodes
+}
+
+pub(crate) fn is_volatile(plan: &Plan) -> bool {
+    plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile)
+}
+
+pub(crate) fn too_complex() -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .with_hint("Use fewer joins, subqueries or layers of views.")
+}
+
+fn volatile_twice() -> Error {
+    Error::unsupported("a volatile function whose result is needed in two places")
+}

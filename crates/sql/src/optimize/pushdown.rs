@@ -1,0 +1,119 @@
+//! Moves each predicate as close to the tables as it can go.
+//!
+//! Every operator keeps its columns and their order, so nothing above it needs to change.
+
+use weir_expr::{Comparison, Expr};
+use weir_plan::{Numbering, Plan, Top};
+use weir_types::{HashSet, Value};
+
+use super::join;
+use crate::algebra::{compose, filter};
+use crate::limits::{SMALL_EXPR_NODES, size};
+
+/// How many predicates are copied into each branch of a union.
+const MAX_COPIED_PREDICATES: usize = 16;
+
+/// The rows of `plan` that pass all of `predicates`.
+pub(super) fn push(plan: Plan, predicates: Vec<Expr>) -> Plan {
+    let Some(predicates) = normalize(predicates) else {
+        return Plan::Constant { rows: Vec::new(), width: plan.width() };
+    };
+    // A volatile predicate must see each row once, where it was written.
+    let (volatile, predicates) = split(predicates, Expr::is_volatile);
+    let (plan, above) = match plan {
+        Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => (plan, predicates),
+        Plan::Filter { input, predicate } => {
+            (push(*input, [predicate].into_iter().chain(predicates).collect()), Vec::new())
+        }
+        Plan::Project { input, exprs } => {
+            let (mut below, mut above) = (Vec::new(), Vec::new());
+            for predicate in predicates {
+                match compose(&predicate, &exprs) {
+                    Some(composed) => below.push(composed),
+                    None => above.push(predicate),
+                }
+            }
+            (push(*input, below).project(exprs), above)
+        }
+        Plan::Join { .. } => (join::push(plan, predicates), Vec::new()),
+        Plan::Aggregate { input, group, aggregates } => {
+            let (below, above) =
+                split(predicates, |p| !group.is_empty() && reads_only(p, |c| c < group.len()));
+            let below = below.iter().map(|predicate| predicate.map_columns(|c| group[c])).collect();
+            (push(*input, below).aggregate(group, aggregates), above)
+        }
+        Plan::TopK { input, mut top } => {
+            let (below, mut above) =
+                split(predicates, |p| reads_only(p, |c| top.partition.contains(&c)));
+            above.retain(|predicate| !limit_by_number(&mut top, input.width(), predicate));
+            (push(*input, below).top_k(top), above)
+        }
+        Plan::Union(inputs) => {
+            let (mut below, mut above) = split(predicates, |p| size(p) <= SMALL_EXPR_NODES);
+            above.extend(below.drain(below.len().min(MAX_COPIED_PREDICATES)..));
+            (union(inputs.into_iter().map(|input| push(input, below.clone()))), above)
+        }
+        Plan::FlatMap { input, function } => {
+            let width = input.width();
+            let (below, above) = split(predicates, |p| reads_only(p, |c| c < width));
+            (Plan::FlatMap { input: Box::new(push(*input, below)), function }, above)
+        }
+    };
+    filter(plan, above.into_iter().chain(volatile))
+}
+
+/// Folded conjuncts without repeats, or `None` if no row can pass.
+fn normalize(predicates: Vec<Expr>) -> Option<Vec<Expr>> {
+    let mut seen = HashSet::default();
+    let mut conjuncts = Vec::new();
+    for mut predicate in predicates {
+        predicate.fold();
+        for conjunct in predicate.into_conjuncts() {
+            if conjunct.as_literal().is_some() {
+                return None;
+            }
+            if conjunct.is_volatile() || seen.insert(conjunct.clone()) {
+                conjuncts.push(conjunct);
+            }
+        }
+    }
+    Some(conjuncts)
+}
+
+pub(super) fn split(exprs: Vec<Expr>, test: impl Fn(&Expr) -> bool) -> (Vec<Expr>, Vec<Expr>) {
+    exprs.into_iter().partition(test)
+}
+
+pub(super) fn reads_only(expr: &Expr, allowed: impl Fn(usize) -> bool) -> bool {
+    !expr.contains(&|node| node.as_column().is_some_and(|column| !allowed(column)))
+}
+
+fn union(inputs: impl Iterator<Item = Plan>) -> Plan {
+    let branches = |input| if let Plan::Union(branches) = input { branches } else { vec![input] };
+    Plan::Union(inputs.flat_map(branches).collect())
+}
+
+/// Turns a bound on the column that `top` numbers into its limit. Returns whether the limit then
+/// says all that the predicate did.
+fn limit_by_number(top: &mut Top, number: usize, predicate: &Expr) -> bool {
+    let Expr::Compare(comparison, a, b) = predicate else { return false };
+    let (comparison, bound) = match (&**a, &**b) {
+        (&Expr::Column(c), &Expr::Literal(Value::Int(n))) if c == number => (*comparison, n),
+        (&Expr::Literal(Value::Int(n)), &Expr::Column(c)) if c == number => {
+            (comparison.flipped(), n)
+        }
+        _ => return false,
+    };
+    let (limit, exact) = match comparison {
+        Comparison::Le => (bound, true),
+        Comparison::Lt => (bound.saturating_sub(1), true),
+        Comparison::Eq => (bound, bound <= 1),
+        _ => return false,
+    };
+    if top.limit.is_some() || top.offset.is_some() || top.numbering == Some(Numbering::DenseRank) {
+        return false;
+    }
+    top.limit = Some(Expr::literal(limit.max(0)));
+    top.with_ties = top.numbering == Some(Numbering::Rank);
+    exact
+}
