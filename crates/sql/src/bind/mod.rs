@@ -33,6 +33,7 @@ use self::query::Cte;
 use self::scope::Scope;
 pub(crate) use self::types::type_name;
 use crate::ast::{self, bail, cast};
+use crate::ddl::Ddl;
 use crate::limits::Budget;
 use crate::{Bound, Parsed, Statement};
 
@@ -152,6 +153,7 @@ impl<'a> Binder<'a> {
             NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, text)?,
+            other if let Some(ddl) = Ddl::new(other, text) => Statement::Ddl(ddl),
             other => control::bind(other, text)?,
         })
     }
