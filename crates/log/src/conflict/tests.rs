@@ -1,1 +1,362 @@
-//! The conflict check, without a network.
+//! The conflict check, against a log that is only a list.
+
+use std::sync::Arc;
+
+use weir_cluster::{
+    Adjustment, BackfillPage, ClusterState, Command, Cursor, Entry, Migration, Submission,
+    SubmissionId,
+};
+use weir_plan::{Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Table};
+use weir_types::{Change, IndexId, Key, PackedRow, Position, ShardId, TableId, Type, Value};
+
+use super::{Checker, History, Proposal};
+use crate::protocol::{Envelope, Refusal, Verdict};
+
+/// `votes (user, story, weight)`, with the primary key `(user, story)` and an index on `story`.
+const VOTES: TableId = TableId(20_000);
+const PRIMARY: IndexId = IndexId(20_001);
+const BY_STORY: IndexId = IndexId(20_002);
+const OTHER: TableId = TableId(20_010);
+const OTHER_PRIMARY: IndexId = IndexId(20_011);
+const NEW_INDEX: IndexId = IndexId(20_020);
+
+fn table(id: TableId, primary: IndexId) -> Table {
+    let columns = ["user", "story", "weight"].map(|name| Column::new(name, Type::Int8)).into();
+    Table { id, name: format!("t{id}"), columns, primary, checks: vec![], foreign_keys: vec![] }
+}
+
+fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
+    let (name, columns) = (format!("i{id}"), columns.to_vec());
+    Index { id, name, table, columns, unique, ready: true, implicit: false }.into()
+}
+
+fn row(values: [i64; 3]) -> PackedRow {
+    PackedRow::pack(&values.map(Value::Int))
+}
+
+fn insert(table: TableId, values: [i64; 3]) -> Change {
+    Change { table, before: None, after: Some(row(values)) }
+}
+
+fn key(index: IndexId, values: &[i64]) -> Read {
+    Read::Key(index, Key::of(values.iter().copied().map(Value::Int)))
+}
+
+struct Log {
+    checker: Checker,
+    history: History,
+    state: ClusterState,
+    time: i64,
+    uncommitted: Vec<Proposal>,
+    last_entry: Entry,
+    submissions: u64,
+}
+
+impl Log {
+    fn new(memory_bytes: u64) -> Self {
+        let mut log = Self {
+            checker: Checker::new(Position(0), 0, Arc::default()),
+            history: History::new(Position(0), memory_bytes),
+            state: ClusterState::default(),
+            time: 0,
+            uncommitted: Vec::new(),
+            last_entry: Entry::default(),
+            submissions: 0,
+        };
+        log.command(Command::Init { id: 1, voters: vec![], workers: 1 });
+        log.command(Command::Adjust {
+            base: 1,
+            adjustments: vec![Adjustment::Place(vec![vec![]; 32])],
+        });
+        log.declare(vec![
+            table(VOTES, PRIMARY).into(),
+            index(PRIMARY, VOTES, &[0, 1], true),
+            index(BY_STORY, VOTES, &[1], false),
+            table(OTHER, OTHER_PRIMARY).into(),
+            index(OTHER_PRIMARY, OTHER, &[0], true),
+        ]);
+        log
+    }
+
+    /// A transaction on the present snapshot.
+    fn begin(&mut self, reads: Vec<Read>, changes: Vec<Change>) -> Submission {
+        self.submissions += 1;
+        let id = SubmissionId { origin: 1, sequence: self.submissions };
+        Submission { reads, changes, ..Submission::new(id, self.history.last()) }
+    }
+
+    fn propose(&mut self, batch: &[&Submission]) -> Vec<Verdict> {
+        let envelopes: Vec<_> = batch.iter().map(|s| Envelope::new(s, s.snapshot)).collect();
+        let (proposal, verdicts) =
+            self.checker.propose(&self.history, &envelopes, self.time, Position(0));
+        self.uncommitted.push(proposal);
+        verdicts.into_iter().flatten().collect()
+    }
+
+    fn commit(&mut self) {
+        for proposal in std::mem::take(&mut self.uncommitted) {
+            let (entry, before): (Entry, _) =
+                (proposal.entry.decode().unwrap(), self.state.catalog.clone());
+            self.state.apply(&entry);
+            let step = entry.time - self.last_entry.time;
+            self.history.record(&entry, &proposal.refused, step, [&before, &self.state.catalog]);
+            self.last_entry = entry;
+        }
+    }
+
+    fn submit(&mut self, submission: &Submission) -> Verdict {
+        let verdict = self.propose(&[submission]).remove(0);
+        self.commit();
+        verdict
+    }
+
+    fn write(&mut self, changes: Vec<Change>) -> Position {
+        let submission = self.begin(vec![], changes);
+        self.submit(&submission).unwrap()
+    }
+
+    fn command(&mut self, command: Command) -> Position {
+        let submission = Submission { commands: vec![command], ..self.begin(vec![], vec![]) };
+        self.submit(&submission).unwrap()
+    }
+
+    fn declare(&mut self, edits: Vec<Edit>) -> Position {
+        self.command(Command::Declare {
+            base: self.state.catalog.version(),
+            edits,
+            migration: None,
+        })
+    }
+
+    /// Elects a leader that has only what was committed.
+    fn fail_over(&mut self) {
+        self.uncommitted.clear();
+        self.checker =
+            Checker::new(self.history.last(), self.last_entry.time, Arc::new(self.state.clone()));
+    }
+
+    fn idle(&mut self, seconds: usize) {
+        for _ in 0..seconds * 10 {
+            self.time += 100_000;
+            self.propose(&[]);
+            self.commit();
+        }
+    }
+
+    fn start_backfill(&mut self) {
+        let migration = Some(Migration { backfill: vec![NEW_INDEX], ..Migration::default() });
+        let edits = vec![index(NEW_INDEX, VOTES, &[2], false)];
+        self.command(Command::Declare { base: self.state.catalog.version(), edits, migration });
+    }
+
+    fn scan(&mut self, rows: Vec<PackedRow>) -> Submission {
+        let (from, to) = (Cursor::Start, Cursor::Done);
+        let page = BackfillPage { index: NEW_INDEX, source: ShardId(0), from, to, rows };
+        Submission { backfill: Some(page), ..self.begin(vec![], vec![]) }
+    }
+}
+
+const PLENTY: u64 = 1 << 20;
+
+#[test]
+fn a_read_conflicts_exactly_with_the_changes_that_alter_it() {
+    let moved = Change { table: VOTES, before: Some(row([1, 2, 0])), after: Some(row([1, 3, 0])) };
+    for (read, conflicts) in [
+        (key(PRIMARY, &[1, 2]), true),
+        (key(PRIMARY, &[1, 3]), true),
+        (key(PRIMARY, &[1]), true),
+        (key(PRIMARY, &[]), true),
+        (key(BY_STORY, &[2]), true),
+        (key(BY_STORY, &[3]), true),
+        (Read::Table(VOTES), true),
+        (key(PRIMARY, &[1, 4]), false),
+        (key(PRIMARY, &[2]), false),
+        (key(BY_STORY, &[1]), false),
+        (Read::Table(OTHER), false),
+        (Read::Schema(VOTES), false),
+    ] {
+        let mut log = Log::new(PLENTY);
+        let early = log.begin(vec![read.clone()], vec![]);
+        let at = log.write(vec![moved.clone()]);
+        let late = log.begin(vec![read.clone()], vec![]);
+        assert_eq!(
+            log.submit(&early).err(),
+            conflicts.then_some(Refusal::Conflict { at }),
+            "{read:?}"
+        );
+        assert!(log.submit(&late).is_ok(), "{read:?}");
+    }
+}
+
+#[test]
+fn writes_conflict_before_they_commit_and_refused_ones_do_not() {
+    let mut log = Log::new(PLENTY);
+    let mut claim =
+        |user, also| log.begin(vec![key(PRIMARY, &[user])], vec![insert(VOTES, [also, 0, 0])]);
+    let (first, rival, later, bystander) = (claim(1, 1), claim(1, 2), claim(1, 2), claim(2, 2));
+    let at = log.history.last().next();
+    assert_eq!(log.propose(&[&first, &rival]), [Ok(at), Err(Refusal::Conflict { at })]);
+    assert_eq!(log.propose(&[&later, &bystander]), [Err(Refusal::Conflict { at }), Ok(at.next())]);
+    log.commit();
+    assert_eq!(
+        (log.last_entry.ids, log.last_entry.changes),
+        (vec![bystander.id], bystander.changes)
+    );
+}
+
+#[test]
+fn a_new_leader_keeps_what_was_committed_and_forgets_the_rest() {
+    let mut log = Log::new(PLENTY);
+    let kept = log.begin(vec![], vec![insert(VOTES, [1, 0, 0])]);
+    let lost = log.begin(vec![], vec![insert(VOTES, [2, 0, 0])]);
+    let readers = [1, 2].map(|user| log.begin(vec![key(PRIMARY, &[user])], vec![]));
+    let at = log.submit(&kept).unwrap();
+    log.propose(&[&lost]);
+    log.fail_over();
+    let verdicts = log.propose(&[&readers[0], &readers[1], &kept, &lost, &lost]);
+    assert_eq!(
+        verdicts,
+        [Err(Refusal::Conflict { at }), Ok(at.next()), Ok(at), Ok(at.next()), Ok(at.next())]
+    );
+    log.commit();
+    assert_eq!(log.last_entry.changes, lost.changes);
+}
+
+#[test]
+fn a_late_copy_of_a_refused_submission_is_refused_again() {
+    let mut log = Log::new(PLENTY);
+    let base = log.state.catalog.version() + 1;
+    let commands = vec![Command::Declare { base, edits: vec![], migration: None }];
+    let premature = Submission { commands, ..log.begin(vec![], vec![]) };
+    let refusal = log.submit(&premature).unwrap_err();
+    log.declare(vec![]);
+    log.fail_over();
+    assert_eq!(log.submit(&premature), Err(refusal));
+}
+
+#[test]
+fn a_submission_older_than_the_verdicts_is_never_rerun() {
+    let mut log = Log::new(PLENTY);
+    let write = log.begin(vec![], vec![insert(VOTES, [1, 0, 0])]);
+    let verdict = log.submit(&write);
+    log.idle(30);
+    assert_eq!(log.submit(&write), verdict);
+    log.idle(40);
+    assert_eq!(log.submit(&write), Err(Refusal::Unknown));
+    assert_eq!(log.last_entry.changes, []);
+}
+
+#[test]
+fn a_long_transaction_conflicts_only_if_its_tables_were_written() {
+    let mut log = Log::new(PLENTY);
+    let old = [PRIMARY, OTHER_PRIMARY].map(|index| log.begin(vec![key(index, &[1])], vec![]));
+    let at = log.write(vec![insert(VOTES, [1, 0, 0])]);
+    log.idle(70);
+    let envelopes = old.map(|submission| Envelope::new(&submission, log.history.last()));
+    let (proposal, verdicts) = log.checker.propose(&log.history, &envelopes, 0, Position(0));
+    assert_eq!(verdicts, [Some(Err(Refusal::Conflict { at })), Some(Ok(proposal.position))]);
+}
+
+#[test]
+fn a_bulk_load_sheds_tokens_and_spares_verdicts_and_other_tables() {
+    let mut log = Log::new(64 << 10);
+    let write = log.begin(vec![], vec![insert(VOTES, [-1, 0, 0])]);
+    let readers = [PRIMARY, OTHER_PRIMARY].map(|index| log.begin(vec![key(index, &[0])], vec![]));
+    let verdict = log.submit(&write);
+    for batch in 0..50 {
+        log.write((0..200).map(|n| insert(VOTES, [batch * 200 + n, n, 0])).collect());
+    }
+    let tokens: usize = log.history.newest_first().map(|span| span.token_count()).sum();
+    assert!(tokens <= 2 * log.history.max_tokens());
+    assert!(matches!(log.submit(&readers[0]), Err(Refusal::Conflict { .. })));
+    assert!(log.submit(&readers[1]).is_ok());
+    assert_eq!(log.submit(&write), verdict);
+}
+
+#[test]
+fn only_edits_that_change_a_writers_duties_refuse_it() {
+    let (mut widened, mut child) = (table(VOTES, PRIMARY), table(OTHER, OTHER_PRIMARY));
+    widened.columns.push(Column::new("note", Type::Text));
+    let (on_delete, on_update) = (ReferentialAction::Cascade, ReferentialAction::Cascade);
+    let (name, columns) = ("fk".into(), vec![0, 1]);
+    child.foreign_keys.push(ForeignKey {
+        name,
+        columns,
+        references: PRIMARY,
+        on_delete,
+        on_update,
+    });
+    let dropped = [ObjectId::Table(VOTES), ObjectId::Index(PRIMARY), ObjectId::Index(BY_STORY)];
+    for (edits, refuses) in [
+        (vec![index(NEW_INDEX, VOTES, &[2], false)], false),
+        (vec![index(NEW_INDEX, OTHER, &[2], true)], false),
+        (vec![Edit::Remove(ObjectId::Index(BY_STORY))], false),
+        (vec![index(NEW_INDEX, VOTES, &[2], true)], true),
+        (vec![widened.into()], true),
+        (vec![child.into()], true),
+        (dropped.map(Edit::Remove).into(), true),
+    ] {
+        let mut log = Log::new(PLENTY);
+        let writer = log.begin(vec![], vec![insert(VOTES, [1, 2, 3])]);
+        let at = log.declare(edits.clone());
+        assert_eq!(
+            log.submit(&writer).err(),
+            refuses.then_some(Refusal::Conflict { at }),
+            "{edits:?}"
+        );
+    }
+}
+
+#[test]
+fn a_read_through_a_dropped_index_is_refused() {
+    let mut log = Log::new(PLENTY);
+    let reader = log.begin(vec![key(BY_STORY, &[2])], vec![]);
+    let at = log.declare(vec![Edit::Remove(ObjectId::Index(BY_STORY))]);
+    assert_eq!(log.submit(&reader), Err(Refusal::Conflict { at }));
+}
+
+#[test]
+fn a_transaction_may_fill_the_table_that_it_creates() {
+    let mut log = Log::new(PLENTY);
+    let (id, base) = (TableId(20_019), log.state.catalog.version());
+    let edits = vec![table(id, NEW_INDEX).into(), index(NEW_INDEX, id, &[0], true)];
+    let commands = vec![Command::Declare { base, edits, migration: None }];
+    let create = Submission {
+        commands,
+        ..log.begin(vec![key(NEW_INDEX, &[1])], vec![insert(id, [1, 0, 0])])
+    };
+    assert!(log.submit(&create).is_ok());
+    assert_eq!(log.last_entry.changes, create.changes);
+}
+
+#[test]
+fn a_page_loses_the_rows_written_since_its_scan() {
+    let mut log = Log::new(PLENTY);
+    log.start_backfill();
+    let rows = [1, 2, 3, 4].map(|user| row([user, 0, 0]));
+    let delete =
+        |user: usize| vec![Change { table: VOTES, before: Some(rows[user].clone()), after: None }];
+    log.write(vec![insert(VOTES, [1, 0, 0])]);
+    let (page, repeat) = (log.scan(rows.to_vec()), log.scan(rows.to_vec()));
+    log.write(delete(1));
+    let behind_it = log.begin(vec![], delete(2));
+    let verdicts = log.propose(&[&page, &repeat, &behind_it]);
+    log.commit();
+    assert!(matches!(verdicts[..], [Ok(_), Err(Refusal::Rejected(_)), Ok(_)]));
+    assert_eq!(log.last_entry.backfill[0].rows, [rows[0].clone(), rows[3].clone()]);
+}
+
+#[test]
+fn a_page_never_loses_rows_to_shed_tokens() {
+    let mut log = Log::new(16 << 10);
+    log.start_backfill();
+    let load = |from: i64| (from..from + 1000).map(|n| insert(VOTES, [n, n, n])).collect();
+    let early = log.scan(vec![row([0, 0, 0])]);
+    let at = log.write(load(1));
+    assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
+
+    let (page, behind_it) = (log.scan(vec![row([0, 0, 0])]), log.begin(vec![], load(2000)));
+    log.propose(&[&page, &behind_it]);
+    log.commit();
+    assert_eq!(log.last_entry.backfill[0].rows, [row([0, 0, 0])]);
+}

@@ -12,6 +12,8 @@ mod recovery;
 mod sequencer;
 pub(crate) mod standing;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod types;
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};

@@ -63,7 +63,7 @@ impl Request for CopyLog {
 }
 
 /// Whether the answers of some of the other voters are enough to go ahead on.
-fn suffices(answers: &[Standing], voters: usize, quarantined: bool) -> bool {
+pub(super) fn suffices(answers: &[Standing], voters: usize, quarantined: bool) -> bool {
     let caught_up = || answers.iter().filter(|answer| answer.applied.is_some());
     let highest =
         answers.iter().filter_map(|answer| answer.vote).reduce(|a, b| if a < b { b } else { a });

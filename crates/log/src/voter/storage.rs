@@ -81,7 +81,7 @@ impl Storage {
     pub async fn flush(&self) {
         let (sender, flushed) = oneshot::channel();
         self.when_durable(move || _ = sender.send(()));
-        flushed.await.expect("the storage holds its callbacks");
+        flushed.await.expect("the log's disk has failed");
     }
 
     fn when_durable(&self, callback: impl FnOnce() + Send + 'static) {

@@ -1,0 +1,167 @@
+//! The durable log through crashes and damage, and the rule for ending recovery.
+
+use std::{io, sync::Arc, time::Duration};
+
+use openraft::EntryPayload;
+use openraft::storage::RaftLogReader;
+use weir_net::Host;
+use weir_types::Position;
+
+use super::record::Record;
+use super::recovery::suffices;
+use super::standing::Standing;
+use super::storage::Storage;
+use super::types::{Checkpoint, LeaderId, LogId, RaftEntry, Vote};
+use crate::conflict::Proposal;
+use crate::encoded::Encoded;
+use crate::{FileDisk, LogDisk, SimulatedDisk};
+
+fn id(term: u64, index: u64) -> LogId {
+    LogId::new(LeaderId { term, node_id: 0 }, index)
+}
+
+fn base(id: LogId) -> Checkpoint {
+    Checkpoint { id, ..Checkpoint::founding(1, Arc::new([])) }
+}
+
+fn append(storage: &Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) {
+    for index in indexes {
+        let (position, entry) = (Position(index), Encoded::of(&vec![index; 300]));
+        let proposal = Proposal { position, entry, refused: vec![], floor: Position(0) };
+        storage.write(Record::Entry(RaftEntry {
+            log_id: id(term, index),
+            payload: EntryPayload::Normal(proposal),
+        }));
+    }
+}
+
+async fn founded(disk: impl LogDisk) -> Storage {
+    let storage = Storage::open(Box::new(disk)).await.unwrap();
+    storage.start_from(&base(id(0, 0)));
+    storage
+}
+
+async fn ids(storage: &Storage) -> Vec<LogId> {
+    let entries = storage.clone().try_get_log_entries(..).await.unwrap();
+    entries.iter().map(|entry| entry.log_id).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_keeps_what_was_flushed_and_a_prefix_of_the_rest() {
+    let mut torn = 0;
+    for seed in 0..100 {
+        let disk = SimulatedDisk::new(seed);
+        let storage = founded(disk.clone()).await;
+        append(&storage, 1, 1..=30);
+        storage.flush().await;
+        append(&storage, 1, 31..=100);
+        tokio::time::sleep(Duration::from_millis(seed % 10)).await;
+
+        let after_crash = disk.copy();
+        let reopened = Storage::open(Box::new(after_crash.clone())).await.unwrap();
+        let kept = ids(&reopened).await.len() as u64;
+        assert!(kept >= 30);
+        torn += usize::from(kept < 100);
+        append(&reopened, 2, kept + 1..=kept + 1);
+        reopened.flush().await;
+        let expected: Vec<_> =
+            (1..=kept).map(|index| id(1, index)).chain([id(2, kept + 1)]).collect();
+        assert_eq!(ids(&Storage::open(Box::new(after_crash)).await.unwrap()).await, expected);
+    }
+    assert!(torn > 10);
+}
+
+#[tokio::test]
+async fn real_files_replay_truncation_from_both_ends() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = || FileDisk::open(Host::real(), directory.path().join("a/log")).unwrap();
+    let storage = founded(disk()).await;
+    append(&storage, 1, 1..=5);
+    storage.write(Record::Truncate(4));
+    append(&storage, 2, 4..=4);
+    storage.start_from(&base(id(1, 2)));
+    storage.flush().await;
+    assert_eq!(ids(&Storage::open(Box::new(disk())).await.unwrap()).await, [id(1, 3), id(2, 4)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_vote_outlives_the_segment_that_it_was_written_in() {
+    let disk = SimulatedDisk::new(0);
+    let storage = founded(disk.clone()).await;
+    storage.write(Record::Vote(Vote::new(7, 1)));
+    append(&storage, 1, 1..=100);
+    storage.start_from(&base(id(1, 99)));
+    storage.flush().await;
+    assert!(disk.list().await.unwrap()[0].0 > 0);
+    let reopened = Storage::open(Box::new(disk)).await.unwrap();
+    assert_eq!(reopened.contents().vote, Some(Vote::new(7, 1)));
+    assert_eq!(ids(&reopened).await, [id(1, 100)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_from_another_history_discards_the_log() {
+    let disk = SimulatedDisk::new(0);
+    let storage = founded(disk.clone()).await;
+    append(&storage, 1, 1..=9);
+    storage.save_base(&base(id(2, 5)));
+    storage.flush().await;
+    let reopened = Storage::open(Box::new(disk)).await.unwrap();
+    assert_eq!(ids(&reopened).await, []);
+    assert_eq!(reopened.contents().last(), Some(id(2, 5)));
+}
+
+async fn refusal(disk: SimulatedDisk) -> String {
+    Storage::open(Box::new(disk)).await.err().expect("it is refused").to_string()
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_before_the_tail_and_unknown_formats_are_refused() {
+    let disk = SimulatedDisk::new(0);
+    let storage = founded(disk.clone()).await;
+    append(&storage, 1, 1..=100);
+    storage.flush().await;
+
+    let (cut, holed, headless) = (disk.copy(), disk.copy(), disk.copy());
+    cut.cut(1, 1000).await.unwrap();
+    assert!(refusal(cut).await.contains("segment 1 of the log is damaged"));
+    holed.remove(2).await.unwrap();
+    assert!(refusal(holed).await.contains("segment 2 of the log is damaged"));
+    headless.remove(0).await.unwrap();
+    assert!(refusal(headless).await.contains("segment 0 of the log is damaged"));
+
+    disk.wipe();
+    disk.append(0, 0, "weirlog2".into()).await.unwrap();
+    assert!(refusal(disk).await.contains("format"));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the log's disk has failed")]
+async fn nothing_is_called_durable_after_a_failed_sync() {
+    let disk = SimulatedDisk::new(0);
+    disk.set_fault(Some(io::ErrorKind::Other));
+    founded(disk).await.flush().await;
+}
+
+#[test]
+fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
+    let answer = |id, vote, caught_up: bool| Standing {
+        id,
+        voters: Arc::new([]),
+        cluster: Some(1),
+        vote: Some(vote),
+        last: None,
+        applied: caught_up.then_some(Position(1)),
+        obstacle: String::new(),
+    };
+    let led = Vote::new_committed(3, 1);
+    let followers = |ids: &[u64]| ids.iter().map(|&id| answer(id, led, true)).collect::<Vec<_>>();
+    let with = |ids: &[u64], last| [followers(ids), vec![last]].concat();
+    assert!(suffices(&followers(&[1, 2, 3]), 5, true));
+    assert!(!suffices(&followers(&[1, 2, 3]), 5, false));
+    assert!(!suffices(&followers(&[2, 3, 4]), 5, true));
+    assert!(!suffices(&followers(&[1, 2]), 5, true));
+    assert!(!suffices(&with(&[1, 2], answer(3, led, false)), 5, true));
+    assert!(!suffices(&with(&[1, 2], answer(3, Vote::new(4, 3), true)), 5, true));
+    assert!(suffices(&with(&[1, 2, 4], answer(3, led, false)), 5, false));
+    assert!(!suffices(&followers(&[1]), 3, true));
+}

@@ -1,0 +1,234 @@
+//! Real voters and streams on a simulated network and simulated disks.
+//!
+//! Workers increment counters throughout, and a [`Record`](record::Record) checks all that they
+//! see as they see it. `WEIR_SEEDS=100..200` runs other seeds of the random faults.
+
+mod cluster;
+mod record;
+mod worker;
+
+use std::{io, ops::Range, time::Duration};
+
+use cluster::Cluster;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use weir_log::VoterRole;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn seeds(default: Range<u64>) -> Range<u64> {
+    let given = std::env::var("WEIR_SEEDS").ok();
+    let parse = |(from, to): (&str, &str)| from.parse().unwrap()..to.parse().unwrap();
+    given.as_deref().and_then(|range| range.split_once("..")).map_or(default, parse)
+}
+
+#[test]
+fn a_healthy_cluster_commits_and_stays_fresh() {
+    let mut cluster = Cluster::running(1, 3, 3);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.status().problems, [""; 0]);
+    let record = cluster.record();
+    assert!(record.acknowledged > 50 && record.conflicts > 0, "{record:?}");
+    assert_eq!((record.unproved, record.in_doubt), (0, 0));
+}
+
+#[test]
+fn one_voter_is_a_cluster_and_survives_a_restart() {
+    let mut cluster = Cluster::running(2, 1, 1);
+    cluster.restart("v0");
+    cluster.converge();
+}
+
+/// No read may be refused, and no write left in doubt, when `victim` is killed or frozen.
+fn goes_unnoticed(workers: usize, victim: fn(&mut Cluster) -> String) {
+    for seed in seeds(0..4) {
+        let mut cluster = Cluster::running(seed, 3, workers);
+        let victim = victim(&mut cluster);
+        cluster.record().excused = Some(victim.clone());
+        cluster.run_for(Duration::from_millis(seed * 37 % 100));
+        if seed % 2 == 0 {
+            cluster.crash(&victim)
+        } else {
+            cluster.freeze(&victim)
+        }
+        cluster.run_for(3 * SECOND);
+        let record = cluster.record();
+        println!("seed {seed}: {record:?}");
+        assert_eq!((record.unproved, record.in_doubt), (0, 0), "seed {seed}");
+        assert!(record.longest_write < SECOND, "seed {seed}: {record:?}");
+    }
+}
+
+#[test]
+fn losing_the_leader_refuses_no_read() {
+    goes_unnoticed(10, Cluster::leader);
+}
+
+#[test]
+fn losing_a_relay_refuses_no_read() {
+    goes_unnoticed(10, |cluster| cluster.record().relay());
+}
+
+#[test]
+fn handing_over_takes_less_than_an_election() {
+    let mut cluster = Cluster::running(3, 3, 3);
+    let leader = cluster.leader();
+    cluster.stop_gracefully(&leader);
+    cluster.run_for(2 * SECOND);
+    assert_ne!(cluster.leader(), leader);
+    assert!(cluster.record().longest_write < Duration::from_millis(300), "{:?}", cluster.record());
+}
+
+#[test]
+fn a_rolled_back_voter_cannot_help_a_stale_one_to_lead() {
+    let mut cluster = Cluster::running(4, 3, 2);
+    let leader = cluster.leader();
+    let followers: Vec<_> = cluster.voters().into_iter().filter(|v| *v != leader).collect();
+    let old_disk = cluster.disk(&followers[0]).copy();
+    cluster.freeze(&followers[1]);
+    cluster.run_for(2 * SECOND);
+
+    // What was just acknowledged is now on the leader's disk alone.
+    cluster.crash(&leader);
+    cluster.crash(&followers[0]);
+    cluster.disk(&followers[0]).restore(&old_disk);
+    cluster.restart(&followers[0]);
+    cluster.heal();
+    cluster.run_for(5 * SECOND);
+    let status = cluster.status();
+    assert_eq!(status.leader, None);
+    assert!(status.problems.iter().any(|p| p.contains(&format!("needs {leader}"))), "{status:?}");
+
+    cluster.restart(&leader);
+    cluster.converge();
+}
+
+#[test]
+fn a_voter_rejoins_through_a_majority_while_another_is_gone() {
+    let mut cluster = Cluster::running(5, 5, 2);
+    cluster.crash("v0");
+    cluster.crash("v1");
+    cluster.disk("v1").wipe();
+    cluster.restart("v1");
+    cluster.run_for(6 * SECOND);
+    assert!(matches!(cluster.status().voters[1].role, VoterRole::Follower | VoterRole::Leader));
+}
+
+#[test]
+fn an_operator_can_give_up_on_a_voter() {
+    let mut cluster = Cluster::running(6, 3, 1);
+    cluster.crash("v0");
+    cluster.restart("v1");
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.status().voters[1].role, VoterRole::Recovering);
+    cluster
+        .operate(async |endpoint, voters| weir_log::force_recovery(&endpoint, &voters[1]).await)
+        .unwrap();
+    cluster.wait_for_writes();
+}
+
+#[test]
+fn init_changes_nothing_when_most_disks_were_lost() {
+    let mut cluster = Cluster::running(7, 3, 2);
+    cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+    cluster.run_for(SECOND);
+    let id = cluster.record().state().id;
+    for voter in ["v0", "v1"] {
+        cluster.disk(voter).wipe();
+        cluster.restart(voter);
+    }
+    let init = async |endpoint, voters: Vec<_>| {
+        tokio::time::timeout(5 * SECOND, weir_log::init(&endpoint, &voters, 1)).await
+    };
+    assert!(cluster.operate(init).is_err(), "it must wait for the third voter");
+    assert_eq!(cluster.disk("v0").bytes(), 0);
+    cluster.restart("v2");
+    cluster.operate(async |endpoint, voters| weir_log::init(&endpoint, &voters, 1).await).unwrap();
+    assert_eq!(cluster.status().cluster.unwrap().cluster, id);
+}
+
+#[test]
+fn the_log_is_truncated_and_latecomers_start_from_its_base() {
+    let mut cluster = Cluster::running(8, 3, 3);
+    let leader = cluster.leader();
+    let follower = cluster.voters().into_iter().find(|voter| *voter != leader).unwrap();
+    cluster.crash("w0");
+    cluster.freeze(&follower);
+    cluster.run_for(45 * SECOND);
+    let size = cluster.disk(&leader).bytes();
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.disk(&leader).bytes() < size * 5 / 4, "the log grows without bound");
+
+    cluster.converge();
+    assert_eq!(cluster.record().gaps, 1);
+    cluster.voters().iter().for_each(|voter| cluster.restart(voter));
+    cluster.disk(&leader).wipe();
+    cluster.converge();
+}
+
+#[test]
+fn full_disks_delay_writes_until_there_is_room() {
+    let mut cluster = Cluster::running(9, 3, 2);
+    let disks: Vec<_> = cluster.voters().iter().map(|voter| cluster.disk(voter)).collect();
+    disks.iter().for_each(|disk| disk.set_fault(Some(io::ErrorKind::StorageFull)));
+    cluster.run_for(SECOND / 4);
+    let acknowledged = cluster.record().acknowledged;
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.record().acknowledged, acknowledged);
+    disks.iter().for_each(|disk| disk.set_fault(None));
+    cluster.converge();
+}
+
+/// Each run needs a process of its own: tokio numbers tasks process-wide, and a crash drops them in
+/// an order that depends on their numbers.
+#[test]
+fn a_seed_replays_exactly() {
+    let digest = || {
+        let mut run = std::process::Command::new(std::env::current_exe().unwrap());
+        run.args(["three_voters_survive_random_faults", "--nocapture"]).env("WEIR_SEEDS", "12..13");
+        let output = String::from_utf8(run.output().unwrap().stdout).unwrap();
+        output.lines().find(|line| line.contains("seed 12: ")).unwrap().to_owned()
+    };
+    assert_eq!(digest(), digest());
+}
+
+#[test]
+fn three_voters_survive_random_faults() {
+    seeds(0..3).for_each(|seed| random_faults(seed, 3));
+}
+
+#[test]
+fn five_voters_survive_random_faults() {
+    seeds(0..3).for_each(|seed| random_faults(seed, 5));
+}
+
+/// Runs overlapping faults, then ends them and waits for health.
+fn random_faults(seed: u64, voter_count: usize) {
+    let mut cluster = Cluster::running(seed, voter_count, if seed % 4 == 3 { 10 } else { 3 });
+    let mut random = StdRng::seed_from_u64(seed);
+    let (voters, nodes) = (cluster.voters(), cluster.nodes());
+    let mut old_disks: Vec<_> = voters.iter().map(|voter| cluster.disk(voter).copy()).collect();
+    for _ in 0..40 {
+        let index = random.random_range(0..voters.len());
+        let (voter, node) = (&voters[index], nodes.choose(&mut random).unwrap());
+        match random.random_range(0..16) {
+            0 => cluster.crash(node),
+            1 => cluster.restart(node),
+            2 => cluster.restart(voter),
+            3 => cluster.freeze(node),
+            4 => cluster.freeze(&cluster.last_leader()),
+            5 | 6 => cluster.cut(voter, node, random.random()),
+            7 => old_disks[index] = cluster.disk(voter).copy(),
+            8 | 9 => cluster.restart_on(voter, Some(&old_disks[index])),
+            10 => cluster.restart_on(voter, None),
+            11 => nodes.iter().for_each(|node| cluster.restart(node)),
+            12 => cluster.restart(&cluster.last_leader()),
+            _ => {
+                cluster.mend();
+                cluster.run_for(2 * SECOND);
+            }
+        }
+        cluster.run_for(Duration::from_millis(random.random_range(0..1000)));
+    }
+    cluster.converge();
+    println!("seed {seed}: {:?}", cluster.record());
+}

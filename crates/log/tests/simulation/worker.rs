@@ -1,0 +1,188 @@
+//! A stand-in for a worker: it follows the stream, increments counters, and checks its proofs.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use tokio::time::sleep;
+use weir_cluster::{Command, Progress, Setting, Submission};
+use weir_log::{Refusal, Step, Stream, StreamConfig};
+use weir_net::{Address, Endpoint, Host};
+use weir_plan::{Column, Edit, Index, Read, Table};
+use weir_types::{Change, IndexId, Key, PackedRow, TableId, Type, Value};
+
+use crate::cluster::name;
+use crate::record::{Record, now};
+
+const TABLE: TableId = TableId(20_000);
+const PRIMARY: IndexId = IndexId(20_001);
+const COUNTERS: u64 = 8;
+
+struct Worker {
+    name: String,
+    host: Host,
+    address: Address,
+    stream: Stream,
+    record: Rc<RefCell<Record>>,
+}
+
+pub fn column(row: &PackedRow, column: usize) -> i64 {
+    match row.get(column) {
+        Some(Value::Int(number)) => number,
+        other => panic!("{other:?} is not a number"),
+    }
+}
+
+pub async fn run(
+    host: Host,
+    endpoint: Endpoint,
+    voters: Vec<Address>,
+    record: Rc<RefCell<Record>>,
+) {
+    let address = endpoint.address().clone();
+    let from = record.borrow().saved.get(&name(&address)).cloned();
+    let config = StreamConfig { voters, zone: String::new(), window_bytes: 64 << 10 };
+    let stream = Stream::start(host.clone(), endpoint, config, from);
+    let worker = Worker { name: name(&address), host, address, stream, record };
+    tokio::join!(biased; worker.follow(), worker.write(), worker.write(), worker.read(), worker.read_strictly());
+}
+
+impl Worker {
+    async fn follow(&self) {
+        let mut follower = self.stream.follower();
+        loop {
+            let last = match follower.next().await {
+                Ok(mut steps) => {
+                    steps.iter().for_each(|step| self.record.borrow_mut().receive(step));
+                    steps.pop().unwrap()
+                }
+                Err(gap) => {
+                    self.record.borrow_mut().restart_at(&gap.restart);
+                    gap.restart
+                }
+            };
+            self.save(&last);
+        }
+    }
+
+    fn save(&self, Step { position, state, .. }: &Step) {
+        self.record.borrow_mut().saved.insert(self.name.clone(), (*position, (**state).clone()));
+        let placement = &state.placement;
+        let me = placement.worker_at(&self.address);
+        let serving: Vec<_> = me.into_iter().flat_map(|me| placement.shards_of(me)).collect();
+        let (applied, durable, saved) = (*position, *position, serving.clone());
+        self.stream.report(Progress {
+            applied,
+            durable,
+            placement: placement.version,
+            serving,
+            saved,
+        });
+    }
+
+    async fn write(&self) {
+        loop {
+            sleep(Duration::from_millis(1 + self.host.random() % 100)).await;
+            let head = self.stream.head();
+            let mut submission = Submission::new(self.stream.next_id(), head.position);
+            if head.state.catalog.table(TABLE).is_none() {
+                let patience = Command::Set(Setting::GiveUpAfter(Duration::from_secs(10)));
+                submission.commands =
+                    vec![Command::Declare { base: 0, edits: schema(), migration: None }, patience];
+                if let Ok(position) = self.stream.submit(submission).await {
+                    self.check_spread(position).await;
+                }
+            } else if head.position <= self.record.borrow().received() {
+                self.increment(submission).await;
+            }
+        }
+    }
+
+    async fn check_spread(&self, position: weir_types::Position) {
+        let began = now();
+        self.stream.everywhere(position).await;
+        assert!(now() - began < Duration::from_millis(500), "it waited out the staleness bound");
+        assert!(self.record.borrow().saved.values().all(|(saved, _)| *saved >= position));
+    }
+
+    async fn increment(&self, mut submission: Submission) {
+        let counter = (self.host.random() % COUNTERS) as i64;
+        let before = self.record.borrow().row(counter, submission.snapshot);
+        let count = before.as_ref().map_or(0, |row| column(row, 1));
+        let after = Some(PackedRow::pack(&[Value::Int(counter), Value::Int(count + 1)]));
+        submission.reads.push(Read::Key(PRIMARY, Key::of([Value::Int(counter)])));
+        submission.changes.push(Change { table: TABLE, before, after });
+        let (id, snapshot, sent) = (submission.id, submission.snapshot, now());
+        let earlier = self.record.borrow().highest_seen();
+
+        let verdict = self.stream.submit(submission).await;
+        let mut record = self.record.borrow_mut();
+        match verdict {
+            Ok(position) => {
+                assert!(position > earlier, "the log's order is not that of real time");
+                record.writers.insert(self.name.clone());
+            }
+            Err(Refusal::Conflict { at }) => assert!(at > snapshot),
+            Err(_) => {}
+        }
+        if record.counts(&self.name) {
+            record.longest_write = record.longest_write.max(now() - sent);
+        }
+        record.verdict(id, verdict);
+    }
+
+    async fn read(&self) {
+        loop {
+            sleep(Duration::from_millis(10)).await;
+            let mut record = self.record.borrow_mut();
+            let mut tightest = None;
+            // Tight bounds leave a wrong proof no room to hide in.
+            for bound in (1..=40).rev().map(|steps| Duration::from_millis(25 * steps)) {
+                let Some(required) = self.stream.required(bound) else { break };
+                assert!(
+                    required >= record.seen_before(now().saturating_sub(bound)),
+                    "a proof is wrong"
+                );
+                tightest = Some(bound);
+            }
+            if record.counts(&self.name) {
+                let required = self.stream.required(Duration::from_secs(1));
+                let is_fresh =
+                    required.is_some_and(|required| self.stream.head().position >= required);
+                record.unproved += usize::from(!is_fresh);
+                record.oldest_proof = record.oldest_proof.max(tightest.unwrap_or_default());
+            }
+        }
+    }
+
+    async fn read_strictly(&self) {
+        loop {
+            sleep(Duration::from_millis(self.host.random() % 5000)).await;
+            let earlier = self.record.borrow().highest_seen();
+            if let Ok(latest) = self.stream.latest().await {
+                assert!(latest >= earlier, "a strict read would go back in time");
+            }
+        }
+    }
+}
+
+fn schema() -> Vec<Edit> {
+    let columns = ["id", "count"].map(|name| Column::new(name, Type::Int8)).into();
+    let (checks, foreign_keys) = Default::default();
+    let table = Table {
+        id: TABLE,
+        name: "counters".into(),
+        columns,
+        primary: PRIMARY,
+        checks,
+        foreign_keys,
+    };
+    let primary = Index {
+        id: PRIMARY,
+        name: "counters_pkey".into(),
+        table: TABLE,
+        columns: vec![0],
+        unique: true,
+        ready: true,
+        implicit: false,
+    };
+    vec![table.into(), primary.into()]
+}
