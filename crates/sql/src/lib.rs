@@ -7,6 +7,7 @@
 mod algebra;
 mod ast;
 mod bind;
+pub mod ddl;
 mod decorrelate;
 mod limits;
 mod optimize;

@@ -47,7 +47,8 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
             .with_hint("Use parameters or COPY for bulk data."));
     }
-    let tree = pg_query::parse(text, ParserOptions::DEFAULT).map_err(refusal)?;
+    let tree =
+        pg_query::parse(&crate::ddl::respell(text), ParserOptions::DEFAULT).map_err(refusal)?;
     let statements = tree.protobuf.stmts.into_iter().filter_map(|raw| {
         let rest = &text[raw.stmt_location as usize..];
         let own = if raw.stmt_len == 0 { rest } else { &rest[..raw.stmt_len as usize] };

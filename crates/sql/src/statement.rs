@@ -3,6 +3,7 @@
 use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Query, Update};
 use weir_types::{TableId, Type};
 
+use crate::ddl::Ddl;
 use crate::{Arguments, Parsed};
 
 /// A statement bound against one version of the catalog.
@@ -45,6 +46,8 @@ pub enum Statement {
         /// How to write them.
         format: CopyFormat,
     },
+    /// A change to the schema.
+    Ddl(Ddl),
     /// `BEGIN`.
     Begin(TransactionModes),
     /// `START TRANSACTION`, which differs from `BEGIN` only in its command tag.

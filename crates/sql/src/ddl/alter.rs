@@ -14,7 +14,7 @@ use super::dependents::views_on_column;
 use super::drop::{Dependent, kind_named};
 use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
 use super::table::{check_collation, column_type};
-use crate::ast::{self, expect, refuse};
+use crate::ast::{self, cast, refuse};
 use crate::bind;
 
 impl Editor {
@@ -27,7 +27,7 @@ impl Editor {
             Err(missing) => return self.skip(alter.missing_ok, missing),
         };
         for command in &alter.cmds {
-            self.alter(&self.table(id), expect!(command, AlterTableCmd))?;
+            self.alter(&self.table(id), cast!(command, AlterTableCmd))?;
         }
         Ok(())
     }
@@ -38,7 +38,7 @@ impl Editor {
         let definition = || ast::required(&command.def);
         match command.subtype() {
             AtAddColumn => {
-                self.append(table, expect!(definition()?, ColumnDef), command.missing_ok)?;
+                self.append(table, cast!(definition()?, ColumnDef), command.missing_ok)?;
             }
             AtDropColumn => match column() {
                 Ok(column) => self.drop_column(table, column, command.behavior())?,
@@ -62,9 +62,9 @@ impl Editor {
                 }
                 self.edit_table(table.id, |table| table.columns[number].not_null = false);
             }
-            AtAlterColumnType => self.widen(table, column()?, expect!(definition()?, ColumnDef))?,
+            AtAlterColumnType => self.widen(table, column()?, cast!(definition()?, ColumnDef))?,
             AtAddConstraint => {
-                let declared = Declared::on_table(expect!(definition()?, Constraint));
+                let declared = Declared::on_table(cast!(definition()?, Constraint));
                 self.add_constraints(table.id, vec![declared])?;
             }
             AtDropConstraint => self.drop_constraint(table, command)?,
@@ -106,14 +106,20 @@ impl Editor {
             table.columns[number] = table.columns[number].placeholder();
         });
         // An index that merely ends with the column may be all that a view or a foreign key has.
-        let lost = |index| self.catalog.index(index).is_some_and(|i| i.table == table.id && i.columns.contains(&number));
+        let lost = |index| {
+            self.catalog
+                .index(index)
+                .is_some_and(|i| i.table == table.id && i.columns.contains(&number))
+        };
         let stranded = self.catalog.views().filter(|view| {
             view.readers.iter().any(|reader| reader.flow.indexes().into_iter().any(lost))
         });
         let stranded: Vec<Arc<View>> = stranded.cloned().collect();
-        self.change_beneath(&stranded, false, |editor| editor.remove_parts(table.id, Some(number)))?;
+        self.change_beneath(&stranded, false, |editor| {
+            editor.remove_parts(table.id, Some(number))
+        })?;
         for key in &self.table(table.id).foreign_keys {
-            self.index_for(table.id, &key.columns);
+            self.index_references(table.id, &key.columns);
         }
         Ok(())
     }
@@ -150,7 +156,8 @@ impl Editor {
         if self.has_constraint(table, name) {
             return Ok(());
         }
-        let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+        let message =
+            format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
         Err(Error::new(SqlState::UNDEFINED_OBJECT, message))
     }
 
@@ -219,7 +226,7 @@ fn widens(from: &Type, to: &Type) -> bool {
         | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
         (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
         (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
-            from.scale == to.scale && from.digits <= to.digits
+            from.scale == to.scale && from.precision <= to.precision
         }
         _ => from == to,
     }

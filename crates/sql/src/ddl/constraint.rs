@@ -139,7 +139,7 @@ impl Editor {
             }
         }
         let columns: Vec<usize> = pairs.into_iter().map(|(ours, _)| ours).collect();
-        self.index_for(table.id, &columns);
+        self.index_references(table.id, &columns);
         let (on_delete, on_update) = (action(&node.fk_del_action), action(&node.fk_upd_action));
         let key = ForeignKey { name, columns, references: index.id, on_delete, on_update };
         self.edit_table(table.id, |table| table.foreign_keys.push(key));
@@ -195,7 +195,10 @@ impl Editor {
 
     /// The index behind a primary key or a unique constraint.
     pub(super) fn key_constraint(&self, table: &Table, name: &str) -> Option<Arc<Index>> {
-        self.catalog.index_named(name).filter(|index| index.unique && index.table == table.id).cloned()
+        self.catalog
+            .index_named(name)
+            .filter(|index| index.unique && index.table == table.id)
+            .cloned()
     }
 }
 

@@ -50,9 +50,10 @@ pub(super) fn columns_read(plan: &Plan) -> BTreeSet<Source> {
 fn trace(plan: &Plan, read: &mut BTreeSet<Source>) -> Vec<Option<Source>> {
     let mut inputs: Vec<_> = plan.children().into_iter().flat_map(|c| trace(c, read)).collect();
     let passed = |expr: &Expr| if let Expr::Column(column) = expr { inputs[*column] } else { None };
-    let computed = plan.exprs().into_iter().filter(|expr| {
-        !matches!((plan, expr), (Plan::Project { .. }, Expr::Column(_)))
-    });
+    let computed = plan
+        .exprs()
+        .into_iter()
+        .filter(|expr| !matches!((plan, expr), (Plan::Project { .. }, Expr::Column(_))));
     let mut used: Vec<usize> = computed.flat_map(Expr::columns).collect();
     match plan {
         Plan::Join { left, on, .. } => {

@@ -10,7 +10,7 @@ use weir_types::{Error, Notice, Result, SequenceId, SqlState, TableId, ViewId};
 
 use super::dependents::views_above;
 use super::editor::{Editor, describe, kind_of, wrong_kind};
-use crate::ast::{self, expect};
+use crate::ast::{self, cast};
 use crate::bind;
 
 /// Something that cannot outlive what is being dropped.
@@ -26,13 +26,13 @@ impl Editor {
         let kind = kind_named(drop.remove_type())?;
         let mut doomed: Vec<Object> = Vec::new();
         for parts in &drop.objects {
-            let relation = match ast::names(&expect!(parts, List).items)?[..] {
+            let relation = match ast::names(&cast!(parts, List).items)?[..] {
                 [name] => range_var("", name),
                 [schema, name] => range_var(schema, name),
                 _ => return Err(Error::unsupported("a name with a database in it")),
             };
             let name = bind::relation_name(&relation)?;
-            match self.catalog.named(name) {
+            match self.catalog.named(name).cloned().as_ref() {
                 Some(object) if kind_of(object) != kind => return Err(wrong_kind(name, kind)),
                 Some(object) if doomed.contains(object) => {}
                 Some(object) => doomed.push(object.clone()),
@@ -91,7 +91,11 @@ impl Editor {
         let sequences = self.catalog.sequences().filter(|sequence| {
             sequence.owner.is_some_and(|(owner, number)| owner == table && involved(&number))
         });
-        indexes.cloned().map(Object::Index).chain(sequences.cloned().map(Object::Sequence)).collect()
+        indexes
+            .cloned()
+            .map(Object::Index)
+            .chain(sequences.cloned().map(Object::Sequence))
+            .collect()
     }
 
     /// What refers to the indexes and sequences that [`Editor::remove_parts`] would remove.
@@ -109,9 +113,12 @@ impl Editor {
         let mut dependents: Vec<_> = views.iter().map(|view| Dependent::View(view.id)).collect();
         dependents.extend(match object {
             Object::Table(table) => self.dependents_of_parts(table.id, None),
-            Object::Index(index) if index.implicit || self.table(index.table).primary == index.id => {
+            Object::Index(index)
+                if index.implicit || self.table(index.table).primary == index.id =>
+            {
                 let user = if index.implicit { "a view or a foreign key" } else { "its table" };
-                let message = format!("cannot drop index {} because {user} requires it", index.name);
+                let message =
+                    format!("cannot drop index {} because {user} requires it", index.name);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
             }
             Object::Index(index) => self.foreign_keys_to(index),
@@ -127,14 +134,11 @@ impl Editor {
     }
 
     fn defaults_from(&self, sequence: SequenceId) -> Vec<Dependent> {
-        fn draws(expr: &Expr, sequence: SequenceId) -> bool {
-            *expr == Expr::NextValue(sequence)
-                || expr.children().into_iter().any(|child| draws(child, sequence))
-        }
+        let draws = |expr: &Expr| *expr == Expr::NextValue(sequence);
         let mut dependents = Vec::new();
         for table in self.catalog.tables() {
             for (number, column) in table.visible_columns() {
-                if column.default.as_ref().is_some_and(|default| draws(default, sequence)) {
+                if column.default.as_ref().is_some_and(|default| default.contains(&draws)) {
                     dependents.push(Dependent::Default(table.id, number));
                 }
             }
@@ -151,13 +155,15 @@ impl Editor {
     ) -> Result<()> {
         let names: Vec<String> = dependents.iter().map(|d| self.describe_dependent(d)).collect();
         if behavior != DropBehavior::DropCascade && !names.is_empty() {
-            let lines: Vec<_> = names.iter().map(|name| format!("{name} depends on {what}")).collect();
+            let lines: Vec<_> =
+                names.iter().map(|name| format!("{name} depends on {what}")).collect();
             let message = format!("cannot drop {what} because other objects depend on it");
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_detail(lines.join("\n"))
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
-        self.notices.extend(names.iter().map(|name| Notice::new(format!("drop cascades to {name}"))));
+        self.notices
+            .extend(names.iter().map(|name| Notice::new(format!("drop cascades to {name}"))));
         for dependent in dependents {
             match dependent {
                 Dependent::View(view) => self.remove(ObjectId::View(view)),

@@ -11,7 +11,7 @@ use weir_plan::{Catalog, Index, Object, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, name_parts, subject, wrong_kind};
-use crate::ast::{expect, refuse};
+use crate::ast::{cast, refuse};
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
@@ -57,19 +57,34 @@ impl Editor {
         let mut existing = self.catalog.indexes_of(table.id).iter();
         let adopted = existing.find(|index| index.implicit && !unique && index.columns == columns);
         let id = adopted.map(|index| index.id).unwrap_or_else(|| IndexId(self.fresh_id()));
-        self.put(Index { id, name, table: table.id, columns, unique, ready: true, implicit: false });
+        self.put(Index {
+            id,
+            name,
+            table: table.id,
+            columns,
+            unique,
+            ready: true,
+            implicit: false,
+        });
         Ok(())
     }
 
-    /// An index that starts with `columns` in some order, made if there is none.
+    /// An index that starts with `columns`, made if there is none.
     pub(super) fn index_for(&mut self, table: TableId, columns: &[usize]) -> IndexId {
         let mut existing = self.catalog.indexes_of(table).iter();
-        if let Some(index) = existing.find(|index| index.leads_with(columns)) {
+        if let Some(index) = existing.find(|index| index.columns.starts_with(columns)) {
             return index.id;
         }
         let id = IndexId(self.fresh_id());
         self.put_implicit(id, table, columns.to_vec());
         id
+    }
+
+    /// Makes sure that the rows which refer to a key can be looked up.
+    pub(super) fn index_references(&mut self, table: TableId, columns: &[usize]) {
+        if !self.catalog.indexes_of(table).iter().any(|index| index.leads_with(columns)) {
+            self.index_for(table, columns);
+        }
     }
 
     /// Leaves an index to whatever relies on it. If nothing does, it is among [`unused_indexes`].
@@ -103,7 +118,7 @@ pub fn unused_indexes(catalog: &Catalog) -> Vec<IndexId> {
 fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for element in elements {
-        let element: &IndexElem = expect!(element, IndexElem);
+        let element: &IndexElem = cast!(element, IndexElem);
         refuse(element.expr.is_some(), "an index on an expression")?;
         refuse(!element.opclass.is_empty(), "an operator class")?;
         refuse(!element.collation.is_empty(), "COLLATE in an index")?;

@@ -7,7 +7,7 @@ use weir_plan::{Column, Sequence, Table};
 use weir_types::{Error, Result, SequenceId, SqlState, Type};
 
 use super::editor::{Editor, subject};
-use crate::ast::{self, expect, refuse};
+use crate::ast::{self, cast, refuse};
 use crate::bind;
 
 impl Editor {
@@ -40,9 +40,9 @@ impl Editor {
 fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Result<Sequence> {
     let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
     for option in options {
-        let option: &DefElem = expect!(option, DefElem);
+        let option: &DefElem = cast!(option, DefElem);
         match option.defname.as_str() {
-            "as" => ty = bind::type_name(expect!(ast::required(&option.arg)?, TypeName))?,
+            "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName))?,
             "start" => start = number(option)?,
             "increment" => increment = number(option)?,
             "minvalue" => min = number(option)?,

@@ -7,7 +7,7 @@ use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::constraint::Declared;
 use super::editor::{Editor, subject};
-use crate::ast::{self, expect, refuse};
+use crate::ast::{self, cast, refuse};
 use crate::bind;
 
 /// PostgreSQL's limit, which also counts dropped columns.
@@ -39,14 +39,17 @@ impl Editor {
         for element in &create.table_elts {
             match ast::node(element)? {
                 NodeEnum::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
-                NodeEnum::Constraint(constraint) => constraints.push(Declared::on_table(constraint)),
+                NodeEnum::Constraint(constraint) => {
+                    constraints.push(Declared::on_table(constraint))
+                }
                 _ => return Err(Error::unsupported("CREATE TABLE ... LIKE")),
             }
         }
         self.add_constraints(id, constraints)?;
         if self.catalog.index(primary).is_none() {
-            return Err(Error::unsupported("a table without a primary key")
-                .with_hint("Rows are sharded by their primary key. Add a PRIMARY KEY constraint."));
+            return Err(Error::unsupported("a table without a primary key").with_hint(
+                "Rows are sharded by their primary key. Add a PRIMARY KEY constraint.",
+            ));
         }
         Ok(())
     }
@@ -69,14 +72,18 @@ impl Editor {
         }
         let (mut others, mut nullable) = (Vec::new(), false);
         for constraint in &definition.constraints {
-            let constraint: &Constraint = expect!(constraint, Constraint);
+            let constraint: &Constraint = cast!(constraint, Constraint);
             match constraint.contype() {
                 ConstrType::ConstrNull => nullable = true,
                 ConstrType::ConstrNotnull => column.not_null = true,
                 ConstrType::ConstrDefault | ConstrType::ConstrIdentity
                     if column.default.is_some() =>
                 {
-                    return Err(contradiction("multiple default values specified", &table, &column));
+                    return Err(contradiction(
+                        "multiple default values specified",
+                        &table,
+                        &column,
+                    ));
                 }
                 ConstrType::ConstrDefault => {
                     let default = ast::required(&constraint.raw_expr)?;

@@ -16,7 +16,7 @@ use super::dependents::{columns_read, views_above};
 use super::editor::{Editor, describe, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
 use super::table::duplicate_column;
-use crate::ast::{self, expect, refuse};
+use crate::ast::{self, cast, refuse};
 use crate::{bind, inline_views};
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
@@ -195,7 +195,8 @@ impl Editor {
 
     /// A reader of `new` with the name and the key columns that `reader` has in `old`.
     fn carry_over(&mut self, reader: &Reader, old: &View, new: &View) -> Result<Reader> {
-        let names: Vec<_> = reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
+        let names: Vec<_> =
+            reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
         self.reader(new, reader.name.clone(), key_of(new, &names)?, Some(old))
     }
 
@@ -222,13 +223,14 @@ impl Editor {
         old: Option<&View>,
     ) -> Result<Reader> {
         let (catalog, compile) = (self.catalog.clone(), self.compile);
-        let plan = inline_views(view.query.plan.clone(), &catalog)?;
+        let plan = inline_views(&view.query.plan, &catalog)?;
         let mut index_for = |table, columns: &[usize]| self.index_for(table, columns);
         let (flow, notices) = compile(&plan, &key, &catalog, &mut index_for)?;
         self.notices.extend(notices);
         let order = view.query.order.clone();
         let mut same = old.iter().flat_map(|old| &old.readers);
-        let same = same.find(|r| (&r.name, &r.key, &r.order, &r.flow) == (&name, &key, &order, &flow));
+        let same =
+            same.find(|r| (&r.name, &r.key, &r.order, &r.flow) == (&name, &key, &order, &flow));
         let id = same.map_or_else(|| ReaderId(self.fresh_id()), |reader| reader.id);
         Ok(Reader { id, name, key, order, flow })
     }
@@ -266,7 +268,7 @@ fn key_option(options: &[Node]) -> Result<Vec<String>> {
     let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let mut key = Vec::new();
     for option in options {
-        let option: &DefElem = expect!(option, DefElem);
+        let option: &DefElem = cast!(option, DefElem);
         if option.defname != "key" {
             return Err(invalid(format!("unrecognized parameter \"{}\"", option.defname)));
         } else if !key.is_empty() {
