@@ -1,1 +1,29 @@
-//! Shards of tables and indexes on disk.
+//! Shards and indexes on disk, readable at an exact position.
+//!
+//! A worker's [`Store`] is a plain follower of the stream: it applies each entry to the shards
+//! that the placement gives it, and keeps a snapshot of each recent position. [`Shards`] reads any
+//! shard of the cluster, from whichever replica answers. A replica answers only for the shards and
+//! positions that it really holds, whatever the placement says.
+
+mod admission;
+mod client;
+
+pub mod engine;
+mod fetch;
+mod history;
+mod holdings;
+mod keys;
+mod messages;
+mod read;
+mod records;
+mod repair;
+mod routing;
+mod server;
+mod store;
+mod writer;
+
+pub use admission::Priority;
+pub use client::Shards;
+pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
+pub use read::Page;
+pub use store::Store;

@@ -1,0 +1,118 @@
+//! Reads any shard of the cluster at an exact position.
+//!
+//! A few rows that are on this worker are read at once, with no waiting and no task. Everything
+//! else becomes a [`Fetch`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::time::Instant;
+use weir_log::Stream;
+use weir_net::{Endpoint, Host};
+use weir_plan::{Found, Lookup};
+use weir_types::{Position, Result};
+
+use crate::fetch::{Extent, Fetch};
+use crate::messages::{Declined, Keep, Question};
+use crate::routing::Routing;
+use crate::server::Server;
+use crate::{Page, Priority};
+
+/// How often a long scan tells the workers to keep its position.
+const KEEP_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SCANS_TRACKED: usize = 1024;
+
+/// The client side of the cluster's stores. Clones share everything.
+#[derive(Clone)]
+pub struct Shards(Arc<Shared>);
+
+pub struct Shared {
+    pub endpoint: Endpoint,
+    pub stream: Stream,
+    pub local: Arc<Server>,
+    pub routing: Mutex<Routing>,
+    /// Positions being scanned, each with when it was first seen or last kept.
+    scans: Mutex<BTreeMap<Position, Instant>>,
+    shards_asked: Counter,
+    pub remote_requests: Counter,
+    pub hedges: Counter,
+}
+
+impl Shards {
+    pub(crate) fn new(host: &Host, endpoint: Endpoint, stream: Stream, local: Arc<Server>) -> Self {
+        Self(Arc::new(Shared {
+            endpoint,
+            stream,
+            local,
+            routing: Mutex::default(),
+            scans: Mutex::default(),
+            shards_asked: host.metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
+            remote_requests: host.metric("store_remote_requests", "Batches of lookups sent to other workers"),
+            hedges: host.metric("store_hedges", "Batches that were slow, and went to another replica too"),
+        }))
+    }
+
+    /// The whole answer to each lookup, in order, true at exactly `at`.
+    ///
+    /// Fails with `57P03` if no replica of some shard answers, and with `72000` if none has `at`
+    /// any more.
+    pub async fn lookup(&self, at: Position, lookups: Vec<Lookup>, priority: Priority) -> Result<Vec<Found>> {
+        let questions = lookups.into_iter().map(|lookup| (lookup, None)).collect();
+        let pages = self.0.fetch(at, questions, priority, Extent::Whole).await?;
+        Ok(pages.into_iter().map(|page| page.found).collect())
+    }
+
+    /// One page of a lookup's answer. It may be empty although more follow. A position stays
+    /// readable for as long as its pages keep being asked for.
+    pub async fn page(&self, at: Position, lookup: Lookup, resume: Option<Bytes>, priority: Priority) -> Result<Page> {
+        self.0.keep_scanning(at);
+        let mut pages = self.0.fetch(at, vec![(lookup, resume)], priority, Extent::OnePage).await?;
+        Ok(pages.swap_remove(0))
+    }
+}
+
+impl Shared {
+    async fn fetch(&self, at: Position, questions: Vec<Question>, priority: Priority, extent: Extent) -> Result<Vec<Page>> {
+        self.shards_asked.inc_by(questions.len() as u64);
+        let inline = match self.local.history.at(at) {
+            Ok(version) if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) => {
+                self.local.answer_inline(&version, priority, &questions)
+            }
+            _ => Vec::new(),
+        };
+        let is_last = |answer: &Result<Page, Declined>| matches!(answer, Ok(Page { resume: None, .. }));
+        if inline.len() == questions.len() && inline.iter().all(is_last) {
+            return Ok(inline.into_iter().flatten().collect());
+        }
+        // Boxed, so that the common case above has a small future.
+        Box::pin(Fetch::new(self, at, priority, extent, questions).run(inline)).await
+    }
+
+    /// A scan visits the workers one after another, so those that it has yet to reach must be told.
+    fn keep_scanning(&self, at: Position) {
+        let now = Instant::now();
+        {
+            let mut scans = self.scans.lock();
+            if scans.len() >= MAX_SCANS_TRACKED {
+                scans.retain(|_, seen| now - *seen < KEEP_INTERVAL * 4);
+                // Most scans are short, so the oldest are the likeliest to need keeping.
+                while scans.len() >= MAX_SCANS_TRACKED / 2 {
+                    scans.pop_last();
+                }
+            }
+            let seen = scans.entry(at).or_insert(now);
+            if now - *seen < KEEP_INTERVAL {
+                return;
+            }
+            *seen = now;
+        }
+        for member in self.stream.head().state.placement.workers.values().filter(|member| member.up) {
+            let (endpoint, address) = (self.endpoint.clone(), member.address.clone());
+            tokio::spawn(async move { endpoint.call(&address, Keep(at), KEEP_INTERVAL).await });
+        }
+    }
+}

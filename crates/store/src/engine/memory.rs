@@ -1,0 +1,115 @@
+//! An engine for the simulator. It keeps exactly the promise of [`Engine`] and no more: a crash
+//! loses every write since the last flush.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use imbl::OrdMap;
+use parking_lot::Mutex;
+
+use super::{Batch, Engine, EngineError, Snapshot, Visitor, Write};
+
+type Map = OrdMap<Arc<[u8]>, Arc<[u8]>>;
+
+/// A simulated disk. Clones are handles to the same one.
+#[derive(Clone, Default)]
+pub struct MemoryEngine(Arc<Mutex<Disk>>);
+
+#[derive(Default)]
+struct Disk {
+    written: Map,
+    flushed: Map,
+    /// Shared with the snapshots, since damage reaches those already taken.
+    corrupt: Arc<AtomicBool>,
+}
+
+impl MemoryEngine {
+    /// Loses what has not been flushed.
+    pub fn crash(&self) {
+        let mut disk = self.0.lock();
+        disk.written = disk.flushed.clone();
+    }
+
+    /// Another disk that holds what has been flushed to this one, as a backup would.
+    pub fn copy_of_disk(&self) -> Self {
+        let flushed = self.0.lock().flushed.clone();
+        Self(Arc::new(Mutex::new(Disk { written: flushed.clone(), flushed, ..Disk::default() })))
+    }
+
+    /// Makes every read of a row fail its checksum, until the disk is wiped.
+    pub fn corrupt(&self) {
+        self.0.lock().corrupt.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Engine for MemoryEngine {
+    fn write(&self, batch: &Batch) -> Result<(), EngineError> {
+        let map = &mut self.0.lock().written;
+        for write in batch.iter() {
+            match write {
+                Write::Put(key, value) => drop(map.insert(key.into(), value.into())),
+                Write::Delete(key) => drop(map.remove(key)),
+                Write::DeletePrefix(prefix) => {
+                    let doomed: Vec<_> = range(map, prefix, prefix).map(|(k, _)| k.clone()).collect();
+                    doomed.iter().for_each(|key| drop(map.remove(key)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn snapshot(&self) -> Box<dyn Snapshot> {
+        let disk = self.0.lock();
+        Box::new(MemorySnapshot { map: disk.written.clone(), corrupt: disk.corrupt.clone() })
+    }
+
+    fn flush(&self) -> Result<(), EngineError> {
+        let mut disk = self.0.lock();
+        disk.flushed = disk.written.clone();
+        Ok(())
+    }
+
+    fn wipe(&self) -> Result<(), EngineError> {
+        *self.0.lock() = Disk::default();
+        Ok(())
+    }
+}
+
+struct MemorySnapshot {
+    map: Map,
+    corrupt: Arc<AtomicBool>,
+}
+
+impl MemorySnapshot {
+    fn verify(&self, key: &[u8]) -> Result<(), EngineError> {
+        if self.corrupt.load(Ordering::Relaxed) && !key.starts_with(crate::keys::RECORDS) {
+            return Err(EngineError::Corrupt("a simulated checksum mismatch".into()));
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot for MemorySnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
+        self.verify(key)?;
+        Ok(self.map.get(key).map(|value| value.to_vec()))
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        self.verify(prefix)?;
+        let _ = range(&self.map, prefix, from).try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+}
+
+fn range<'a>(
+    map: &'a Map,
+    prefix: &'a [u8],
+    from: &[u8],
+) -> impl Iterator<Item = (&'a Arc<[u8]>, &'a Arc<[u8]>)> {
+    map.range(Arc::<[u8]>::from(from)..).take_while(move |(key, _)| key.starts_with(prefix))
+}

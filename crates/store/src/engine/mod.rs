@@ -1,0 +1,121 @@
+//! The disk under the store: ordered bytes, with atomic batches and snapshots.
+//!
+//! A write is not durable until a flush. Whatever a crash leaves is the result of some prefix of
+//! the batches, which includes every batch written before the last flush began. That is all the
+//! store needs, since the log can repeat the rest.
+
+mod memory;
+mod rocks;
+
+use std::ops::ControlFlow;
+
+pub use memory::MemoryEngine;
+pub use rocks::RocksEngine;
+
+/// Why the disk could not do something.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    /// What was read is not what was written.
+    #[error("the store is corrupt: {0}")]
+    Corrupt(String),
+    /// Anything else.
+    #[error("the store failed: {0}")]
+    Failed(String),
+}
+
+/// An ordered map of bytes that survives a crash up to its last flush.
+pub trait Engine: Send + Sync {
+    /// Applies all of `batch` or none of it.
+    fn write(&self, batch: &Batch) -> Result<(), EngineError>;
+    /// Whether a write might have to wait for the disk.
+    fn is_congested(&self) -> bool;
+    /// What has been written so far, unaffected by anything later.
+    fn snapshot(&self) -> Box<dyn Snapshot>;
+    /// Makes durable what was written before the call.
+    fn flush(&self) -> Result<(), EngineError>;
+    /// Starts again with nothing, leaving any corrupt file behind.
+    fn wipe(&self) -> Result<(), EngineError>;
+}
+
+/// Takes a key and its value, and says whether to go on.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+/// An engine's contents at one moment.
+pub trait Snapshot: Send + Sync {
+    /// The value of one key.
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError>;
+    /// Visits in order the keys that start with `prefix` and are at least `from`, which does too.
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError>;
+}
+
+/// One write of a [`Batch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write<'a> {
+    /// Sets a key's value.
+    Put(&'a [u8], &'a [u8]),
+    /// Removes a key.
+    Delete(&'a [u8]),
+    /// Removes every key that starts so.
+    DeletePrefix(&'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Put,
+    Delete,
+    DeletePrefix,
+}
+
+/// Writes that take effect together, in order.
+#[derive(Debug, Default)]
+pub struct Batch {
+    bytes: Vec<u8>,
+    /// Each write, with the lengths of its key and its value in `bytes`.
+    writes: Vec<(Kind, usize, usize)>,
+}
+
+impl Batch {
+    /// Appends a write.
+    pub fn push(&mut self, write: Write) {
+        let (kind, key, value): (_, _, &[u8]) = match write {
+            Write::Put(key, value) => (Kind::Put, key, value),
+            Write::Delete(key) => (Kind::Delete, key, &[]),
+            Write::DeletePrefix(prefix) => (Kind::DeletePrefix, prefix, &[]),
+        };
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
+        self.writes.push((kind, key.len(), value.len()));
+    }
+
+    /// How many writes there are.
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// The writes, in order.
+    pub fn iter(&self) -> impl Iterator<Item = Write<'_>> {
+        let mut rest = self.bytes.as_slice();
+        self.writes.iter().map(move |&(kind, key_length, value_length)| {
+            let (key, value) = rest[..key_length + value_length].split_at(key_length);
+            rest = &rest[key_length + value_length..];
+            match kind {
+                Kind::Put => Write::Put(key, value),
+                Kind::Delete => Write::Delete(key),
+                Kind::DeletePrefix => Write::DeletePrefix(key),
+            }
+        })
+    }
+}
+
+impl<'a> FromIterator<Write<'a>> for Batch {
+    fn from_iter<I: IntoIterator<Item = Write<'a>>>(writes: I) -> Self {
+        let mut batch = Self::default();
+        writes.into_iter().for_each(|write| batch.push(write));
+        batch
+    }
+}

@@ -1,0 +1,260 @@
+//! The engine of a real node: RocksDB without its write-ahead log, since ours is that log.
+//!
+//! Everything is in one column family, whose memtables reach the disk in order and hold whole
+//! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
+//! because snapshots may still be reading the old one.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+use std::ops::ControlFlow;
+
+use parking_lot::RwLock;
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel,
+    Options, ReadOptions, SliceTransform, SnapshotWithThreadMode, WriteBatch, properties,
+};
+
+use super::{Batch, Engine, EngineError, Snapshot, Visitor, Write};
+use crate::keys;
+
+const MIB: u64 = 1 << 20;
+
+/// One being written, one being flushed, and one so that a slow flush does not stop writes.
+const MEMTABLES: u64 = 3;
+
+/// How often a write to a full disk is tried again.
+const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
+
+/// RocksDB in a directory of its own.
+pub struct RocksEngine {
+    root: PathBuf,
+    options: Options,
+    current: RwLock<Arc<Generation>>,
+}
+
+struct Generation {
+    db: DB,
+    /// Declared after `db`, so that the database is closed first.
+    directory: Directory,
+}
+
+struct Directory {
+    path: PathBuf,
+    number: u64,
+    wiped: AtomicBool,
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        if *self.wiped.get_mut()
+            && let Err(error) = fs::remove_dir_all(&self.path)
+        {
+            tracing::warn!(%error, path = %self.path.display(), "could not remove a wiped store");
+        }
+    }
+}
+
+impl RocksEngine {
+    /// Opens or creates the store in `root`, to use about `memory_bytes` for buffers and caches.
+    /// One too corrupt to open is renamed, since it may be the last copy of something.
+    pub fn open(root: impl Into<PathBuf>, memory_bytes: u64) -> Result<Self, EngineError> {
+        let root = root.into();
+        let options = options(memory_bytes);
+        let number = newest_generation(&root)?;
+        let generation = match Generation::open(&root, number, &options) {
+            Err(EngineError::Corrupt(reason)) => {
+                let aside = root.join(format!("corrupt-{number}"));
+                tracing::error!(reason, aside = %aside.display(), "starting with an empty store");
+                fs::rename(root.join(number.to_string()), aside)?;
+                Generation::open(&root, number + 1, &options)?
+            }
+            other => other?,
+        };
+        Ok(Self { root, options, current: RwLock::new(generation) })
+    }
+
+    fn generation(&self) -> Arc<Generation> {
+        self.current.read().clone()
+    }
+}
+
+impl Generation {
+    fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, EngineError> {
+        let path = root.join(number.to_string());
+        let db = DB::open(options, &path)?;
+        fs::File::open(root)?.sync_all()?;
+        let generation =
+            Arc::new(Self { db, directory: Directory { path, number, wiped: false.into() } });
+        let snapshot = RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
+        Ok(generation)
+    }
+}
+
+/// Also removes older ones, which a crash during a wipe leaves behind.
+fn newest_generation(root: &Path) -> io::Result<u64> {
+    fs::create_dir_all(root)?;
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(root)? {
+        numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    let newest = numbers.pop().unwrap_or(1);
+    numbers.iter().try_for_each(|older| fs::remove_dir_all(root.join(older.to_string())))?;
+    Ok(newest)
+}
+
+fn options(memory_bytes: u64) -> Options {
+    let memtable_bytes = (memory_bytes / 2 / MEMTABLES).clamp(MIB, 64 * MIB);
+    let cache_bytes = memory_bytes.saturating_sub(MEMTABLES * memtable_bytes).max(MIB);
+
+    // Filters and indexes are partitioned and cached, or memory would grow with the data.
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
+    table.set_bloom_filter(10.0, false);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_top_level_index_and_filter(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&table);
+    options.set_prefix_extractor(SliceTransform::create(
+        "weir.first-column",
+        |key| keys::through_first_column(key).unwrap_or(key),
+        Some(|key| keys::through_first_column(key).is_some()),
+    ));
+    options.set_memtable_prefix_bloom_ratio(0.05);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_write_buffer_size(memtable_bytes as usize);
+    options.set_max_write_buffer_number(MEMTABLES as i32);
+    options.set_max_bytes_for_level_base((4 * memtable_bytes).max(32 * MIB));
+    options.set_target_file_size_base(32 * MIB);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_compaction_readahead_size(256 << 10);
+    options.set_bytes_per_sync(MIB);
+    options.set_max_background_jobs(if memory_bytes >= 1024 * MIB { 4 } else { 2 });
+    options.set_max_open_files(512);
+    options.set_max_file_opening_threads(1);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options
+}
+
+impl Engine for RocksEngine {
+    fn write(&self, batch: &Batch) -> Result<(), EngineError> {
+        let mut writes = WriteBatch::with_capacity_bytes(batch.bytes.len() + 8 * batch.len() + 16);
+        for write in batch.iter() {
+            match write {
+                Write::Put(key, value) => writes.put(key, value),
+                Write::Delete(key) => writes.delete(key),
+                Write::DeletePrefix(prefix) => writes.delete_range(prefix, &end_of(prefix)),
+            }
+        }
+        let generation = self.generation();
+        until_there_is_space(|| generation.db.write_without_wal(&writes))
+    }
+
+    fn is_congested(&self) -> bool {
+        let generation = self.generation();
+        let signs = [
+            properties::NUM_IMMUTABLE_MEM_TABLE,
+            properties::ACTUAL_DELAYED_WRITE_RATE,
+            properties::IS_WRITE_STOPPED,
+            properties::BACKGROUND_ERRORS,
+        ];
+        signs.iter().any(|&sign| generation.db.property_int_value(sign) != Ok(Some(0)))
+    }
+
+    fn snapshot(&self) -> Box<dyn Snapshot> {
+        Box::new(RocksSnapshot::new(self.generation(), |generation| generation.db.snapshot()))
+    }
+
+    fn flush(&self) -> Result<(), EngineError> {
+        let generation = self.generation();
+        until_there_is_space(|| generation.db.flush())
+    }
+
+    fn wipe(&self) -> Result<(), EngineError> {
+        let old = self.generation();
+        *self.current.write() = Generation::open(&self.root, old.directory.number + 1, &self.options)?;
+        old.directory.wiped.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+/// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
+/// worker falls behind, and the others take over its work.
+fn until_there_is_space(attempt: impl Fn() -> Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> {
+    loop {
+        match attempt() {
+            Err(error) if error.as_ref().contains("No space left on device") => {
+                tracing::error!(%error, "the disk is full; waiting for space");
+                std::thread::sleep(FULL_DISK_RETRY);
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+type Borrowed<'a> = SnapshotWithThreadMode<'a, DB>;
+
+self_cell::self_cell!(
+    struct RocksSnapshot {
+        owner: Arc<Generation>,
+        #[covariant]
+        dependent: Borrowed,
+    }
+);
+
+impl Snapshot for RocksSnapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
+        Ok(self.borrow_dependent().get(key)?)
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        let mut options = ReadOptions::default();
+        options.set_iterate_upper_bound(end_of(prefix));
+        if keys::through_first_column(prefix).is_none() {
+            // The bloom filters cannot help a scan of a whole shard, and the cache should not.
+            options.set_total_order_seek(true);
+            options.fill_cache(false);
+        }
+        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        rows.seek(from);
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            rows.next();
+        }
+        Ok(rows.status()?)
+    }
+}
+
+/// The least key above all that start with `prefix`.
+fn end_of(prefix: &[u8]) -> Vec<u8> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("no prefix is all ones");
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    end
+}
+
+impl From<rust_rocksdb::Error> for EngineError {
+    fn from(error: rust_rocksdb::Error) -> Self {
+        match error.kind() {
+            ErrorKind::Corruption => Self::Corrupt(error.into_string()),
+            _ => Self::Failed(error.into_string()),
+        }
+    }
+}
+
+impl From<io::Error> for EngineError {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}

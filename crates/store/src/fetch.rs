@@ -1,0 +1,324 @@
+//! Drives one call's lookups to their answers, across replicas and pages.
+//!
+//! Lookups for one worker travel together. One that a replica declines, or is slow with, goes to
+//! the next replica, and the first page to come wins: at one position they are all the same. So a
+//! dead, paused or lagging replica costs a little time and nothing else.
+//!
+//! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
+//! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use weir_cluster::WorkerId;
+use weir_net::Address;
+use weir_plan::{Found, Lookup, Reduce};
+use weir_types::{Error, Position, Result, SqlState};
+
+use crate::client::Shared;
+use crate::messages::{Answers, Ask, Declined, Question, Run};
+use crate::{Page, Priority};
+
+/// How long a call goes on with no page coming. A write is delayed rather than refused.
+const READ_PATIENCE: Duration = Duration::from_secs(3);
+const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The wait before the replicas of a shard are all tried again.
+const BACKOFF: Duration = Duration::from_millis(50);
+
+/// Larger batches are split, so that none is sent again and again as budgets run out.
+const MAX_BATCH: usize = 512;
+
+/// The most memory that the rows of one call may take.
+const MAX_ANSWER_BYTES: usize = 1 << 30;
+
+/// How much of each lookup is wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    OnePage,
+    Whole,
+}
+
+/// One lookup, and the search for its next page.
+struct Item {
+    lookup: Lookup,
+    answer: Page,
+    pages: u32,
+    round: Round,
+}
+
+/// One pass over the replicas of a shard.
+#[derive(Default)]
+struct Round {
+    tried: SmallVec<[WorkerId; 4]>,
+    /// Those of them that have yet to reply.
+    awaited: SmallVec<[WorkerId; 4]>,
+    /// One of them no longer has the position.
+    forgotten: bool,
+    /// One of them may do better next time.
+    hopeful: bool,
+}
+
+/// Stands for the need for one page of one item. It is stale once that page has come.
+#[derive(Clone, Copy)]
+struct Token {
+    item: usize,
+    page: u32,
+}
+
+/// What is to be asked of one worker, a batch at a time.
+struct Lane {
+    address: Address,
+    queue: VecDeque<Token>,
+    busy: bool,
+}
+
+struct Batch {
+    worker: WorkerId,
+    tokens: Vec<Token>,
+    sent: Instant,
+    hedged: bool,
+}
+
+/// `None` means that the worker could not be reached.
+type Reply = BoxFuture<'static, Option<Answers>>;
+
+enum Event {
+    Replied(Batch, Option<Answers>),
+    Slow(Batch, Reply),
+    Rested(Vec<Token>),
+}
+
+pub struct Fetch<'a> {
+    shared: &'a Shared,
+    at: Position,
+    priority: Priority,
+    extent: Extent,
+    items: Vec<Item>,
+    ready: Vec<Token>,
+    lanes: BTreeMap<WorkerId, Lane>,
+    events: FuturesUnordered<BoxFuture<'static, Event>>,
+    unfinished: usize,
+    answer_bytes: usize,
+    last_progress: Instant,
+}
+
+impl<'a> Fetch<'a> {
+    pub fn new(shared: &'a Shared, at: Position, priority: Priority, extent: Extent, questions: Vec<Question>) -> Self {
+        let item = |(lookup, resume)| {
+            let answer = Page { found: Found::default(), resume };
+            Item { lookup, answer, pages: 0, round: Round::default() }
+        };
+        Self {
+            shared,
+            at,
+            priority,
+            extent,
+            ready: (0..questions.len()).map(|item| Token { item, page: 0 }).collect(),
+            unfinished: questions.len(),
+            items: questions.into_iter().map(item).collect(),
+            lanes: BTreeMap::new(),
+            events: FuturesUnordered::new(),
+            answer_bytes: 0,
+            last_progress: Instant::now(),
+        }
+    }
+
+    /// `inline` holds the answers that the first few questions have had already.
+    pub async fn run(mut self, inline: Vec<Result<Page, Declined>>) -> Result<Vec<Page>> {
+        for (item, answer) in inline.into_iter().enumerate() {
+            answer.map_or(Ok(()), |page| self.accept(item, page))?;
+        }
+        let patience = if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
+        while self.unfinished > 0 {
+            self.route()?;
+            self.send();
+            let event = timeout_at(self.last_progress + patience, self.events.next()).await;
+            match event.map_err(|_| unavailable())?.expect("a live token leads to an event") {
+                Event::Rested(tokens) => self.ready.extend(tokens),
+                Event::Replied(batch, answers) => self.receive(batch, answers)?,
+                Event::Slow(batch, reply) => {
+                    self.shared.hedges.inc();
+                    self.ready.extend(&batch.tokens);
+                    self.avoid(batch.worker);
+                    self.lane(batch.worker).busy = false;
+                    let batch = Batch { hedged: true, ..batch };
+                    self.events.push(reply.map(|answers| Event::Replied(batch, answers)).boxed());
+                }
+            }
+        }
+        Ok(self.items.into_iter().map(|item| item.answer).collect())
+    }
+
+    /// Queues each ready token for a replica, or rests it if all have been tried.
+    fn route(&mut self) -> Result<()> {
+        if self.ready.is_empty() {
+            return Ok(());
+        }
+        let head = self.shared.stream.head();
+        let placement = &head.state.placement;
+        let me = placement.worker_at(self.shared.endpoint.address());
+        let mut routing = self.shared.routing.lock();
+        let mut resting = Vec::new();
+        for token in self.ready.drain(..) {
+            let Item { lookup, pages, round, .. } = &mut self.items[token.item];
+            if *pages != token.page {
+                continue;
+            }
+            let shard = lookup.target.shard(placement.shard_count());
+            let has_batch = |worker| self.lanes.get(&worker).is_some_and(|lane| !lane.queue.is_empty());
+            if let Some(worker) = routing.choose(placement, me, shard, &round.tried, has_batch) {
+                let new = || Lane { address: placement.address(worker).clone(), queue: VecDeque::new(), busy: false };
+                self.lanes.entry(worker).or_insert_with(new).queue.push_back(token);
+            } else if round.forgotten && !round.hopeful && !round.awaited.iter().any(|&w| placement.is_up(w)) {
+                return Err(too_old(self.at));
+            } else {
+                let awaited = std::mem::take(&mut round.awaited);
+                *round = Round { tried: awaited.clone(), awaited, ..Round::default() };
+                resting.push(token);
+            }
+        }
+        if !resting.is_empty() {
+            self.events.push(sleep(BACKOFF).map(|()| Event::Rested(resting)).boxed());
+        }
+        Ok(())
+    }
+
+    /// Gives a batch to each worker that has none and is wanted.
+    fn send(&mut self) {
+        for (&worker, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.busy) {
+            let queued = std::iter::from_fn(|| lane.queue.pop_front());
+            let live = queued.filter(|token| self.items[token.item].pages == token.page);
+            let tokens: Vec<Token> = live.take(MAX_BATCH).collect();
+            if tokens.is_empty() {
+                continue;
+            }
+            lane.busy = true;
+            let question = |token: &Token| {
+                let item = &mut self.items[token.item];
+                item.round.tried.push(worker);
+                item.round.awaited.push(worker);
+                (item.lookup.clone(), item.answer.resume.clone())
+            };
+            let questions = tokens.iter().map(question).collect();
+            let mut reply = ask(self.shared, &lane.address, self.at, self.priority, questions);
+            let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
+            let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
+            self.events.push(Box::pin(async move {
+                match timeout(delay, &mut reply).await {
+                    Ok(answers) => Event::Replied(batch, answers),
+                    Err(_) => Event::Slow(batch, reply),
+                }
+            }));
+        }
+    }
+
+    fn receive(&mut self, batch: Batch, answers: Option<Answers>) -> Result<()> {
+        let Batch { worker, tokens, sent, hedged } = batch;
+        if !hedged {
+            self.lane(worker).busy = false;
+        }
+        let (answers, for_all) = match answers {
+            Some(Ok(answers)) => {
+                self.shared.routing.lock().answered(self.priority, sent.elapsed());
+                (answers, None)
+            }
+            Some(Err(declined)) => (Vec::new(), Some(declined)),
+            // One that is still called up may only have lost its connection.
+            None if self.shared.stream.head().state.placement.is_up(worker) => (Vec::new(), Some(Declined::Behind)),
+            None => (Vec::new(), Some(Declined::NotHeld)),
+        };
+        if matches!(for_all, Some(Declined::Behind | Declined::Overloaded)) {
+            self.avoid(worker);
+        }
+        let mut answers = answers.into_iter();
+        for token in tokens {
+            let answer = answers.next().or(for_all.map(Err));
+            let Item { pages, round, .. } = &mut self.items[token.item];
+            if *pages != token.page {
+                continue;
+            }
+            round.awaited.retain(|other| *other != worker);
+            match answer {
+                Some(Ok(page)) => {
+                    self.accept(token.item, page)?;
+                    continue;
+                }
+                // The budget ran out before its turn.
+                None => round.tried.retain(|other| *other != worker),
+                Some(Err(Declined::NoSuchIndex(index))) => {
+                    let message = format!("index {index} does not exist at position {}", self.at);
+                    return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+                }
+                Some(Err(Declined::Forgotten)) => round.forgotten = true,
+                Some(Err(Declined::Behind | Declined::Overloaded)) => round.hopeful = true,
+                Some(Err(Declined::NotHeld | Declined::Unreadable)) => {}
+            }
+            if !hedged {
+                self.ready.push(token);
+            }
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, number: usize, page: Page) -> Result<()> {
+        let item = &mut self.items[number];
+        if !matches!(item.lookup.selection.reduce, Reduce::First { .. }) {
+            self.answer_bytes += page.found.rows.iter().map(|row| row.heap_size()).sum::<usize>();
+        }
+        if self.answer_bytes > MAX_ANSWER_BYTES {
+            let message = format!("a lookup found more than {} MiB of rows", MAX_ANSWER_BYTES >> 20);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        match item.pages {
+            0 => item.answer.found = page.found,
+            _ => item.lookup.selection.merge(&mut item.answer.found, page.found),
+        }
+        item.answer.resume = page.resume;
+        item.pages += 1;
+        item.round = Round::default();
+        if self.extent == Extent::Whole && item.answer.resume.is_some() {
+            self.ready.push(Token { item: number, page: item.pages });
+        } else {
+            self.unfinished -= 1;
+        }
+        self.last_progress = Instant::now();
+        Ok(())
+    }
+
+    /// Sends elsewhere what was queued for `worker`, and other calls' lookups too for a while.
+    fn avoid(&mut self, worker: WorkerId) {
+        self.shared.routing.lock().suspect(worker);
+        let queued = std::mem::take(&mut self.lane(worker).queue);
+        self.ready.extend(queued);
+    }
+
+    fn lane(&mut self, worker: WorkerId) -> &mut Lane {
+        self.lanes.get_mut(&worker).expect("a worker that was asked has a lane")
+    }
+}
+
+fn ask(shared: &Shared, address: &Address, at: Position, priority: Priority, questions: Vec<Question>) -> Reply {
+    if address == shared.endpoint.address() {
+        return shared.local.clone().answer(at, priority, questions).map(Some).boxed();
+    }
+    shared.remote_requests.inc();
+    let (endpoint, address) = (shared.endpoint.clone(), address.clone());
+    let ask = Ask { at, priority, runs: Run::pack(questions) };
+    async move { endpoint.call(&address, ask, WRITE_PATIENCE).await.ok() }.boxed()
+}
+
+fn unavailable() -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "no replica of a shard is answering")
+        .with_hint("The cluster is recovering or overloaded. Try again.")
+}
+
+fn too_old(at: Position) -> Error {
+    Error::new(SqlState::SNAPSHOT_TOO_OLD, "snapshot too old")
+        .with_detail(format!("No replica of a shard has position {at} any more."))
+}

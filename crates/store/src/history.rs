@@ -1,0 +1,152 @@
+//! The store at each recent position.
+//!
+//! A version is made only when an entry touches this worker, and stands for every position up to
+//! the next one. Each knows which shards were whole in it, so a reader cannot be given a shard from
+//! before it arrived, and can still be given one that has since moved away.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use weir_plan::Target;
+use weir_types::{Position, ShardId};
+
+use crate::engine::Snapshot;
+use crate::keys::Schema;
+
+/// How long a position can be read after a later one has replaced it, or after it was last kept.
+const RETENTION: Duration = Duration::from_secs(30);
+
+const MAX_VERSIONS: usize = 1 << 16;
+
+/// The most positions that long scans can keep at once.
+const MAX_KEPT: usize = 256;
+
+/// The store over a stretch of positions.
+pub struct Version {
+    pub rows: Box<dyn Snapshot>,
+    pub schema: Arc<Schema>,
+    pub shard_count: u16,
+    /// The shards that are whole, in order.
+    pub shards: Arc<[ShardId]>,
+}
+
+impl Version {
+    pub fn holds(&self, shard: ShardId) -> bool {
+        self.shards.binary_search(&shard).is_ok()
+    }
+
+    pub fn holds_target(&self, target: &Target) -> bool {
+        self.holds(target.shard(self.shard_count))
+    }
+}
+
+/// Why there is no version for a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absent {
+    Behind,
+    Forgotten,
+}
+
+struct Span {
+    from: Position,
+    made: Instant,
+    version: Arc<Version>,
+}
+
+#[derive(Default)]
+struct Versions {
+    recent: VecDeque<Span>,
+    /// Where the last span ends.
+    applied: Position,
+    /// Positions in long use, each with when it was last kept.
+    kept: BTreeMap<Position, (Arc<Version>, Instant)>,
+}
+
+impl Versions {
+    fn at(&self, position: Position) -> Result<&Arc<Version>, Absent> {
+        if position > self.applied {
+            return Err(Absent::Behind);
+        }
+        match self.recent.partition_point(|span| span.from <= position) {
+            0 => self.kept.get(&position).map(|(version, _)| version).ok_or(Absent::Forgotten),
+            after => Ok(&self.recent[after - 1].version),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    versions: RwLock<Versions>,
+    advanced: watch::Sender<Position>,
+}
+
+impl History {
+    pub fn at(&self, position: Position) -> Result<Arc<Version>, Absent> {
+        self.versions.read().at(position).cloned()
+    }
+
+    /// Like [`at`](Self::at), but gives the follower a while to get there.
+    pub async fn wait_for(&self, position: Position, patience: Duration) -> Result<Arc<Version>, Absent> {
+        if self.versions.read().applied < position {
+            let mut advanced = self.advanced.subscribe();
+            let arrival = advanced.wait_for(|applied| *applied >= position);
+            let _ = tokio::time::timeout(patience, arrival).await;
+        }
+        self.at(position)
+    }
+
+    /// Makes `version` the store from `position` on.
+    pub fn publish(&self, position: Position, version: Version) {
+        let span = Span { from: position, made: Instant::now(), version: Arc::new(version) };
+        let mut versions = self.versions.write();
+        versions.recent.push_back(span);
+        versions.applied = position;
+        let oldest = (versions.recent.len() > MAX_VERSIONS).then(|| versions.recent.pop_front());
+        drop(versions);
+        drop(oldest);
+        self.advanced.send_replace(position);
+    }
+
+    /// Extends the last version to `position`.
+    pub fn extend(&self, position: Position) {
+        self.versions.write().applied = position;
+        self.advanced.send_replace(position);
+    }
+
+    /// Keeps a position readable for another [`RETENTION`], if there is room.
+    pub fn keep(&self, position: Position) {
+        let mut versions = self.versions.write();
+        let has_room = versions.kept.len() < MAX_KEPT || versions.kept.contains_key(&position);
+        if let Some(version) = versions.at(position).ok().filter(|_| has_room).cloned() {
+            versions.kept.insert(position, (version, Instant::now()));
+        }
+    }
+
+    /// Lets go of the versions whose time is up.
+    pub fn expire(&self) {
+        let now = Instant::now();
+        let mut versions = self.versions.write();
+        let old = versions.recent.partition_point(|span| span.made + RETENTION <= now);
+        let expired: Vec<Span> = versions.recent.drain(..old.saturating_sub(1)).collect();
+        versions.kept.retain(|_, (_, kept)| *kept + RETENTION > now);
+        // Releasing a snapshot takes the engine's lock, which readers should not wait behind.
+        drop(versions);
+        drop(expired);
+    }
+
+    /// Lets go of every version but the last.
+    pub fn forget(&self) {
+        let mut versions = self.versions.write();
+        let old = versions.recent.len().saturating_sub(1);
+        versions.recent.drain(..old);
+        versions.kept.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.versions.read().recent.len()
+    }
+}

@@ -1,0 +1,68 @@
+//! Which shards are on this disk, and how completely.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_types::ShardId;
+
+/// How much of a shard is here. Either way, the stream is applied to all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// Every row.
+    Whole,
+    /// Every row below this key, and above it those written since the copy began.
+    Copying(Bytes),
+}
+
+/// The shards that are here, and those of them that a power loss would leave whole.
+#[derive(Debug, Default)]
+pub struct Holdings {
+    shards: BTreeMap<ShardId, Holding>,
+    saved: BTreeSet<ShardId>,
+    /// Those that were whole when the flush in progress began, and have been ever since.
+    saving: BTreeSet<ShardId>,
+}
+
+impl Holdings {
+    /// What was found on the disk, and so is durable.
+    pub fn recovered(shards: BTreeMap<ShardId, Holding>) -> Self {
+        let mut holdings = Self { shards, ..Self::default() };
+        holdings.saved = holdings.whole().collect();
+        holdings
+    }
+
+    pub fn all(&self) -> &BTreeMap<ShardId, Holding> {
+        &self.shards
+    }
+
+    pub fn whole(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().filter(|(_, holding)| **holding == Holding::Whole).map(|(&shard, _)| shard)
+    }
+
+    pub fn saved(&self) -> impl Iterator<Item = ShardId> {
+        self.saved.iter().copied()
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        self.whole().any(|shard| !self.saved.contains(&shard))
+    }
+
+    pub fn set(&mut self, shard: ShardId, holding: Holding) {
+        self.shards.insert(shard, holding);
+    }
+
+    pub fn remove(&mut self, shard: ShardId) {
+        self.shards.remove(&shard);
+        self.saved.remove(&shard);
+        self.saving.remove(&shard);
+    }
+
+    pub fn begin_flush(&mut self) {
+        self.saving = self.whole().collect();
+    }
+
+    pub fn finish_flush(&mut self) {
+        self.saved = std::mem::take(&mut self.saving);
+    }
+}

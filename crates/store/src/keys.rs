@@ -1,0 +1,115 @@
+//! Where each row lives in the engine.
+//!
+//! A row's key is `index, shard, length of the first column, columns`. The columns are the index's
+//! own, then those of the primary key that it lacks, so that every row has a key to itself. The
+//! length lets a bloom filter find the end of the first column without knowing any type. Index 0
+//! is no index, and holds the store's records about itself.
+
+use std::sync::Arc;
+
+use weir_plan::{Catalog, Table};
+use weir_types::{HashMap, IndexId, Key, PackedRow, ShardId, TableId, Value};
+
+/// The start of every key that is not a row's.
+pub const RECORDS: &[u8] = &[0; 4];
+
+/// The bytes of an index and a shard.
+const HEADER: usize = 6;
+
+/// The start of every key of an index.
+pub fn index_prefix(index: IndexId) -> [u8; 4] {
+    index.0.to_be_bytes()
+}
+
+/// The start of every key in one shard of an index.
+pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
+    let ([a, b, c, d], [e, f]) = (index_prefix(index), shard.0.to_be_bytes());
+    [a, b, c, d, e, f]
+}
+
+/// The start of every key of an index whose leading columns are `key`.
+pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
+    let first = key.columns().next().map_or(0, <[u8]>::len);
+    [&shard_prefix(index, shard)[..], &[first.min(255) as u8], key.as_bytes()].concat()
+}
+
+/// The index of a row's key.
+pub fn index_of(key: &[u8]) -> IndexId {
+    IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key starts with its index")))
+}
+
+/// As much of `key` as bloom filters go by, if it is that long.
+pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
+    key.get(..HEADER + 1 + usize::from(*key.get(HEADER)?))
+}
+
+/// How one index is stored.
+#[derive(Clone)]
+pub struct Layout {
+    pub index: IndexId,
+    pub table: Arc<Table>,
+    /// The columns of its keys.
+    pub columns: Vec<usize>,
+}
+
+impl Layout {
+    /// The shard that this index keeps `row` in. Only one column is decoded.
+    pub fn shard(&self, row: &PackedRow, shard_count: u16) -> ShardId {
+        row.key_or(&self.columns[..1], |column| self.missing(column)).shard(shard_count)
+    }
+
+    /// The key that this index keeps `row` under.
+    pub fn key(&self, shard: ShardId, row: &PackedRow) -> Vec<u8> {
+        key_prefix(self.index, shard, &row.key_or(&self.columns, |column| self.missing(column)))
+    }
+
+    /// Decodes a stored row into `values`, with every column that the table now has.
+    pub fn unpack(&self, stored: &[u8], values: &mut Vec<Value>) {
+        values.clear();
+        values.extend(PackedRow::values_of(stored));
+        let added = values.len()..self.table.columns.len();
+        values.extend(added.map(|column| self.missing(column)));
+    }
+
+    fn missing(&self, column: usize) -> Value {
+        self.table.columns[column].missing.clone()
+    }
+}
+
+/// The layout of every index in one version of the catalog.
+#[derive(Default)]
+pub struct Schema {
+    by_index: HashMap<IndexId, Layout>,
+    by_table: HashMap<TableId, Vec<Layout>>,
+    ids: Vec<IndexId>,
+}
+
+impl Schema {
+    pub fn of(catalog: &Catalog) -> Self {
+        let mut schema = Self::default();
+        for index in catalog.indexes() {
+            let table = catalog.table(index.table).expect("an index has a table").clone();
+            let mut columns = index.columns.clone();
+            let primary = &catalog.primary_key(&table).columns;
+            columns.extend(primary.iter().filter(|column| !index.columns.contains(column)));
+            let layout = Layout { index: index.id, table, columns };
+            schema.by_table.entry(index.table).or_default().push(layout.clone());
+            schema.by_index.insert(index.id, layout);
+            schema.ids.push(index.id);
+        }
+        schema
+    }
+
+    pub fn index(&self, index: IndexId) -> Option<&Layout> {
+        self.by_index.get(&index)
+    }
+
+    pub fn indexes_of(&self, table: TableId) -> &[Layout] {
+        self.by_table.get(&table).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every index, in the order of their keys.
+    pub fn ids(&self) -> &[IndexId] {
+        &self.ids
+    }
+}

@@ -1,0 +1,109 @@
+//! What stores ask of each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_cluster::Progress;
+use weir_net::Request;
+use weir_plan::{Lookup, Selection, Target};
+use weir_types::{IndexId, Position, ShardId};
+
+use crate::Priority;
+use crate::read::{Page, RawPage};
+
+/// A lookup, and where in it to resume.
+pub type Question = (Lookup, Option<Bytes>);
+
+/// Asks for a page of each of some lookups. The reply answers as many of them as one budget
+/// allows, and at least the first.
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    pub at: Position,
+    pub priority: Priority,
+    pub runs: Vec<Run>,
+}
+
+/// Consecutive questions that share an index and a selection, which are then sent once.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    index: IndexId,
+    selection: Arc<Selection>,
+    targets: Vec<(Target, Option<Bytes>)>,
+}
+
+impl Run {
+    pub fn pack(questions: Vec<Question>) -> Vec<Run> {
+        let mut runs: Vec<Run> = Vec::new();
+        for (Lookup { index, target, selection }, resume) in questions {
+            match runs.last_mut() {
+                Some(run) if run.index == index && run.selection == selection => {
+                    run.targets.push((target, resume));
+                }
+                _ => runs.push(Run { index, selection, targets: vec![(target, resume)] }),
+            }
+        }
+        runs
+    }
+
+    pub fn unpack(self) -> impl Iterator<Item = Question> {
+        let Run { index, selection, targets } = self;
+        let question = move |(target, resume)| (Lookup { index, target, selection: selection.clone() }, resume);
+        targets.into_iter().map(question)
+    }
+}
+
+/// Why a replica gave no page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Declined {
+    /// It has not reached the position.
+    Behind,
+    /// It no longer has the position.
+    Forgotten,
+    /// It did not hold the shard at the position.
+    NotHeld,
+    /// Its queue is full.
+    Overloaded,
+    /// Its disk failed the read.
+    Unreadable,
+    /// No replica will do better: there is no such index at the position.
+    NoSuchIndex(IndexId),
+}
+
+pub type Answers = Result<Vec<Result<Page, Declined>>, Declined>;
+
+impl Request for Ask {
+    const METHOD: &'static str = "store.ask";
+    type Reply = Answers;
+}
+
+/// Asks for the next page of a shard that is being copied.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyPage {
+    pub at: Position,
+    pub shard: ShardId,
+    pub from: Bytes,
+}
+
+impl Request for CopyPage {
+    const METHOD: &'static str = "store.copy";
+    type Reply = Result<RawPage, Declined>;
+}
+
+/// Says that a long scan is still reading at this position.
+#[derive(Serialize, Deserialize)]
+pub struct Keep(pub Position);
+
+impl Request for Keep {
+    const METHOD: &'static str = "store.keep";
+    type Reply = ();
+}
+
+/// Asks what a store holds.
+#[derive(Serialize, Deserialize)]
+pub struct Inventory;
+
+impl Request for Inventory {
+    const METHOD: &'static str = "store.inventory";
+    type Reply = Progress;
+}

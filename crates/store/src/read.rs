@@ -1,0 +1,150 @@
+//! Reads one page of one shard from a [`Version`].
+//!
+//! A page ends when its budget does, however few rows matched, so no read runs for long. Its
+//! cursor is the engine's key of the next row, which means the same on every replica.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_plan::{Found, Lookup, Target};
+use weir_types::{IndexId, ShardId};
+
+use crate::engine::EngineError;
+use crate::history::Version;
+use crate::keys;
+
+/// Finding where to start costs about as much as stepping over this many rows.
+const SEEK_ROWS: usize = 16;
+
+/// Part of the answer to a lookup.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    /// What the selection made of the rows of this page.
+    pub found: Found,
+    /// Where the next page starts, if there may be one. It is good on any replica, and at any
+    /// later position.
+    pub resume: Option<Bytes>,
+}
+
+/// Keys and rows as they are stored, for a new replica.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RawPage {
+    pub rows: Vec<(Bytes, Bytes)>,
+    pub resume: Option<Bytes>,
+}
+
+/// How much more a request may read.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    rows: usize,
+    /// Counts only the rows that the answer keeps.
+    bytes: usize,
+    /// How many rows have been read.
+    pub scanned: u64,
+}
+
+impl Budget {
+    pub const fn new(rows: usize, bytes: usize) -> Self {
+        Self { rows, bytes, scanned: 0 }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
+
+    /// Whether there is enough to start on this many lookups.
+    pub fn covers(&self, lookups: usize) -> bool {
+        lookups * SEEK_ROWS <= self.rows
+    }
+
+    fn charge_row(&mut self, kept_bytes: usize) {
+        self.scanned += 1;
+        self.rows = self.rows.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(kept_bytes);
+    }
+
+    fn charge_seek(&mut self) {
+        self.rows = self.rows.saturating_sub(SEEK_ROWS);
+    }
+}
+
+/// Why a version has no page for a lookup.
+#[derive(Debug)]
+pub enum ReadError {
+    NotHeld,
+    NoSuchIndex(IndexId),
+    Engine(EngineError),
+}
+
+impl From<EngineError> for ReadError {
+    fn from(error: EngineError) -> Self {
+        Self::Engine(error)
+    }
+}
+
+impl Version {
+    pub fn page(&self, lookup: &Lookup, resume: Option<&[u8]>, budget: &mut Budget) -> Result<Page, ReadError> {
+        let shard = lookup.target.shard(self.shard_count);
+        if !self.holds(shard) {
+            return Err(ReadError::NotHeld);
+        }
+        let layout = self.schema.index(lookup.index).ok_or(ReadError::NoSuchIndex(lookup.index))?;
+        let (prefix, is_whole_key) = match &lookup.target {
+            Target::Shard(_) => (keys::shard_prefix(lookup.index, shard).to_vec(), false),
+            Target::Key(key) => {
+                let is_whole = key.columns().count() == layout.columns.len();
+                (keys::key_prefix(lookup.index, shard, key), is_whole)
+            }
+        };
+
+        let mut collector = lookup.selection.collector();
+        let mut values = Vec::with_capacity(layout.table.columns.len());
+        let mut next = None;
+        let mut visit = |key: &[u8], row: &[u8]| {
+            if budget.is_spent() {
+                next = Some(Bytes::copy_from_slice(key));
+                return ControlFlow::Break(());
+            }
+            let held = collector.held();
+            layout.unpack(row, &mut values);
+            collector.push(&values);
+            budget.charge_row(if collector.held() > held { row.len() } else { 0 });
+            ControlFlow::Continue(())
+        };
+        if !is_whole_key {
+            self.rows.scan(&prefix, resume.unwrap_or(&prefix), &mut visit)?;
+        } else if let Some(row) = self.rows.get(&prefix)? {
+            let _ = visit(&prefix, &row);
+        }
+        budget.charge_seek();
+        Ok(Page { found: collector.finish(), resume: next })
+    }
+
+    /// The rows of every index of a shard, from the key `from` on.
+    pub fn raw_page(&self, shard: ShardId, from: &[u8], budget: &mut Budget) -> Result<RawPage, ReadError> {
+        if !self.holds(shard) {
+            return Err(ReadError::NotHeld);
+        }
+        let mut page = RawPage::default();
+        for &index in self.schema.ids() {
+            let prefix = &keys::shard_prefix(index, shard)[..];
+            if from > prefix && !from.starts_with(prefix) {
+                continue;
+            }
+            self.rows.scan(prefix, from.max(prefix), &mut |key, row| {
+                if budget.is_spent() {
+                    page.resume = Some(Bytes::copy_from_slice(key));
+                    return ControlFlow::Break(());
+                }
+                budget.charge_row(key.len() + row.len());
+                page.rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(row)));
+                ControlFlow::Continue(())
+            })?;
+            if page.resume.is_some() {
+                break;
+            }
+        }
+        Ok(page)
+    }
+}

@@ -1,0 +1,107 @@
+//! What the store records about itself, in the same batches as the rows, so that the rows, their
+//! position and the cluster's state there become durable together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_cluster::ClusterState;
+use weir_types::{Position, ShardId};
+
+use crate::engine::{Batch, EngineError, Snapshot, Write};
+use crate::holdings::Holding;
+use crate::keys;
+
+/// Changes whenever the encoding of keys, rows or records does.
+const FORMAT: u32 = 1;
+
+/// The catalog and the placement are recorded apart from the rest of the state: they are large,
+/// and the rest changes with every page of a backfill.
+#[derive(Clone, Copy)]
+enum Record {
+    Format,
+    Position,
+    Holdings,
+    Catalog,
+    Placement,
+    OtherState,
+}
+
+impl Record {
+    fn key(self) -> Vec<u8> {
+        [keys::RECORDS, &[self as u8]].concat()
+    }
+
+    fn write(self, value: &impl Serialize, batch: &mut Batch) {
+        batch.push(Write::Put(&self.key(), &postcard::to_stdvec(value).expect("records serialize")));
+    }
+
+    fn read<T: DeserializeOwned>(self, snapshot: &dyn Snapshot) -> Result<T, EngineError> {
+        postcard::from_bytes(&snapshot.get(&self.key())?.unwrap_or_default())
+            .map_err(|error| EngineError::Corrupt(format!("a record is unreadable: {error}")))
+    }
+}
+
+/// The records as they were last written.
+#[derive(Clone, Default)]
+pub struct Records {
+    pub position: Position,
+    pub state: Arc<ClusterState>,
+    pub holdings: BTreeMap<ShardId, Holding>,
+}
+
+impl Records {
+    /// `None` for an empty engine.
+    pub fn read(snapshot: &dyn Snapshot) -> Result<Option<Self>, EngineError> {
+        if snapshot.get(&Record::Format.key())?.is_none() {
+            return Ok(None);
+        }
+        let format: u32 = Record::Format.read(snapshot)?;
+        if format != FORMAT {
+            let message = format!("it has format {format}, and this program knows only {FORMAT}");
+            return Err(EngineError::Failed(message));
+        }
+        let mut state: ClusterState = Record::OtherState.read(snapshot)?;
+        state.catalog = Record::Catalog.read(snapshot)?;
+        state.placement = Record::Placement.read(snapshot)?;
+        Ok(Some(Self {
+            position: Record::Position.read(snapshot)?,
+            state: Arc::new(state),
+            holdings: Record::Holdings.read(snapshot)?,
+        }))
+    }
+
+    /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.
+    pub fn update(
+        written: &mut Option<Self>,
+        position: Position,
+        state: &Arc<ClusterState>,
+        holdings: &BTreeMap<ShardId, Holding>,
+        batch: &mut Batch,
+    ) {
+        let first = written.is_none();
+        let old = written.get_or_insert_default();
+        if first {
+            Record::Format.write(&FORMAT, batch);
+        }
+        Record::Position.write(&position, batch);
+        old.position = position;
+        if first || old.holdings != *holdings {
+            Record::Holdings.write(holdings, batch);
+            old.holdings.clone_from(holdings);
+        }
+        if first || !Arc::ptr_eq(&old.state, state) {
+            if first || old.state.catalog.version() != state.catalog.version() {
+                Record::Catalog.write(&state.catalog, batch);
+            }
+            if first || old.state.placement.version != state.placement.version {
+                Record::Placement.write(&state.placement, batch);
+            }
+            let mut other = ClusterState::clone(state);
+            (other.catalog, other.placement) = Default::default();
+            Record::OtherState.write(&other, batch);
+            old.state = state.clone();
+        }
+    }
+}

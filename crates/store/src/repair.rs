@@ -1,0 +1,89 @@
+//! Brings shards to this worker from its peers, while writes go on.
+//!
+//! A shard that is being copied follows the stream like any other, and each page of its older rows
+//! is read at the position that this worker has reached. So nothing is spooled, no snapshot is
+//! held for long, any replica can give the next page, and a restart resumes where it was.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+use weir_net::Address;
+use weir_types::ShardId;
+
+use crate::holdings::Holding;
+use crate::messages::{CopyPage, Inventory};
+use crate::store::Replica;
+use crate::writer::Condition;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Enough to overlap one shard's round trips with another's writes.
+const CONCURRENT_COPIES: usize = 2;
+
+/// Runs for the life of the node.
+pub async fn run(replica: Arc<Replica>) {
+    loop {
+        let copying: Vec<ShardId> = {
+            let writer = replica.writer.lock().await;
+            let all = writer.holdings().all().iter();
+            let partial = all.filter(|(_, holding)| **holding != Holding::Whole);
+            partial.map(|(&shard, _)| shard).collect()
+        };
+        stream::iter(copying).for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard)).await;
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Copies until the shard is whole or no longer wanted, or until no peer gives the next page.
+async fn copy(replica: &Replica, shard: ShardId) {
+    for peer in peers(replica, shard) {
+        loop {
+            let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
+            let reply = replica.endpoint.call(&peer, CopyPage { at, shard, from }, CALL_TIMEOUT).await;
+            let page = reply.ok().and_then(Result::ok);
+            let rows = page.as_ref().map(|page| page.rows.len() as u64);
+            replica.write(move |writer| writer.finish_page(shard, page)).await;
+            let Some(rows) = rows else { break };
+            replica.rows_copied.inc_by(rows);
+        }
+    }
+}
+
+/// Empties a disk that is stale or damaged, once every shard on it is safe on a peer. Until then
+/// it may be the last copy of something, and is left alone.
+pub async fn replace_unsound_disk(replica: &Replica) {
+    let (shards, position): (Vec<ShardId>, _) = {
+        let writer = replica.writer.lock().await;
+        if writer.condition() == Condition::Sound {
+            return;
+        }
+        (writer.holdings().whole().collect(), writer.progress().applied)
+    };
+    // An unsound store vouches for nothing, so two of them cannot each rely on the other. Nor can
+    // one that is behind this worker, since the log may have left it behind as well.
+    let vouches = async |peer: Address, shard| {
+        let progress = replica.endpoint.call(&peer, Inventory, CALL_TIMEOUT).await;
+        progress.is_ok_and(|progress| progress.applied >= position && progress.saved.contains(&shard))
+    };
+    let is_safe = async |shard| {
+        join_all(peers(replica, shard).into_iter().map(|peer| vouches(peer, shard))).await.contains(&true)
+    };
+    if !join_all(shards.into_iter().map(is_safe)).await.contains(&false) {
+        tracing::warn!("emptying the store, to copy its shards from peers");
+        replica.write(|writer| writer.start_over()).await;
+    }
+}
+
+/// The other replicas of a shard, the likeliest to have it first.
+fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
+    let head = replica.stream.head();
+    let placement = &head.state.placement;
+    let mut replicas = placement.replicas(shard).to_vec();
+    replicas.sort_by_cached_key(|r| (!(r.serving && placement.is_up(r.worker)), replica.host.random()));
+    let addresses = replicas.iter().map(|r| placement.address(r.worker).clone());
+    addresses.filter(|address| address != replica.endpoint.address()).collect()
+}

@@ -1,0 +1,82 @@
+//! Chooses the replica to ask, and how long to wait before asking another as well.
+//!
+//! Every replica gives the same answer, so these are only guesses about speed. The placement takes
+//! over a second to call a worker down; a worker that has just been slow is avoided at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_cluster::{Placement, WorkerId};
+use weir_types::ShardId;
+
+use crate::Priority;
+
+/// How long a worker that was slow or failed is asked last.
+const SUSPICION: Duration = Duration::from_secs(1);
+
+/// A request is hedged once it has taken this many times as long as is usual.
+const HEDGE_FACTOR: u32 = 4;
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// What this worker has learned of its peers.
+#[derive(Default)]
+pub struct Routing {
+    suspected_until: BTreeMap<WorkerId, Instant>,
+    /// A moving average of how long requests of each priority take.
+    usual: [Duration; Priority::COUNT],
+    /// Rotates the choice among equally good replicas.
+    choices: usize,
+}
+
+impl Routing {
+    /// The best replica of `shard` that is not among `tried`. Joining a request that is being sent
+    /// anyway saves a message.
+    pub fn choose(
+        &mut self,
+        placement: &Placement,
+        me: Option<WorkerId>,
+        shard: ShardId,
+        tried: &[WorkerId],
+        is_being_asked: impl Fn(WorkerId) -> bool,
+    ) -> Option<WorkerId> {
+        let now = Instant::now();
+        self.suspected_until.retain(|_, until| *until > now);
+        self.choices = self.choices.wrapping_add(1);
+        let zone = |worker| &placement.workers[&worker].zone;
+        let replicas = placement.replicas(shard);
+        let rotated = replicas.iter().cycle().skip(self.choices % replicas.len().max(1));
+        let untried = rotated.take(replicas.len()).filter(|r| !tried.contains(&r.worker));
+        let best = untried.min_by_key(|replica| {
+            let worker = replica.worker;
+            (
+                !(replica.serving && placement.is_up(worker)),
+                self.suspected_until.contains_key(&worker),
+                Some(worker) != me,
+                !is_being_asked(worker),
+                me.map(zone) != Some(zone(worker)),
+            )
+        });
+        best.map(|replica| replica.worker)
+    }
+
+    pub fn hedge_delay(&self, priority: Priority, questions: usize) -> Duration {
+        let least = match priority {
+            Priority::Write | Priority::Miss => Duration::from_millis(15),
+            Priority::Cold | Priority::Scan => Duration::from_millis(150),
+            Priority::Backfill => Duration::from_millis(500),
+        };
+        let work = Duration::from_micros(50) * questions as u32;
+        (self.usual[priority as usize] * HEDGE_FACTOR).clamp(least, MAX_HEDGE_DELAY) + work
+    }
+
+    /// Overload slows every replica alike. It lengthens the delay, so hedging does not add to it.
+    pub fn answered(&mut self, priority: Priority, took: Duration) {
+        let usual = &mut self.usual[priority as usize];
+        *usual = (*usual * 15 + took.min(MAX_HEDGE_DELAY)) / 16;
+    }
+
+    pub fn suspect(&mut self, worker: WorkerId) {
+        self.suspected_until.insert(worker, Instant::now() + SUSPICION);
+    }
+}

@@ -1,0 +1,156 @@
+//! Answers reads of this worker's shards, its own and its peers' alike.
+//!
+//! Most reads are a few rows that are in memory, and cost less than a hop to another thread, so a
+//! small urgent request starts on the thread that brought it. Whatever is left after a small
+//! budget waits its turn for a blocking thread, as does everything while the disk is slow.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::time::Instant;
+use weir_net::Host;
+use weir_plan::Target;
+use weir_types::Position;
+
+use crate::Priority;
+use crate::admission::Admission;
+use crate::engine::EngineError;
+use crate::history::{Absent, History, Version};
+use crate::messages::{Answers, CopyPage, Declined, Question};
+use crate::read::{Budget, Page, RawPage, ReadError};
+
+/// How long a read waits for the follower to reach its position.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+const INLINE: Budget = Budget::new(1024, 128 << 10);
+const QUEUED: Budget = Budget::new(16 << 10, 512 << 10);
+/// These pages become entries of the log, or hold up a follower while they are written.
+const BACKGROUND: Budget = Budget::new(2048, 256 << 10);
+
+/// An inline read that takes longer has waited for the disk.
+const SLOW_READ: Duration = Duration::from_millis(10);
+const SLOW_DISK_MEMORY: Duration = Duration::from_millis(500);
+
+pub struct Server {
+    host: Host,
+    pub history: Arc<History>,
+    admission: Admission,
+    no_inline_until: Mutex<Instant>,
+    /// The last error from the engine, until the writer hears of it.
+    failure: Mutex<Option<EngineError>>,
+    lookups: Counter,
+    rows_scanned: Counter,
+    shed: Counter,
+}
+
+impl Server {
+    pub fn new(host: Host, history: Arc<History>, threads: usize) -> Self {
+        Self {
+            history,
+            admission: Admission::new(threads + 1),
+            no_inline_until: Mutex::new(Instant::now()),
+            failure: Mutex::default(),
+            lookups: host.metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
+            rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
+            shed: host.metric("store_requests_shed", "Requests refused because their queue was full"),
+            host,
+        }
+    }
+
+    pub fn take_failure(&self) -> Option<EngineError> {
+        self.failure.lock().take()
+    }
+
+    /// Answers the first few questions at once, if that is cheap. It may answer none.
+    pub fn answer_inline(&self, version: &Version, priority: Priority, questions: &[Question]) -> Vec<Result<Page, Declined>> {
+        let start = Instant::now();
+        let is_small = |(lookup, resume): &Question| resume.is_none() && matches!(lookup.target, Target::Key(_));
+        if priority == Priority::Backfill
+            || !INLINE.covers(questions.len())
+            || !questions.iter().all(is_small)
+            || start < *self.no_inline_until.lock()
+        {
+            return Vec::new();
+        }
+        let answers = self.read(version, questions, INLINE);
+        let end = Instant::now();
+        if end - start > SLOW_READ {
+            *self.no_inline_until.lock() = end + SLOW_DISK_MEMORY;
+        }
+        answers
+    }
+
+    /// Answers at least the first question.
+    pub async fn answer(self: Arc<Self>, at: Position, priority: Priority, questions: Vec<Question>) -> Answers {
+        let version = self.version(at).await?;
+        let answers = self.answer_inline(&version, priority, &questions);
+        if !answers.is_empty() {
+            return Ok(answers);
+        }
+        let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
+        self.in_turn(priority, move |server| server.read(&version, &questions, budget)).await
+    }
+
+    pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
+        let version = self.version(request.at).await?;
+        let read = move |server: &Self| {
+            let mut budget = BACKGROUND;
+            let page = version.raw_page(request.shard, &request.from, &mut budget);
+            server.rows_scanned.inc_by(budget.scanned);
+            page.map_err(|error| server.decline(error))
+        };
+        self.in_turn(Priority::Backfill, read).await?
+    }
+
+    async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
+        self.history.wait_for(at, PATIENCE).await.map_err(|absent| match absent {
+            Absent::Behind => Declined::Behind,
+            Absent::Forgotten => Declined::Forgotten,
+        })
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        self: Arc<Self>,
+        priority: Priority,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T, Declined> {
+        let Some(turn) = self.admission.turn(priority).await else {
+            self.shed.inc();
+            return Err(Declined::Overloaded);
+        };
+        let host = self.host.clone();
+        // The turn goes with the work, which runs on even if the caller stops waiting.
+        let work = move || {
+            let _turn = turn;
+            work(&self)
+        };
+        Ok(host.blocking(work).await)
+    }
+
+    fn read(&self, version: &Version, questions: &[Question], mut budget: Budget) -> Vec<Result<Page, Declined>> {
+        let mut answers = Vec::with_capacity(questions.len());
+        for (lookup, resume) in questions {
+            if budget.is_spent() {
+                break;
+            }
+            let page = version.page(lookup, resume.as_deref(), &mut budget);
+            answers.push(page.map_err(|error| self.decline(error)));
+        }
+        self.lookups.inc_by(answers.iter().flatten().count() as u64);
+        self.rows_scanned.inc_by(budget.scanned);
+        answers
+    }
+
+    fn decline(&self, error: ReadError) -> Declined {
+        match error {
+            ReadError::NotHeld => Declined::NotHeld,
+            ReadError::NoSuchIndex(index) => Declined::NoSuchIndex(index),
+            ReadError::Engine(error) => {
+                *self.failure.lock() = Some(error);
+                Declined::Unreadable
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Puts a worker's store together: the follower, the flusher, the repairs and the server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::{Instant, sleep};
+use weir_cluster::{ClusterState, Entry};
+use weir_log::{Follower, Step, Stream};
+use weir_net::{Endpoint, Host};
+use weir_types::Position;
+
+use crate::engine::{Engine, EngineError};
+use crate::history::History;
+use crate::messages::{Ask, CopyPage, Inventory, Keep, Run};
+use crate::records::Records;
+use crate::server::Server;
+use crate::writer::{Condition, Writer};
+use crate::{Shards, repair};
+
+/// A restart replays about this much of the log. Flushing more often would make many small files.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
+
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Entries with fewer rows than this are applied without a hop to another thread.
+const LIGHT_ROWS: usize = 64;
+
+/// A worker's disk, opened but not yet following the log.
+pub struct Store {
+    engine: Arc<dyn Engine>,
+    records: Option<Records>,
+}
+
+impl Store {
+    /// Finds out what is on the disk.
+    pub fn open(engine: Arc<dyn Engine>) -> Result<Self, EngineError> {
+        let records = Records::read(&*engine.snapshot())?;
+        Ok(Self { engine, records })
+    }
+
+    /// The position that the disk has reached, and the cluster's state there. The stream must be
+    /// started from it.
+    pub fn recovered(&self) -> Option<(Position, ClusterState)> {
+        let records = self.records.as_ref()?;
+        Some((records.position, ClusterState::clone(&records.state)))
+    }
+
+    /// Follows `stream`, which has just been started, and serves peers for the life of the node.
+    /// `threads` is how many cores reads may keep busy.
+    pub fn start(self, host: Host, endpoint: Endpoint, stream: Stream, threads: usize) -> Shards {
+        let follower = stream.follower();
+        let history = Arc::new(History::default());
+        let server = Arc::new(Server::new(host.clone(), history.clone(), threads));
+        let writer = Writer::new(self.engine.clone(), history, endpoint.address().clone(), self.records);
+        stream.report(writer.progress());
+        let replica = Arc::new(Replica {
+            engine: self.engine,
+            writer: Arc::new(tokio::sync::Mutex::new(writer)),
+            rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
+            host: host.clone(),
+            endpoint: endpoint.clone(),
+            stream: stream.clone(),
+        });
+        serve(&endpoint, &server, &replica);
+        tokio::spawn(replica.clone().follow(follower));
+        tokio::spawn(replica.clone().keep_durable(server.clone()));
+        tokio::spawn(replica.clone().expire_history(server.history.clone()));
+        tokio::spawn(repair::run(replica));
+        Shards::new(&host, endpoint, stream, server)
+    }
+}
+
+fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
+    let reader = server.clone();
+    endpoint.serve(move |Ask { at, priority, runs }| {
+        reader.clone().answer(at, priority, runs.into_iter().flat_map(Run::unpack).collect())
+    });
+    let reader = server.clone();
+    endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
+    let history = server.history.clone();
+    endpoint.serve(move |Keep(position)| std::future::ready(history.keep(position)));
+    let writer = replica.writer.clone();
+    endpoint.serve(move |Inventory| {
+        let writer = writer.clone();
+        async move { writer.lock().await.progress() }
+    });
+}
+
+/// What the tasks that write the disk share.
+pub struct Replica {
+    pub host: Host,
+    pub endpoint: Endpoint,
+    pub stream: Stream,
+    pub writer: Arc<tokio::sync::Mutex<Writer>>,
+    pub rows_copied: Counter,
+    engine: Arc<dyn Engine>,
+}
+
+impl Replica {
+    /// Runs `work` on a blocking thread, and reports where it has left the store.
+    pub async fn write<T: Send + 'static>(&self, work: impl FnOnce(&mut Writer) -> T + Send + 'static) -> T {
+        let mut writer = self.writer.clone().lock_owned().await;
+        let (result, writer) = self.host.blocking(move || (work(&mut writer), writer)).await;
+        self.stream.report(writer.progress());
+        result
+    }
+
+    async fn follow(self: Arc<Self>, mut follower: Follower) {
+        let applied: Gauge = self.host.metric("store_applied_position", "The last position applied");
+        loop {
+            let steps = match follower.next().await {
+                Ok(steps) => steps,
+                Err(gap) => {
+                    let restart = gap.restart;
+                    tracing::info!(to = %restart.position, "the log no longer reaches back to this store");
+                    self.write(move |writer| writer.skip_to(restart.position, &restart.state)).await;
+                    continue;
+                }
+            };
+            let last = steps.last().map_or(applied.get(), |step| step.position.0 as i64);
+            self.apply(steps).await;
+            applied.set(last);
+        }
+    }
+
+    async fn apply(&self, steps: Vec<Arc<Step>>) {
+        let rows: usize = steps.iter().map(|step| rows_in(&step.entry)).sum();
+        let light = rows + steps.len() <= LIGHT_ROWS
+            && !steps.iter().any(|step| step.entry.alters_state())
+            && (rows == 0 || !self.engine.is_congested());
+        let apply = move |writer: &mut Writer| {
+            steps.iter().for_each(|step| writer.apply(step.position, &step.entry, &step.state));
+        };
+        if light {
+            let mut writer = self.writer.lock().await;
+            apply(&mut writer);
+            self.stream.report(writer.progress());
+        } else {
+            self.write(apply).await;
+        }
+    }
+
+    /// Flushes at intervals, and at once when a shard has arrived. The disk is replaced by this
+    /// same task, so that no flush of the old one is taken for a flush of the new.
+    async fn keep_durable(self: Arc<Self>, server: Arc<Server>) {
+        let durable: Gauge = self.host.metric("store_durable_position", "The last position flushed");
+        let mut due = Instant::now() + FLUSH_INTERVAL;
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            if let Some(error) = server.take_failure() {
+                self.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
+            }
+            repair::replace_unsound_disk(&self).await;
+            if Instant::now() < due && !self.writer.lock().await.holdings().has_unsaved() {
+                continue;
+            }
+            due = Instant::now() + FLUSH_INTERVAL;
+            let Some(position) = self.write(Writer::begin_flush).await else { continue };
+            let engine = self.engine.clone();
+            match self.host.blocking(move || engine.flush()).await {
+                Ok(()) => {
+                    self.write(move |writer| writer.finish_flush(position)).await;
+                    durable.set(position.0 as i64);
+                }
+                Err(error) => self.write(move |writer| writer.suffer(&error, Condition::Stale)).await,
+            }
+        }
+    }
+
+    async fn expire_history(self: Arc<Self>, history: Arc<History>) {
+        let retained: Gauge = self.host.metric("store_snapshots", "Snapshots retained for reads");
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let expiring = history.clone();
+            self.host.blocking(move || expiring.expire()).await;
+            retained.set(history.len() as i64);
+        }
+    }
+}
+
+fn rows_in(entry: &Entry) -> usize {
+    entry.changes.len() + entry.backfill.iter().map(|page| page.rows.len()).sum::<usize>()
+}

@@ -1,0 +1,273 @@
+//! The one writer of a worker's disk.
+//!
+//! After every call, each whole shard equals the log up to the writer's position, and one batch
+//! has taken the rows and the records there together. A shard is deleted only when the log says
+//! that it has moved, or by [`Writer::start_over`], whose caller must know of other copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_cluster::{ClusterState, Entry, Progress};
+use weir_net::Address;
+use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
+
+use crate::engine::{Batch, Engine, EngineError, Write};
+use crate::history::{History, Version};
+use crate::holdings::{Holding, Holdings};
+use crate::keys::{self, Layout, Schema};
+use crate::read::RawPage;
+use crate::records::Records;
+
+/// Whether the disk can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    Sound,
+    /// Some of it cannot be read. The rest is kept current and served, until it can be replaced.
+    Damaged,
+    /// It has missed entries. It is left untouched, until it can be replaced.
+    Stale,
+}
+
+pub struct Writer {
+    engine: Arc<dyn Engine>,
+    history: Arc<History>,
+    address: Address,
+    position: Position,
+    state: Arc<ClusterState>,
+    schema: Arc<Schema>,
+    holdings: Holdings,
+    /// For each shard with a page on its way: the keys that the stream has written since.
+    overtaken: BTreeMap<ShardId, HashSet<Vec<u8>>>,
+    written: Option<Records>,
+    durable: Position,
+    condition: Condition,
+}
+
+impl Writer {
+    pub fn new(engine: Arc<dyn Engine>, history: Arc<History>, address: Address, written: Option<Records>) -> Self {
+        let Records { position, state, holdings } = written.clone().unwrap_or_default();
+        let writer = Self {
+            engine,
+            history,
+            address,
+            position,
+            schema: Arc::new(Schema::of(&state.catalog)),
+            state,
+            holdings: Holdings::recovered(holdings),
+            overtaken: BTreeMap::new(),
+            written,
+            durable: position,
+            condition: Condition::Sound,
+        };
+        writer.publish();
+        writer
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.condition
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.holdings
+    }
+
+    pub fn progress(&self) -> Progress {
+        let sound = self.condition == Condition::Sound;
+        Progress {
+            applied: self.position,
+            durable: self.durable,
+            placement: self.state.placement.version,
+            serving: self.serving().collect(),
+            saved: self.holdings.saved().filter(|_| sound).collect(),
+        }
+    }
+
+    /// Applies the entry at the next position. `state` is the state after it.
+    pub fn apply(&mut self, position: Position, entry: &Entry, state: &Arc<ClusterState>) {
+        assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
+        self.position = position;
+        let old = std::mem::replace(&mut self.state, state.clone());
+        if self.condition == Condition::Stale {
+            return self.history.extend(position);
+        }
+        let mut batch = Batch::default();
+        let catalog_changed = old.catalog.version() != state.catalog.version();
+        if catalog_changed {
+            self.follow_catalog(&mut batch);
+        }
+        let moved = old.placement.version != state.placement.version
+            && self.follow_placement(&old, &mut batch);
+
+        let schema = self.schema.clone();
+        for change in &entry.changes {
+            for layout in schema.indexes_of(change.table) {
+                self.apply_change(layout, change, &mut batch);
+            }
+        }
+        for page in &entry.backfill {
+            let Some(layout) = schema.index(page.index) else { continue };
+            for row in &page.rows {
+                if let Some(key) = self.claim_key(layout, row) {
+                    batch.push(Write::Put(&key, row.as_bytes()));
+                }
+            }
+        }
+        if batch.is_empty() && !catalog_changed && !moved {
+            return self.history.extend(position);
+        }
+        self.commit(batch);
+        self.publish();
+    }
+
+    /// Goes on from a later position, without the entries in between.
+    pub fn skip_to(&mut self, position: Position, state: &Arc<ClusterState>) {
+        assert!(position > self.position, "a gap leads forward");
+        self.condition = Condition::Stale;
+        self.position = self.position.next();
+        self.publish();
+        (self.position, self.state) = (position, state.clone());
+        self.history.extend(position);
+    }
+
+    /// Takes note of an error from the engine. Anything but corruption stops the node.
+    pub fn suffer(&mut self, error: &EngineError, condition: Condition) {
+        assert!(matches!(error, EngineError::Corrupt(_)), "{error}");
+        if condition > self.condition {
+            tracing::error!(%error, "the shards here will be replaced once peers are known to hold them");
+            self.condition = condition;
+            self.publish();
+        }
+    }
+
+    /// Empties the disk, and begins to copy every shard afresh.
+    pub fn start_over(&mut self) {
+        self.engine.wipe().unwrap_or_else(|error| panic!("{error}"));
+        self.schema = Arc::new(Schema::of(&self.state.catalog));
+        (self.holdings, self.overtaken, self.written, self.durable) = Default::default();
+        self.condition = Condition::Sound;
+        let mut batch = Batch::default();
+        self.follow_placement(&ClusterState::default(), &mut batch);
+        self.commit(batch);
+        self.publish();
+        self.history.forget();
+    }
+
+    /// Says at which position, and from which key, to read the next page of a shard being copied.
+    pub fn begin_page(&mut self, shard: ShardId) -> Option<(Position, Bytes)> {
+        let Some(Holding::Copying(from)) = self.holdings.all().get(&shard) else { return None };
+        self.overtaken.insert(shard, HashSet::default());
+        (self.condition != Condition::Stale).then(|| (self.position, from.clone()))
+    }
+
+    /// Ends what [`begin_page`](Self::begin_page) began, with the page if one came.
+    ///
+    /// A row that the stream has written since then is right already, be it present or absent.
+    /// Any other row is still as the page has it.
+    pub fn finish_page(&mut self, shard: ShardId, page: Option<RawPage>) {
+        let (Some(overtaken), Some(page)) = (self.overtaken.remove(&shard), page) else { return };
+        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.index(keys::index_of(key)).is_some();
+        let rows = page.rows.iter().filter(|(key, _)| current(key));
+        let batch = rows.map(|(key, row)| Write::Put(key, row)).collect();
+        let whole = page.resume.is_none();
+        self.holdings.set(shard, page.resume.map_or(Holding::Whole, Holding::Copying));
+        self.commit(batch);
+        if whole {
+            tracing::info!(%shard, "copied a shard");
+            self.publish();
+        }
+    }
+
+    /// Records the present position for a flush to make durable, unless there is no need.
+    pub fn begin_flush(&mut self) -> Option<Position> {
+        let needed = self.durable < self.position || self.holdings.has_unsaved();
+        (needed && self.commit(Batch::default())).then(|| {
+            self.holdings.begin_flush();
+            self.position
+        })
+    }
+
+    pub fn finish_flush(&mut self, position: Position) {
+        self.durable = position;
+        self.holdings.finish_flush();
+    }
+
+    fn follow_catalog(&mut self, batch: &mut Batch) {
+        let schema = Schema::of(&self.state.catalog);
+        for &dropped in self.schema.ids().iter().filter(|&&index| schema.index(index).is_none()) {
+            batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
+        }
+        self.schema = Arc::new(schema);
+    }
+
+    /// Takes on the shards that have come here, drops those that have gone, and tells if any did.
+    fn follow_placement(&mut self, old: &ClusterState, batch: &mut Batch) -> bool {
+        let assigned = |state: &ClusterState| -> BTreeSet<ShardId> {
+            let me = state.placement.worker_at(&self.address);
+            me.into_iter().flat_map(|me| state.placement.shards_of(me)).collect()
+        };
+        let (before, after) = (assigned(old), assigned(&self.state));
+        // Only a move drops a shard: a node started under a wrong address must not empty itself.
+        for &shard in before.difference(&after) {
+            self.holdings.remove(shard);
+            self.overtaken.remove(&shard);
+            for &index in self.schema.ids() {
+                batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));
+            }
+        }
+        // While there is no table there is nothing to copy. That is how shards begin.
+        let start = if self.schema.ids().is_empty() { Holding::Whole } else { Holding::Copying(Bytes::new()) };
+        for &shard in &after {
+            if !self.holdings.all().contains_key(&shard) {
+                self.holdings.set(shard, start.clone());
+            }
+        }
+        before != after
+    }
+
+    fn apply_change(&mut self, layout: &Layout, change: &Change, batch: &mut Batch) {
+        let old = change.before.as_ref().and_then(|row| self.claim_key(layout, row));
+        let new = change.after.as_ref().and_then(|row| Some((self.claim_key(layout, row)?, row)));
+        if let Some(old) = old.filter(|old| new.as_ref().is_none_or(|(new, _)| old != new)) {
+            batch.push(Write::Delete(&old));
+        }
+        if let Some((key, row)) = new {
+            batch.push(Write::Put(&key, row.as_bytes()));
+        }
+    }
+
+    /// The key of a row that the stream is about to write, if its shard is here.
+    fn claim_key(&mut self, layout: &Layout, row: &PackedRow) -> Option<Vec<u8>> {
+        let shard = layout.shard(row, self.state.placement.shard_count());
+        let key = self.holdings.all().contains_key(&shard).then(|| layout.key(shard, row))?;
+        if let Some(overtaken) = self.overtaken.get_mut(&shard) {
+            overtaken.insert(key.clone());
+        }
+        Some(key)
+    }
+
+    /// Writes `batch` with the records, and tells whether the disk took it.
+    fn commit(&mut self, mut batch: Batch) -> bool {
+        if self.condition != Condition::Stale {
+            Records::update(&mut self.written, self.position, &self.state, self.holdings.all(), &mut batch);
+            if let Err(error) = self.engine.write(&batch) {
+                self.suffer(&error, Condition::Stale);
+            }
+        }
+        self.condition != Condition::Stale
+    }
+
+    fn serving(&self) -> impl Iterator<Item = ShardId> {
+        self.holdings.whole().filter(|_| self.condition != Condition::Stale)
+    }
+
+    fn publish(&self) {
+        let version = Version {
+            rows: self.engine.snapshot(),
+            schema: self.schema.clone(),
+            shard_count: self.state.placement.shard_count(),
+            shards: self.serving().collect(),
+        };
+        self.history.publish(self.position, version);
+    }
+}
