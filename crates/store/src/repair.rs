@@ -16,7 +16,7 @@ use weir_types::ShardId;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory};
 use crate::store::Replica;
-use crate::writer::Condition;
+use crate::writer::{Condition, Writer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,12 +54,12 @@ async fn copy(replica: &Replica, shard: ShardId) {
 }
 
 /// Empties a disk that is stale or damaged, once every shard on it is safe on a peer. Until then
-/// it may be the last copy of something, and is left alone.
-pub async fn replace_unsound_disk(replica: &Replica) {
+/// it may be the last copy of something, and is left alone. Tells whether it was emptied.
+pub async fn replace_unsound_disk(replica: &Replica) -> bool {
     let (shards, position): (Vec<ShardId>, _) = {
         let writer = replica.writer.lock().await;
         if writer.condition() == Condition::Sound {
-            return;
+            return false;
         }
         (writer.holdings().whole().collect(), writer.progress().applied)
     };
@@ -72,10 +72,12 @@ pub async fn replace_unsound_disk(replica: &Replica) {
     let is_safe = async |shard| {
         join_all(peers(replica, shard).into_iter().map(|peer| vouches(peer, shard))).await.contains(&true)
     };
-    if !join_all(shards.into_iter().map(is_safe)).await.contains(&false) {
-        tracing::warn!("emptying the store, to copy its shards from peers");
-        replica.write(|writer| writer.start_over()).await;
+    if join_all(shards.into_iter().map(is_safe)).await.contains(&false) {
+        return false;
     }
+    tracing::warn!("emptying the store, to copy its shards from peers");
+    replica.write(Writer::start_over).await;
+    true
 }
 
 /// The other replicas of a shard, the likeliest to have it first.

@@ -38,8 +38,8 @@ pub struct Server {
     pub history: Arc<History>,
     admission: Admission,
     no_inline_until: Mutex<Instant>,
-    /// The last error from the engine, until the writer hears of it.
-    failure: Mutex<Option<EngineError>>,
+    /// The last sign of corruption, until the writer hears of it.
+    corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
     rows_scanned: Counter,
     shed: Counter,
@@ -51,7 +51,7 @@ impl Server {
             history,
             admission: Admission::new(threads + 1),
             no_inline_until: Mutex::new(Instant::now()),
-            failure: Mutex::default(),
+            corruption: Mutex::default(),
             lookups: host.metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
             rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
             shed: host.metric("store_requests_shed", "Requests refused because their queue was full"),
@@ -59,8 +59,8 @@ impl Server {
         }
     }
 
-    pub fn take_failure(&self) -> Option<EngineError> {
-        self.failure.lock().take()
+    pub fn take_corruption(&self) -> Option<EngineError> {
+        self.corruption.lock().take()
     }
 
     /// Answers the first few questions at once, if that is cheap. It may answer none.
@@ -148,7 +148,10 @@ impl Server {
             ReadError::NotHeld => Declined::NotHeld,
             ReadError::NoSuchIndex(index) => Declined::NoSuchIndex(index),
             ReadError::Engine(error) => {
-                *self.failure.lock() = Some(error);
+                match error {
+                    EngineError::Corrupt(_) => *self.corruption.lock() = Some(error),
+                    EngineError::Failed(_) => tracing::warn!(%error, "a read failed"),
+                }
                 Declined::Unreadable
             }
         }

@@ -149,10 +149,13 @@ impl Replica {
         let mut due = Instant::now() + FLUSH_INTERVAL;
         loop {
             sleep(UPKEEP_INTERVAL).await;
-            if let Some(error) = server.take_failure() {
+            if let Some(error) = server.take_corruption() {
                 self.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
             }
-            repair::replace_unsound_disk(&self).await;
+            if repair::replace_unsound_disk(&self).await {
+                // Whatever was found meanwhile was on the old disk.
+                server.take_corruption();
+            }
             if Instant::now() < due && !self.writer.lock().await.holdings().has_unsaved() {
                 continue;
             }
