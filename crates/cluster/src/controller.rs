@@ -204,7 +204,8 @@ impl Controller {
                 replica.since = placement.version + 1;
             }
             replica.serving = progress.serves(shard, replica);
-            let stays = !replica.leaving && placement.is_up(replica.worker);
+            let member = &placement.workers[&replica.worker];
+            let stays = !replica.leaving && member.up && !member.draining;
             durable += usize::from(stays && progress.has_saved(shard, replica));
         }
         if durable >= placement.replication() {

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{HashMap, ShardId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Placement, Replica, WorkerId};
 
@@ -174,13 +175,11 @@ impl<'a> Layout<'a> {
     fn best_host(&self, shard: usize, allowed: impl Fn(&Host) -> bool) -> Option<WorkerId> {
         let candidates =
             self.hosts.iter().filter(|(w, host)| allowed(host) && !self.includes(shard, **w));
-        let cost = |worker, host: &Host| {
-            (
-                self.zone_mates(shard, worker),
-                host.load,
-                !host.has_room(),
-                self.overlap(shard, worker),
-            )
+        let cost = |worker: WorkerId, host: &Host| {
+            // Ties broken by id would pair the same last few workers in every round.
+            let lot = xxh3_64_with_seed(&worker.0.to_le_bytes(), shard as u64);
+            let overlap = self.overlap(shard, worker);
+            (self.zone_mates(shard, worker), host.load, !host.has_room(), overlap, lot)
         };
         candidates.min_by_key(|(worker, host)| cost(**worker, host)).map(|(worker, _)| *worker)
     }

@@ -106,7 +106,7 @@ impl Placement {
 
     /// How many replicas each shard should have.
     pub fn replication(&self) -> usize {
-        self.workers.values().filter(|member| !member.draining).take(REPLICATION).count()
+        self.workers.values().filter(|member| !member.draining).take(REPLICATION).count().max(1)
     }
 
     /// The member at an address.

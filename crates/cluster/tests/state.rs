@@ -1,0 +1,62 @@
+//! Commands are compare-and-swap: of two that race, the second is refused.
+
+use weir_cluster::{
+    Adjustment, BackfillPage, ClusterState, Command, Cursor, Migration, MigrationId,
+};
+use weir_types::{Error, IndexId, SequenceId, ShardId};
+
+/// Applies `command`, and checks that it could not be applied again.
+fn once(state: &mut ClusterState, command: Command) {
+    state.check(&command).unwrap();
+    state.apply_command(&command);
+    assert!(state.check(&command).is_err(), "{command:?} could be repeated");
+}
+
+fn placed() -> ClusterState {
+    let mut state = ClusterState::default();
+    once(&mut state, Command::Init { id: 1, voters: vec![], workers: 1 });
+    assert!(state.check(&Command::Declare { base: 0, edits: vec![], migration: None }).is_err());
+    let adjustments = vec![Adjustment::Place(vec![vec![]; 32])];
+    once(&mut state, Command::Adjust { base: 1, adjustments });
+    state
+}
+
+fn declare(state: &mut ClusterState, index: IndexId) -> MigrationId {
+    let base = state.catalog.version();
+    let migration = Some(Migration { backfill: vec![index], ..Migration::default() });
+    once(state, Command::Declare { base, edits: vec![], migration });
+    MigrationId::declared_on(base)
+}
+
+#[test]
+fn a_migration_is_published_only_after_every_page_in_order() {
+    let (mut state, index) = (placed(), IndexId(1));
+    let id = declare(&mut state, index);
+    let middle = Cursor::At(vec![7].into());
+    for source in (0..32).map(ShardId) {
+        for (from, to) in [(Cursor::Start, middle.clone()), (middle.clone(), Cursor::Done)] {
+            assert!(state.check(&Command::Publish(id)).is_err());
+            let page = BackfillPage { index, source, from, to, rows: vec![] };
+            state.check_page(&page).unwrap();
+            state.apply_page(&page);
+            assert!(state.check_page(&page).is_err());
+        }
+    }
+    once(&mut state, Command::Publish(id));
+}
+
+#[test]
+fn an_aborted_migration_leaves_its_reason() {
+    let mut state = placed();
+    let (id, reason) = (declare(&mut state, IndexId(1)), Error::unsupported("this"));
+    once(&mut state, Command::Abort(id, reason.clone()));
+    assert_eq!(state.abort_reason(id), Some(&reason));
+}
+
+#[test]
+fn no_value_of_a_sequence_is_reserved_twice() {
+    let (mut state, sequence) = (placed(), SequenceId(1));
+    once(&mut state, Command::Reserve { sequence, from: 0, to: 32 });
+    once(&mut state, Command::Reserve { sequence, from: 32, to: 64 });
+    assert_eq!(state.drawn(sequence), 64);
+}
