@@ -128,7 +128,8 @@ mod tests {
     #[test]
     fn a_full_queue_refuses_its_own_priority_only() {
         let admission = Admission::new(0);
-        let mut storm: Vec<_> = (0..MAX_WAITING).map(|_| admission.turn(Priority::Cold).boxed()).collect();
+        let mut storm: Vec<_> =
+            (0..MAX_WAITING).map(|_| admission.turn(Priority::Cold).boxed()).collect();
         assert!(storm.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
         assert!(matches!(admission.turn(Priority::Cold).now_or_never(), Some(None)));
         assert!(admission.turn(Priority::Write).now_or_never().is_none());

@@ -50,9 +50,12 @@ impl Shards {
             local,
             routing: Mutex::default(),
             scans: Mutex::default(),
-            shards_asked: host.metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
-            remote_requests: host.metric("store_remote_requests", "Batches of lookups sent to other workers"),
-            hedges: host.metric("store_hedges", "Batches that were slow, and went to another replica too"),
+            shards_asked: host
+                .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
+            remote_requests: host
+                .metric("store_remote_requests", "Batches of lookups sent to other workers"),
+            hedges: host
+                .metric("store_hedges", "Batches that were slow, and went to another replica too"),
         }))
     }
 
@@ -60,7 +63,12 @@ impl Shards {
     ///
     /// Fails with `57P03` if no replica of some shard answers, and with `72000` if none has `at`
     /// any more.
-    pub async fn lookup(&self, at: Position, lookups: Vec<Lookup>, priority: Priority) -> Result<Vec<Found>> {
+    pub async fn lookup(
+        &self,
+        at: Position,
+        lookups: Vec<Lookup>,
+        priority: Priority,
+    ) -> Result<Vec<Found>> {
         let questions = lookups.into_iter().map(|lookup| (lookup, None)).collect();
         let pages = self.0.fetch(at, questions, priority, Extent::Whole).await?;
         Ok(pages.into_iter().map(|page| page.found).collect())
@@ -68,7 +76,13 @@ impl Shards {
 
     /// One page of a lookup's answer. It may be empty although more follow. A position stays
     /// readable for as long as its pages keep being asked for.
-    pub async fn page(&self, at: Position, lookup: Lookup, resume: Option<Bytes>, priority: Priority) -> Result<Page> {
+    pub async fn page(
+        &self,
+        at: Position,
+        lookup: Lookup,
+        resume: Option<Bytes>,
+        priority: Priority,
+    ) -> Result<Page> {
         self.0.keep_scanning(at);
         let mut pages = self.0.fetch(at, vec![(lookup, resume)], priority, Extent::OnePage).await?;
         Ok(pages.swap_remove(0))
@@ -76,15 +90,24 @@ impl Shards {
 }
 
 impl Shared {
-    async fn fetch(&self, at: Position, questions: Vec<Question>, priority: Priority, extent: Extent) -> Result<Vec<Page>> {
+    async fn fetch(
+        &self,
+        at: Position,
+        questions: Vec<Question>,
+        priority: Priority,
+        extent: Extent,
+    ) -> Result<Vec<Page>> {
         self.shards_asked.inc_by(questions.len() as u64);
         let inline = match self.local.history.at(at) {
-            Ok(version) if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) => {
+            Ok(version)
+                if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) =>
+            {
                 self.local.answer_inline(&version, priority, &questions)
             }
             _ => Vec::new(),
         };
-        let is_last = |answer: &Result<Page, Declined>| matches!(answer, Ok(Page { resume: None, .. }));
+        let is_last =
+            |answer: &Result<Page, Declined>| matches!(answer, Ok(Page { resume: None, .. }));
         if inline.len() == questions.len() && inline.iter().all(is_last) {
             return Ok(inline.into_iter().flatten().collect());
         }
@@ -110,7 +133,8 @@ impl Shared {
             }
             *seen = now;
         }
-        for member in self.stream.head().state.placement.workers.values().filter(|member| member.up) {
+        for member in self.stream.head().state.placement.workers.values().filter(|member| member.up)
+        {
             let (endpoint, address) = (self.endpoint.clone(), member.address.clone());
             tokio::spawn(async move { endpoint.call(&address, Keep(at), KEEP_INTERVAL).await });
         }

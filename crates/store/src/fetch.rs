@@ -109,7 +109,13 @@ pub struct Fetch<'a> {
 }
 
 impl<'a> Fetch<'a> {
-    pub fn new(shared: &'a Shared, at: Position, priority: Priority, extent: Extent, questions: Vec<Question>) -> Self {
+    pub fn new(
+        shared: &'a Shared,
+        at: Position,
+        priority: Priority,
+        extent: Extent,
+        questions: Vec<Question>,
+    ) -> Self {
         let item = |(lookup, resume)| {
             let answer = Page { found: Found::default(), resume };
             Item { lookup, answer, pages: 0, round: Round::default() }
@@ -134,7 +140,8 @@ impl<'a> Fetch<'a> {
         for (item, answer) in inline.into_iter().enumerate() {
             answer.map_or(Ok(()), |page| self.accept(item, page))?;
         }
-        let patience = if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
+        let patience =
+            if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
         while self.unfinished > 0 {
             self.route()?;
             self.send();
@@ -171,11 +178,19 @@ impl<'a> Fetch<'a> {
                 continue;
             }
             let shard = lookup.target.shard(placement.shard_count());
-            let has_batch = |worker| self.lanes.get(&worker).is_some_and(|lane| !lane.queue.is_empty());
+            let has_batch =
+                |worker| self.lanes.get(&worker).is_some_and(|lane| !lane.queue.is_empty());
             if let Some(worker) = routing.choose(placement, me, shard, &round.tried, has_batch) {
-                let new = || Lane { address: placement.address(worker).clone(), queue: VecDeque::new(), busy: false };
+                let new = || Lane {
+                    address: placement.address(worker).clone(),
+                    queue: VecDeque::new(),
+                    busy: false,
+                };
                 self.lanes.entry(worker).or_insert_with(new).queue.push_back(token);
-            } else if round.forgotten && !round.hopeful && !round.awaited.iter().any(|&w| placement.is_up(w)) {
+            } else if round.forgotten
+                && !round.hopeful
+                && !round.awaited.iter().any(|&w| placement.is_up(w))
+            {
                 return Err(too_old(self.at));
             } else {
                 let awaited = std::mem::take(&mut round.awaited);
@@ -230,7 +245,9 @@ impl<'a> Fetch<'a> {
             }
             Some(Err(declined)) => (Vec::new(), Some(declined)),
             // One that is still called up may only have lost its connection.
-            None if self.shared.stream.head().state.placement.is_up(worker) => (Vec::new(), Some(Declined::Behind)),
+            None if self.shared.stream.head().state.placement.is_up(worker) => {
+                (Vec::new(), Some(Declined::Behind))
+            }
             None => (Vec::new(), Some(Declined::NotHeld)),
         };
         if matches!(for_all, Some(Declined::Behind | Declined::Overloaded)) {
@@ -272,7 +289,8 @@ impl<'a> Fetch<'a> {
             self.answer_bytes += page.found.rows.iter().map(|row| row.heap_size()).sum::<usize>();
         }
         if self.answer_bytes > MAX_ANSWER_BYTES {
-            let message = format!("a lookup found more than {} MiB of rows", MAX_ANSWER_BYTES >> 20);
+            let message =
+                format!("a lookup found more than {} MiB of rows", MAX_ANSWER_BYTES >> 20);
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         match item.pages {
@@ -303,7 +321,13 @@ impl<'a> Fetch<'a> {
     }
 }
 
-fn ask(shared: &Shared, address: &Address, at: Position, priority: Priority, questions: Vec<Question>) -> Reply {
+fn ask(
+    shared: &Shared,
+    address: &Address,
+    at: Position,
+    priority: Priority,
+    questions: Vec<Question>,
+) -> Reply {
     if address == shared.endpoint.address() {
         return shared.local.clone().answer(at, priority, questions).map(Some).boxed();
     }

@@ -90,7 +90,11 @@ impl History {
     }
 
     /// Like [`at`](Self::at), but gives the follower a while to get there.
-    pub async fn wait_for(&self, position: Position, patience: Duration) -> Result<Arc<Version>, Absent> {
+    pub async fn wait_for(
+        &self,
+        position: Position,
+        patience: Duration,
+    ) -> Result<Arc<Version>, Absent> {
         if self.versions.read().applied < position {
             let mut advanced = self.advanced.subscribe();
             let arrival = advanced.wait_for(|applied| *applied >= position);

@@ -37,7 +37,10 @@ impl Holdings {
     }
 
     pub fn whole(&self) -> impl Iterator<Item = ShardId> {
-        self.shards.iter().filter(|(_, holding)| **holding == Holding::Whole).map(|(&shard, _)| shard)
+        self.shards
+            .iter()
+            .filter(|(_, holding)| **holding == Holding::Whole)
+            .map(|(&shard, _)| shard)
     }
 
     pub fn saved(&self) -> impl Iterator<Item = ShardId> {

@@ -48,7 +48,9 @@ impl Run {
 
     pub fn unpack(self) -> impl Iterator<Item = Question> {
         let Run { index, selection, targets } = self;
-        let question = move |(target, resume)| (Lookup { index, target, selection: selection.clone() }, resume);
+        let question = move |(target, resume)| {
+            (Lookup { index, target, selection: selection.clone() }, resume)
+        };
         targets.into_iter().map(question)
     }
 }

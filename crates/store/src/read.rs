@@ -84,7 +84,12 @@ impl From<EngineError> for ReadError {
 }
 
 impl Version {
-    pub fn page(&self, lookup: &Lookup, resume: Option<&[u8]>, budget: &mut Budget) -> Result<Page, ReadError> {
+    pub fn page(
+        &self,
+        lookup: &Lookup,
+        resume: Option<&[u8]>,
+        budget: &mut Budget,
+    ) -> Result<Page, ReadError> {
         let shard = lookup.target.shard(self.shard_count);
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
@@ -122,7 +127,12 @@ impl Version {
     }
 
     /// The rows of every index of a shard, from the key `from` on.
-    pub fn raw_page(&self, shard: ShardId, from: &[u8], budget: &mut Budget) -> Result<RawPage, ReadError> {
+    pub fn raw_page(
+        &self,
+        shard: ShardId,
+        from: &[u8],
+        budget: &mut Budget,
+    ) -> Result<RawPage, ReadError> {
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
         }

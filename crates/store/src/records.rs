@@ -34,7 +34,8 @@ impl Record {
     }
 
     fn write(self, value: &impl Serialize, batch: &mut Batch) {
-        batch.push(Write::Put(&self.key(), &postcard::to_stdvec(value).expect("records serialize")));
+        batch
+            .push(Write::Put(&self.key(), &postcard::to_stdvec(value).expect("records serialize")));
     }
 
     fn read<T: DeserializeOwned>(self, snapshot: &dyn Snapshot) -> Result<T, EngineError> {

@@ -4,6 +4,7 @@
 //! is read at the position that this worker has reached. So nothing is spooled, no snapshot is
 //! held for long, any replica can give the next page, and a restart resumes where it was.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use weir_types::ShardId;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory};
 use crate::store::Replica;
-use crate::writer::{Condition, Writer};
+use crate::writer::Writer;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,7 +34,9 @@ pub async fn run(replica: Arc<Replica>) {
             let partial = all.filter(|(_, holding)| **holding != Holding::Whole);
             partial.map(|(&shard, _)| shard).collect()
         };
-        stream::iter(copying).for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard)).await;
+        stream::iter(copying)
+            .for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard))
+            .await;
         sleep(CHECK_INTERVAL).await;
     }
 }
@@ -43,7 +46,8 @@ async fn copy(replica: &Replica, shard: ShardId) {
     for peer in peers(replica, shard) {
         loop {
             let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
-            let reply = replica.endpoint.call(&peer, CopyPage { at, shard, from }, CALL_TIMEOUT).await;
+            let reply =
+                replica.endpoint.call(&peer, CopyPage { at, shard, from }, CALL_TIMEOUT).await;
             let page = reply.ok().and_then(Result::ok);
             let rows = page.as_ref().map(|page| page.rows.len() as u64);
             replica.write(move |writer| writer.finish_page(shard, page)).await;
@@ -56,23 +60,18 @@ async fn copy(replica: &Replica, shard: ShardId) {
 /// Empties a disk that is stale or damaged, once every shard on it is safe on a peer. Until then
 /// it may be the last copy of something, and is left alone. Tells whether it was emptied.
 pub async fn replace_unsound_disk(replica: &Replica) -> bool {
-    let (shards, position): (Vec<ShardId>, _) = {
-        let writer = replica.writer.lock().await;
-        if writer.condition() == Condition::Sound {
-            return false;
-        }
-        (writer.holdings().whole().collect(), writer.progress().applied)
-    };
-    // An unsound store vouches for nothing, so two of them cannot each rely on the other. Nor can
-    // one that is behind this worker, since the log may have left it behind as well.
-    let vouches = async |peer: Address, shard| {
-        let progress = replica.endpoint.call(&peer, Inventory, CALL_TIMEOUT).await;
-        progress.is_ok_and(|progress| progress.applied >= position && progress.saved.contains(&shard))
-    };
-    let is_safe = async |shard| {
-        join_all(peers(replica, shard).into_iter().map(|peer| vouches(peer, shard))).await.contains(&true)
-    };
-    if join_all(shards.into_iter().map(is_safe)).await.contains(&false) {
+    let writer = replica.writer.lock().await;
+    let Some(since) = writer.unsound_since() else { return false };
+    let mut at_risk: BTreeSet<ShardId> = writer.holdings().whole().collect();
+    drop(writer);
+    let peers: BTreeSet<Address> = at_risk.iter().flat_map(|&shard| peers(replica, shard)).collect();
+    let ask = |peer| replica.endpoint.call(peer, Inventory, CALL_TIMEOUT);
+    // An unsound store says that it has saved nothing, so two of them cannot each rely on the
+    // other. One that is far behind does not count, since the log may have left it behind too.
+    for progress in join_all(peers.iter().map(ask)).await.into_iter().flatten() {
+        at_risk.retain(|shard| progress.applied < since || !progress.saved.contains(shard));
+    }
+    if !at_risk.is_empty() {
         return false;
     }
     tracing::warn!("emptying the store, to copy its shards from peers");
@@ -85,7 +84,8 @@ fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
     let head = replica.stream.head();
     let placement = &head.state.placement;
     let mut replicas = placement.replicas(shard).to_vec();
-    replicas.sort_by_cached_key(|r| (!(r.serving && placement.is_up(r.worker)), replica.host.random()));
+    replicas
+        .sort_by_cached_key(|r| (!(r.serving && placement.is_up(r.worker)), replica.host.random()));
     let addresses = replicas.iter().map(|r| placement.address(r.worker).clone());
     addresses.filter(|address| address != replica.endpoint.address()).collect()
 }

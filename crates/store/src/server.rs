@@ -52,9 +52,11 @@ impl Server {
             admission: Admission::new(threads + 1),
             no_inline_until: Mutex::new(Instant::now()),
             corruption: Mutex::default(),
-            lookups: host.metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
+            lookups: host
+                .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
             rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
-            shed: host.metric("store_requests_shed", "Requests refused because their queue was full"),
+            shed: host
+                .metric("store_requests_shed", "Requests refused because their queue was full"),
             host,
         }
     }
@@ -64,9 +66,16 @@ impl Server {
     }
 
     /// Answers the first few questions at once, if that is cheap. It may answer none.
-    pub fn answer_inline(&self, version: &Version, priority: Priority, questions: &[Question]) -> Vec<Result<Page, Declined>> {
+    pub fn answer_inline(
+        &self,
+        version: &Version,
+        priority: Priority,
+        questions: &[Question],
+    ) -> Vec<Result<Page, Declined>> {
         let start = Instant::now();
-        let is_small = |(lookup, resume): &Question| resume.is_none() && matches!(lookup.target, Target::Key(_));
+        let is_small = |(lookup, resume): &Question| {
+            resume.is_none() && matches!(lookup.target, Target::Key(_))
+        };
         if priority == Priority::Backfill
             || !INLINE.covers(questions.len())
             || !questions.iter().all(is_small)
@@ -83,7 +92,12 @@ impl Server {
     }
 
     /// Answers at least the first question.
-    pub async fn answer(self: Arc<Self>, at: Position, priority: Priority, questions: Vec<Question>) -> Answers {
+    pub async fn answer(
+        self: Arc<Self>,
+        at: Position,
+        priority: Priority,
+        questions: Vec<Question>,
+    ) -> Answers {
         let version = self.version(at).await?;
         let answers = self.answer_inline(&version, priority, &questions);
         if !answers.is_empty() {
@@ -129,7 +143,12 @@ impl Server {
         Ok(host.blocking(work).await)
     }
 
-    fn read(&self, version: &Version, questions: &[Question], mut budget: Budget) -> Vec<Result<Page, Declined>> {
+    fn read(
+        &self,
+        version: &Version,
+        questions: &[Question],
+        mut budget: Budget,
+    ) -> Vec<Result<Page, Declined>> {
         let mut answers = Vec::with_capacity(questions.len());
         for (lookup, resume) in questions {
             if budget.is_spent() {

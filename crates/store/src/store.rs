@@ -53,7 +53,8 @@ impl Store {
         let follower = stream.follower();
         let history = Arc::new(History::default());
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads));
-        let writer = Writer::new(self.engine.clone(), history, endpoint.address().clone(), self.records);
+        let writer =
+            Writer::new(self.engine.clone(), history, endpoint.address().clone(), self.records);
         stream.report(writer.progress());
         let replica = Arc::new(Replica {
             engine: self.engine,
@@ -100,7 +101,10 @@ pub struct Replica {
 
 impl Replica {
     /// Runs `work` on a blocking thread, and reports where it has left the store.
-    pub async fn write<T: Send + 'static>(&self, work: impl FnOnce(&mut Writer) -> T + Send + 'static) -> T {
+    pub async fn write<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Writer) -> T + Send + 'static,
+    ) -> T {
         let mut writer = self.writer.clone().lock_owned().await;
         let (result, writer) = self.host.blocking(move || (work(&mut writer), writer)).await;
         self.stream.report(writer.progress());
@@ -108,14 +112,16 @@ impl Replica {
     }
 
     async fn follow(self: Arc<Self>, mut follower: Follower) {
-        let applied: Gauge = self.host.metric("store_applied_position", "The last position applied");
+        let applied: Gauge =
+            self.host.metric("store_applied_position", "The last position applied");
         loop {
             let steps = match follower.next().await {
                 Ok(steps) => steps,
                 Err(gap) => {
                     let restart = gap.restart;
                     tracing::info!(to = %restart.position, "the log no longer reaches back to this store");
-                    self.write(move |writer| writer.skip_to(restart.position, &restart.state)).await;
+                    self.write(move |writer| writer.skip_to(restart.position, &restart.state))
+                        .await;
                     continue;
                 }
             };
@@ -145,7 +151,8 @@ impl Replica {
     /// Flushes at intervals, and at once when a shard has arrived. The disk is replaced by this
     /// same task, so that no flush of the old one is taken for a flush of the new.
     async fn keep_durable(self: Arc<Self>, server: Arc<Server>) {
-        let durable: Gauge = self.host.metric("store_durable_position", "The last position flushed");
+        let durable: Gauge =
+            self.host.metric("store_durable_position", "The last position flushed");
         let mut due = Instant::now() + FLUSH_INTERVAL;
         loop {
             sleep(UPKEEP_INTERVAL).await;
@@ -167,7 +174,9 @@ impl Replica {
                     self.write(move |writer| writer.finish_flush(position)).await;
                     durable.set(position.0 as i64);
                 }
-                Err(error) => self.write(move |writer| writer.suffer(&error, Condition::Stale)).await,
+                Err(error) => {
+                    self.write(move |writer| writer.suffer(&error, Condition::Stale)).await
+                }
             }
         }
     }

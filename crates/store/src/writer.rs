@@ -42,10 +42,17 @@ pub struct Writer {
     written: Option<Records>,
     durable: Position,
     condition: Condition,
+    /// Where the condition last got worse.
+    unsound_since: Position,
 }
 
 impl Writer {
-    pub fn new(engine: Arc<dyn Engine>, history: Arc<History>, address: Address, written: Option<Records>) -> Self {
+    pub fn new(
+        engine: Arc<dyn Engine>,
+        history: Arc<History>,
+        address: Address,
+        written: Option<Records>,
+    ) -> Self {
         let Records { position, state, holdings } = written.clone().unwrap_or_default();
         let writer = Self {
             engine,
@@ -59,13 +66,15 @@ impl Writer {
             written,
             durable: position,
             condition: Condition::Sound,
+ unsound_since: position,
         };
         writer.publish();
         writer
     }
 
-    pub fn condition(&self) -> Condition {
-        self.condition
+    /// The position at which the disk was found stale or damaged, if it has been.
+    pub fn unsound_since(&self) -> Option<Position> {
+        (self.condition != Condition::Sound).then_some(self.unsound_since)
     }
 
     pub fn holdings(&self) -> &Holdings {
@@ -123,7 +132,7 @@ impl Writer {
     /// Goes on from a later position, without the entries in between.
     pub fn skip_to(&mut self, position: Position, state: &Arc<ClusterState>) {
         assert!(position > self.position, "a gap leads forward");
-        self.condition = Condition::Stale;
+        (self.condition, self.unsound_since) = (Condition::Stale, position);
         self.position = self.position.next();
         self.publish();
         (self.position, self.state) = (position, state.clone());
@@ -135,7 +144,7 @@ impl Writer {
         assert!(matches!(error, EngineError::Corrupt(_)), "{error}");
         if condition > self.condition {
             tracing::error!(%error, "the shards here will be replaced once peers are known to hold them");
-            self.condition = condition;
+            (self.condition, self.unsound_since) = (condition, self.position);
             self.publish();
         }
     }
@@ -166,7 +175,9 @@ impl Writer {
     /// Any other row is still as the page has it.
     pub fn finish_page(&mut self, shard: ShardId, page: Option<RawPage>) {
         let (Some(overtaken), Some(page)) = (self.overtaken.remove(&shard), page) else { return };
-        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.index(keys::index_of(key)).is_some();
+        let current = |key: &[u8]| {
+            !overtaken.contains(key) && self.schema.index(keys::index_of(key)).is_some()
+        };
         let rows = page.rows.iter().filter(|(key, _)| current(key));
         let batch = rows.map(|(key, row)| Write::Put(key, row)).collect();
         let whole = page.resume.is_none();
@@ -216,7 +227,11 @@ impl Writer {
             }
         }
         // While there is no table there is nothing to copy. That is how shards begin.
-        let start = if self.schema.ids().is_empty() { Holding::Whole } else { Holding::Copying(Bytes::new()) };
+        let start = if self.schema.ids().is_empty() {
+            Holding::Whole
+        } else {
+            Holding::Copying(Bytes::new())
+        };
         for &shard in &after {
             if !self.holdings.all().contains_key(&shard) {
                 self.holdings.set(shard, start.clone());
@@ -249,7 +264,13 @@ impl Writer {
     /// Writes `batch` with the records, and tells whether the disk took it.
     fn commit(&mut self, mut batch: Batch) -> bool {
         if self.condition != Condition::Stale {
-            Records::update(&mut self.written, self.position, &self.state, self.holdings.all(), &mut batch);
+            Records::update(
+                &mut self.written,
+                self.position,
+                &self.state,
+                self.holdings.all(),
+                &mut batch,
+            );
             if let Err(error) = self.engine.write(&batch) {
                 self.suffer(&error, Condition::Stale);
             }

@@ -50,7 +50,8 @@ impl Engine for MemoryEngine {
                 Write::Put(key, value) => drop(map.insert(key.into(), value.into())),
                 Write::Delete(key) => drop(map.remove(key)),
                 Write::DeletePrefix(prefix) => {
-                    let doomed: Vec<_> = range(map, prefix, prefix).map(|(k, _)| k.clone()).collect();
+                    let doomed: Vec<_> =
+                        range(map, prefix, prefix).map(|(k, _)| k.clone()).collect();
                     doomed.iter().for_each(|key| drop(map.remove(key)));
                 }
             }

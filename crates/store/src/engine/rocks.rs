@@ -4,12 +4,12 @@
 //! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
 //! because snapshots may still be reading the old one.
 
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
-use std::ops::ControlFlow;
 
 use parking_lot::RwLock;
 use rust_rocksdb::{
@@ -88,7 +88,8 @@ impl Generation {
         fs::File::open(root)?.sync_all()?;
         let generation =
             Arc::new(Self { db, directory: Directory { path, number, wiped: false.into() } });
-        let snapshot = RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        let snapshot =
+            RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
         snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         Ok(generation)
     }
@@ -184,7 +185,8 @@ impl Engine for RocksEngine {
 
     fn wipe(&self) -> Result<(), EngineError> {
         let old = self.generation();
-        *self.current.write() = Generation::open(&self.root, old.directory.number + 1, &self.options)?;
+        *self.current.write() =
+            Generation::open(&self.root, old.directory.number + 1, &self.options)?;
         old.directory.wiped.store(true, Ordering::Relaxed);
         Ok(())
     }
@@ -192,7 +194,9 @@ impl Engine for RocksEngine {
 
 /// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
 /// worker falls behind, and the others take over its work.
-fn until_there_is_space(attempt: impl Fn() -> Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> {
+fn until_there_is_space(
+    attempt: impl Fn() -> Result<(), rust_rocksdb::Error>,
+) -> Result<(), EngineError> {
     loop {
         match attempt() {
             Err(error) if error.as_ref().contains("No space left on device") => {

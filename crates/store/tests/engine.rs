@@ -1,0 +1,189 @@
+//! The contract of [`Engine`], checked against a model on both engines.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+
+use proptest::prelude::*;
+use weir_store::engine::{Batch, Snapshot, Write};
+use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine};
+
+const MEMORY: u64 = 8 << 20;
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(Clone, Debug)]
+enum Action {
+    Put(Vec<u8>, u8),
+    Delete(Vec<u8>),
+    DeletePrefix(Vec<u8>),
+    Snapshot,
+    Flush,
+    Wipe,
+}
+
+/// Shaped like a row's key: an index, a shard, a first column of one byte, and a second column.
+fn key(index: u8, shard: u8, first: u8, second: u8) -> Vec<u8> {
+    vec![0, 0, 1, index, 0, shard, 1, first, second]
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    let key = || (0..2u8, 0..2u8, 253..=255u8, 0..3u8).prop_map(|(a, b, c, d)| key(a, b, c, d));
+    prop_oneof![
+        30 => (key(), any::<u8>()).prop_map(|(key, value)| Action::Put(key, value)),
+        8 => key().prop_map(Action::Delete),
+        2 => (key(), 4..=6usize).prop_map(|(key, length)| Action::DeletePrefix(key[..length].into())),
+        5 => Just(Action::Snapshot),
+        3 => Just(Action::Flush),
+        1 => Just(Action::Wipe),
+    ]
+}
+
+fn scan(snapshot: &dyn Snapshot, prefix: &[u8], from: &[u8]) -> Result<Model, EngineError> {
+    let mut found = Model::new();
+    snapshot.scan(prefix, from, &mut |key, value| {
+        assert!(found.last_key_value().is_none_or(|(last, _)| last.as_slice() < key));
+        found.insert(key.into(), value.into());
+        ControlFlow::Continue(())
+    })?;
+    Ok(found)
+}
+
+fn compare(snapshot: &dyn Snapshot, model: &Model) {
+    for n in 0..36 {
+        let from = key(n % 2, n / 2 % 2, 253 + n / 4 % 3, n / 12);
+        assert_eq!(snapshot.get(&from).unwrap().as_ref(), model.get(&from));
+        for prefix in [&from[..6], &from[..8]] {
+            let mut expected = model.clone();
+            expected.retain(|key, _| key.starts_with(prefix) && *key >= from);
+            assert_eq!(scan(snapshot, prefix, &from).unwrap(), expected);
+        }
+    }
+}
+
+fn write(engine: &dyn Engine, write: Write) {
+    engine.write(&Batch::from_iter([write])).unwrap();
+}
+
+/// Checks every snapshot, and gives each state that a crash now may leave, oldest first.
+fn exercise(engine: &dyn Engine, actions: &[Action]) -> Vec<Model> {
+    let mut model = Model::new();
+    let mut since_flush = vec![Model::new()];
+    let mut snapshots = Vec::new();
+    for action in actions {
+        match action {
+            Action::Put(key, value) => {
+                write(engine, Write::Put(key, &[*value]));
+                model.insert(key.clone(), vec![*value]);
+            }
+            Action::Delete(key) => {
+                write(engine, Write::Delete(key));
+                model.remove(key);
+            }
+            Action::DeletePrefix(prefix) => {
+                write(engine, Write::DeletePrefix(prefix));
+                model.retain(|key, _| !key.starts_with(prefix));
+            }
+            Action::Snapshot => snapshots.push((engine.snapshot(), model.clone())),
+            Action::Flush => {
+                engine.flush().unwrap();
+                since_flush.clear();
+            }
+            Action::Wipe => {
+                engine.wipe().unwrap();
+                model.clear();
+                since_flush.clear();
+            }
+        }
+        since_flush.push(model.clone());
+    }
+    snapshots.push((engine.snapshot(), model));
+    snapshots.iter().for_each(|(snapshot, model)| compare(&**snapshot, model));
+    since_flush
+}
+
+fn contents(engine: &dyn Engine) -> Result<Model, EngineError> {
+    scan(&*engine.snapshot(), &[0], &[0])
+}
+
+fn files(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// What a killed process would leave: closing the engine would flush it.
+fn copy_of_files(root: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for generation in files(root) {
+        let target = copy.path().join(generation.file_name().unwrap());
+        fs::create_dir(&target).unwrap();
+        for file in files(&generation) {
+            fs::copy(&file, target.join(file.file_name().unwrap())).unwrap();
+        }
+    }
+    copy
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn memory_keeps_the_contract(actions in prop::collection::vec(action(), 0..100)) {
+        let engine = MemoryEngine::default();
+        let allowed = exercise(&engine, &actions);
+        prop_assert_eq!(&contents(&engine.copy_of_disk()).unwrap(), &allowed[0]);
+        engine.crash();
+        prop_assert_eq!(&contents(&engine).unwrap(), &allowed[0]);
+    }
+
+    /// With fewer than four flushes nothing is compacted, so the files can be copied.
+    #[test]
+    fn rocksdb_keeps_the_contract(mut actions in prop::collection::vec(action(), 0..100)) {
+        let mut flushes = 0;
+        actions.retain(|action| !matches!(action, Action::Flush) || { flushes += 1; flushes < 4 });
+        let root = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+        let allowed = exercise(&engine, &actions);
+        prop_assert_eq!(files(root.path()).len(), 1, "a wiped directory goes with its last snapshot");
+        let crashed = copy_of_files(root.path());
+        let recovered = contents(&RocksEngine::open(crashed.path(), MEMORY).unwrap()).unwrap();
+        prop_assert!(allowed.contains(&recovered));
+    }
+}
+
+/// Fills a store, closes it, and flips a byte a third of the way into each file that `chosen`.
+fn damaged(chosen: impl Fn(&str) -> bool) -> tempfile::TempDir {
+    let root = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    for n in 0..20_000u32 {
+        write(&engine, Write::Put(&key(0, 0, (n >> 8) as u8, n as u8), &n.to_be_bytes()));
+    }
+    engine.flush().unwrap();
+    drop(engine);
+    for file in files(&root.path().join("1")) {
+        if chosen(file.file_name().unwrap().to_str().unwrap()) {
+            let mut bytes = fs::read(&file).unwrap();
+            let third = bytes.len() / 3;
+            bytes[third] ^= 0x55;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    root
+}
+
+#[test]
+fn a_damaged_block_is_an_error_until_the_wipe() {
+    let root = damaged(|name| name.ends_with(".sst"));
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    assert!(matches!(contents(&engine), Err(EngineError::Corrupt(_))));
+    engine.wipe().unwrap();
+    assert_eq!(contents(&engine), Ok(Model::new()));
+}
+
+#[test]
+fn a_store_too_damaged_to_open_is_set_aside() {
+    let root = damaged(|name| name.starts_with("MANIFEST"));
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    assert_eq!(contents(&engine), Ok(Model::new()));
+    assert!(root.path().join("corrupt-1").is_dir());
+}
