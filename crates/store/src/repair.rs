@@ -76,6 +76,7 @@ pub async fn replace_unsound_disk(replica: &Replica) -> bool {
     }
     tracing::warn!("emptying the store, to copy its shards from peers");
     replica.write(Writer::start_over).await;
+    replica.rebuilds.inc();
     true
 }
 

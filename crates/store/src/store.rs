@@ -60,6 +60,7 @@ impl Store {
             engine: self.engine,
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
+            rebuilds: host.metric("store_rebuilds", "Times that a stale or damaged disk was emptied"),
             host: host.clone(),
             endpoint: endpoint.clone(),
             stream: stream.clone(),
@@ -96,6 +97,7 @@ pub struct Replica {
     pub stream: Stream,
     pub writer: Arc<tokio::sync::Mutex<Writer>>,
     pub rows_copied: Counter,
+    pub rebuilds: Counter,
     engine: Arc<dyn Engine>,
 }
 

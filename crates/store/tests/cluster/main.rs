@@ -1,0 +1,181 @@
+//! The store on the real log, through faults, compared with a model at exact positions.
+
+mod model;
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use weir_cluster::Command;
+use weir_expr::SortKey;
+use weir_plan::{Lookup, Reduce, Selection, Target};
+use weir_store::{MemoryEngine, Priority};
+use weir_types::{IndexId, Key, ShardId, SqlState, Value};
+
+use model::{BY_GROUP, BY_ID, SHARDS};
+use world::{GIVE_UP_AFTER, World, address, rows_on};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn group_zero(selection: Selection) -> Lookup {
+    let target = Target::Key(Key::of([Value::Int(0)]));
+    Lookup { index: BY_GROUP, target, selection: Arc::new(selection) }
+}
+
+#[test]
+fn replicas_follow_writes_added_columns_and_built_and_dropped_indexes() {
+    let mut world = World::new(5, 1);
+    world.until("two indexes are built", |world| world.model.borrow().indexes_built == 2);
+    world.audit();
+    for machine in &world.machines {
+        assert!(machine.reads_checked.get() > 50);
+        assert_eq!(machine.reads_failed.get(), 0);
+    }
+}
+
+#[test]
+fn a_selection_is_merged_across_pages() {
+    let mut world = World::new(5, 2);
+    let (at, contents) = world.model.borrow().latest().unwrap();
+    let order = vec![SortKey { column: 0, descending: true, nulls_first: false }];
+    let reduces = [Reduce::First { order, limit: 3 }, Reduce::Aggregate { group: vec![1], aggregates: vec![] }];
+    let lookups = reduces.map(|reduce| group_zero(Selection { reduce, ..Selection::default() }));
+    let all = contents.expected(&lookups[0]);
+    for worker in 0..5 {
+        let lookups = lookups.to_vec();
+        let found = world.on(worker, async move |node| node.shards.lookup(at, lookups, Priority::Miss).await.unwrap());
+        assert!(found[0].rows.iter().eq(all.iter().rev().take(3)));
+        assert_eq!(found[1].groups.iter().map(|group| group.rows).collect::<Vec<_>>(), [all.len() as i64]);
+    }
+    let missing = Lookup { index: IndexId(99), ..group_zero(Selection::default()) };
+    let outcome = world.on(0, async move |node| node.shards.lookup(at, vec![missing], Priority::Miss).await);
+    assert_eq!(outcome.unwrap_err().code, SqlState::UNDEFINED_OBJECT);
+}
+
+#[test]
+fn a_paused_and_a_dead_replica_fail_no_read_of_the_others() {
+    let mut world = World::new(6, 3);
+    world.hold(1, true);
+    world.crash(2);
+    let checked = world.machines[0].reads_checked.get();
+    world.run_for(4 * SECOND);
+    assert!(world.machines[0].reads_checked.get() > checked + 10);
+    assert!([0, 3, 4, 5].iter().all(|&worker| world.machines[worker].reads_failed.get() == 0));
+    world.hold(1, false);
+    world.restart(2);
+    world.audit();
+    assert_eq!(world.counter(2, "store_rows_copied"), 0, "a restart replays the log");
+}
+
+#[test]
+fn a_position_is_forgotten_unless_a_scan_is_using_it() {
+    let mut world = World::new(5, 4);
+    let idle = world.position();
+    world.run_for(SECOND);
+    let (at, contents) = world.model.borrow().latest().unwrap();
+    let shard = |shard| Lookup { index: BY_ID, target: Target::Shard(ShardId(shard)), selection: Arc::default() };
+    let (rows, forgotten) = world.on(0, async move |node| {
+        let mut rows = 0;
+        for lookup in (0..SHARDS).map(shard) {
+            rows += node.shards.page(at, lookup, None, Priority::Scan).await.unwrap().found.rows.len();
+            tokio::time::sleep(SECOND * 5 / 4).await;
+        }
+        (rows, node.shards.lookup(idle, vec![shard(0)], Priority::Scan).await)
+    });
+    assert_eq!(rows, contents.rows.len());
+    assert_eq!(forgotten.unwrap_err().code, SqlState::SNAPSHOT_TOO_OLD);
+}
+
+#[test]
+fn shards_move_to_a_new_worker_and_off_a_drained_one() {
+    let mut world = World::new(4, 5);
+    world.add_worker();
+    world.audit();
+    assert!(world.counter(4, "store_rows_copied") > 0);
+    world.command(Command::Drain(address(1)));
+    world.audit();
+    assert_eq!(rows_on(&world.machines[1].disk.borrow()), 0);
+    assert_eq!(world.machines[0].reads_failed.get(), 0);
+}
+
+#[test]
+fn a_disk_that_the_log_has_left_behind_is_kept_until_a_peer_has_its_shards() {
+    let mut world = World::new(4, 6);
+    world.run_for(12 * SECOND);
+    let old = world.machines[1].disk.borrow().copy_of_disk();
+    let rows = rows_on(&old);
+    assert!(rows > 0);
+    world.until_truncated(world.position());
+    world.crash(2);
+    world.crash(3);
+    world.restart_with(1, old.clone());
+    world.run_for(GIVE_UP_AFTER / 2);
+    assert_eq!(rows_on(&old), rows);
+    world.restart(2);
+    world.restart(3);
+    world.audit();
+    assert_eq!(world.counter(1, "store_rebuilds"), 1);
+}
+
+#[test]
+fn a_corrupt_disk_is_rebuilt_unless_it_is_the_only_one() {
+    for (workers, rebuilds) in [(3, 1), (1, 0)] {
+        let mut world = World::new(workers, 7);
+        world.machines[0].disk.borrow().corrupt();
+        world.run_for(10 * SECOND);
+        assert_eq!(world.counter(0, "store_rebuilds"), rebuilds);
+        if rebuilds > 0 {
+            world.audit();
+            assert_eq!(world.machines[0].reads_failed.get(), 0);
+        } else {
+            assert!(!world.status().unwrap().healthy);
+        }
+    }
+}
+
+/// Each round may lose one disk, and overlaps that with a fault that loses none.
+fn random_faults(seed: u64) {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut world = World::new(random.random_range(3..6), seed);
+    let mut backups: Vec<MemoryEngine> = Vec::new();
+    for _ in 0..4 {
+        let workers = world.machines.len();
+        backups.extend(world.machines[backups.len()..].iter().map(|m| m.disk.borrow().copy_of_disk()));
+        let (first, second) = (random.random_range(1..workers), random.random_range(1..workers));
+        match random.random_range(0..6) {
+            0 => world.restart_with(first, MemoryEngine::default()),
+            1 => world.restart_with(first, backups[first].copy_of_disk()),
+            2 => world.machines[first].disk.borrow().corrupt(),
+            3 => world.add_worker(),
+            4 if workers > 3 && world.status().unwrap().workers.iter().all(|w| !w.draining) => {
+                world.command(Command::Drain(address(first)));
+            }
+            _ => world.restart(first),
+        }
+        world.run_for(SECOND.mul_f64(random.random_range(0.0..2.0)));
+        let away = GIVE_UP_AFTER.mul_f64(random.random_range(0.0..1.4f64).powi(2));
+        if random.random() {
+            world.crash(second);
+            world.run_for(away);
+            world.restart(second);
+        } else {
+            world.hold(second, true);
+            world.run_for(away);
+            world.hold(second, false);
+        }
+        world.audit();
+    }
+}
+
+/// `WEIR_SEEDS=100..200` tries others.
+#[test]
+fn replicas_equal_the_model_after_random_faults() {
+    let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..3".into());
+    let (from, to) = seeds.split_once("..").unwrap();
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        println!("seed {seed}");
+        random_faults(seed);
+    }
+}

@@ -1,0 +1,197 @@
+//! One table, a writer that changes its rows and its indexes, and what it held at each position.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use weir_cluster::{BackfillPage, Command, Cursor, Migration, MigrationId, Submission};
+use weir_log::Refusal;
+use weir_plan::{Column, Edit, Index, Lookup, ObjectId, Table, Target};
+use weir_store::Priority;
+use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, ShardId, TableId, Type, Value};
+
+use crate::world::Node;
+
+pub const SHARDS: u16 = 32;
+pub const IDS: i64 = 1500;
+const TABLE: TableId = TableId(20_000);
+pub const BY_ID: IndexId = IndexId(20_001);
+pub const BY_GROUP: IndexId = IndexId(20_002);
+
+/// The table at one position. Its columns are an id, a group, some text, and any added since.
+#[derive(Clone, Default)]
+pub struct Contents {
+    pub rows: imbl::OrdMap<i64, Row>,
+    /// The indexes that are ready, each with its one column.
+    pub indexes: Vec<(IndexId, usize)>,
+    columns: Vec<Column>,
+}
+
+impl Contents {
+    /// The rows that a lookup which keeps them all should find, sorted.
+    pub fn expected(&self, lookup: &Lookup) -> Vec<Row> {
+        let (_, column) = *self.indexes.iter().find(|(index, _)| *index == lookup.index).unwrap();
+        let value = |row: &Row, column: usize| row.get(column).unwrap_or(&self.columns[column].missing).clone();
+        let matches = |row: &&Row| {
+            let key = Key::of([value(row, column)]);
+            match &lookup.target {
+                Target::Key(wanted) => key == *wanted,
+                Target::Shard(shard) => key.shard(SHARDS) == *shard,
+            }
+        };
+        let padded = |row| (0..self.columns.len()).map(|column| value(row, column)).collect();
+        self.rows.values().filter(matches).map(padded).collect()
+    }
+}
+
+/// The contents after each acknowledged write, and whether the writer should rest.
+#[derive(Default)]
+pub struct Model {
+    pub history: BTreeMap<Position, Contents>,
+    pub pause: bool,
+    pub paused: bool,
+    pub indexes_built: usize,
+}
+
+impl Model {
+    pub fn latest(&self) -> Option<(Position, Contents)> {
+        self.history.last_key_value().map(|(position, contents)| (*position, contents.clone()))
+    }
+}
+
+pub struct Writer {
+    node: Node,
+    model: Rc<RefCell<Model>>,
+    random: StdRng,
+    contents: Contents,
+    position: Position,
+}
+
+impl Writer {
+    pub async fn run(node: Node, model: Rc<RefCell<Model>>, seed: u64) {
+        let position = node.stream.latest().await.unwrap();
+        let random = StdRng::seed_from_u64(seed);
+        let mut writer = Self { node, model, random, contents: Contents::default(), position };
+        writer.create_table().await;
+        writer.write(3000).await;
+        for round in 0.. {
+            let index = IndexId(BY_GROUP.0 + 1 + round);
+            writer.add_column().await;
+            writer.write_a_while().await;
+            // Every other index is on a column that the older rows lack.
+            writer.build_index(index, if round % 2 == 0 { 3 } else { 1 }).await;
+            writer.write_a_while().await;
+            writer.contents.indexes.pop();
+            writer.declare(vec![Edit::Remove(ObjectId::Index(index))], None).await;
+        }
+    }
+
+    async fn create_table(&mut self) {
+        let columns = [("id", Type::Int8), ("group", Type::Int8), ("text", Type::Text)];
+        self.contents.columns = columns.map(|(name, ty)| Column::new(name, ty)).into();
+        self.contents.indexes = vec![(BY_ID, 0), (BY_GROUP, 1)];
+        self.declare(vec![self.table(), index(BY_ID, 0, true), index(BY_GROUP, 1, true)], None).await;
+    }
+
+    async fn add_column(&mut self) {
+        let number = self.contents.columns.len();
+        let column = Column::new(format!("c{number}"), Type::Int8);
+        self.contents.columns.push(Column { missing: Value::Int(number as i64), ..column });
+        self.declare(vec![self.table()], None).await;
+    }
+
+    async fn build_index(&mut self, id: IndexId, column: usize) {
+        let publish = vec![index(id, column, true)];
+        let migration = Migration { backfill: vec![id], publish, ..Migration::default() };
+        let base = self.declare(vec![index(id, column, false)], Some(migration)).await;
+        for source in (0..SHARDS).map(ShardId) {
+            let lookup = Lookup { index: BY_ID, target: Target::Shard(source), selection: Default::default() };
+            let (at, found) = loop {
+                let (at, lookups) = (self.position, vec![lookup.clone()]);
+                let found = self.node.shards.lookup(at, lookups, Priority::Backfill).await;
+                // The page is out of date by the time that it is submitted.
+                self.write(8).await;
+                if let Ok(mut found) = found {
+                    break (at, found.remove(0));
+                }
+            };
+            let rows = found.rows.iter().map(|row| PackedRow::pack(row)).collect();
+            let page = BackfillPage { index: id, source, from: Cursor::Start, to: Cursor::Done, rows };
+            self.submit(|s| (s.snapshot, s.backfill) = (at, Some(page))).await;
+        }
+        self.contents.indexes.push((id, column));
+        self.submit(|s| s.commands = vec![Command::Publish(MigrationId::declared_on(base))]).await;
+        self.model.borrow_mut().indexes_built += 1;
+    }
+
+    async fn write_a_while(&mut self) {
+        for _ in 0..200 {
+            loop {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                let mut model = self.model.borrow_mut();
+                model.paused = model.pause;
+                if !model.paused {
+                    break;
+                }
+            }
+            let rows = self.random.random_range(1..12);
+            self.write(rows).await;
+        }
+    }
+
+    /// Most rows are in group 0, whose shard then takes several pages to read or to copy.
+    async fn write(&mut self, rows: usize) {
+        let mut changes = Vec::new();
+        for _ in 0..rows {
+            let id = self.random.random_range(0..IDS);
+            let group = self.random.random_range(-150..50i64).max(0);
+            let text = Value::text(self.random.random::<u64>().to_string().repeat(40));
+            let added = (3..self.contents.columns.len()).map(|_| Value::Int(self.random.random_range(0..50)));
+            let row: Row = [Value::Int(id), Value::Int(group), text].into_iter().chain(added).collect();
+            let after = self.random.random_bool(0.8).then_some(row);
+            let before = match &after {
+                Some(row) => self.contents.rows.insert(id, row.clone()),
+                None => self.contents.rows.remove(&id),
+            };
+            let pack = |row: Option<Row>| row.map(|row| PackedRow::pack(&row));
+            if before != after {
+                changes.push(Change { table: TABLE, before: pack(before), after: pack(after) });
+            }
+        }
+        if !changes.is_empty() {
+            self.submit(|submission| submission.changes = changes).await;
+        }
+    }
+
+    async fn declare(&mut self, edits: Vec<Edit>, migration: Option<Migration>) -> u64 {
+        let base = self.node.stream.wait_for(self.position).await.state.catalog.version();
+        self.submit(|s| s.commands = vec![Command::Declare { base, edits, migration }]).await;
+        base
+    }
+
+    async fn submit(&mut self, fill: impl FnOnce(&mut Submission)) {
+        let stream = &self.node.stream;
+        let mut submission = Submission::new(stream.next_id(), self.position);
+        fill(&mut submission);
+        self.position = loop {
+            match stream.submit(Submission { id: stream.next_id(), ..submission.clone() }).await {
+                Err(Refusal::Unavailable) => {}
+                outcome => break outcome.unwrap(),
+            }
+        };
+        self.model.borrow_mut().history.insert(self.position, self.contents.clone());
+    }
+
+    fn table(&self) -> Edit {
+        let (name, columns) = ("t".into(), self.contents.columns.clone());
+        Table { id: TABLE, name, columns, primary: BY_ID, checks: vec![], foreign_keys: vec![] }.into()
+    }
+}
+
+fn index(id: IndexId, column: usize, ready: bool) -> Edit {
+    let (name, columns) = (format!("i{id}"), vec![column]);
+    Index { id, name, table: TABLE, columns, unique: id == BY_ID, ready, implicit: false }.into()
+}
