@@ -64,7 +64,8 @@ pub async fn replace_unsound_disk(replica: &Replica) -> bool {
     let Some(since) = writer.unsound_since() else { return false };
     let mut at_risk: BTreeSet<ShardId> = writer.holdings().whole().collect();
     drop(writer);
-    let peers: BTreeSet<Address> = at_risk.iter().flat_map(|&shard| peers(replica, shard)).collect();
+    let peers: BTreeSet<Address> =
+        at_risk.iter().flat_map(|&shard| peers(replica, shard)).collect();
     let ask = |peer| replica.endpoint.call(peer, Inventory, CALL_TIMEOUT);
     // An unsound store says that it has saved nothing, so two of them cannot each rely on the
     // other. One that is far behind does not count, since the log may have left it behind too.

@@ -60,7 +60,8 @@ impl Store {
             engine: self.engine,
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
-            rebuilds: host.metric("store_rebuilds", "Times that a stale or damaged disk was emptied"),
+            rebuilds: host
+                .metric("store_rebuilds", "Times that a stale or damaged disk was emptied"),
             host: host.clone(),
             endpoint: endpoint.clone(),
             stream: stream.clone(),
@@ -82,7 +83,10 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let reader = server.clone();
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let history = server.history.clone();
-    endpoint.serve(move |Keep(position)| std::future::ready(history.keep(position)));
+    endpoint.serve(move |Keep(position)| {
+        history.keep(position);
+        std::future::ready(())
+    });
     let writer = replica.writer.clone();
     endpoint.serve(move |Inventory| {
         let writer = writer.clone();

@@ -66,7 +66,7 @@ impl Writer {
             written,
             durable: position,
             condition: Condition::Sound,
- unsound_since: position,
+            unsound_since: position,
         };
         writer.publish();
         writer

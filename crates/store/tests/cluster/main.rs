@@ -40,17 +40,26 @@ fn a_selection_is_merged_across_pages() {
     let mut world = World::new(5, 2);
     let (at, contents) = world.model.borrow().latest().unwrap();
     let order = vec![SortKey { column: 0, descending: true, nulls_first: false }];
-    let reduces = [Reduce::First { order, limit: 3 }, Reduce::Aggregate { group: vec![1], aggregates: vec![] }];
+    let reduces = [
+        Reduce::First { order, limit: 3 },
+        Reduce::Aggregate { group: vec![1], aggregates: vec![] },
+    ];
     let lookups = reduces.map(|reduce| group_zero(Selection { reduce, ..Selection::default() }));
     let all = contents.expected(&lookups[0]);
     for worker in 0..5 {
         let lookups = lookups.to_vec();
-        let found = world.on(worker, async move |node| node.shards.lookup(at, lookups, Priority::Miss).await.unwrap());
+        let found = world.on(worker, async move |node| {
+            node.shards.lookup(at, lookups, Priority::Miss).await.unwrap()
+        });
         assert!(found[0].rows.iter().eq(all.iter().rev().take(3)));
-        assert_eq!(found[1].groups.iter().map(|group| group.rows).collect::<Vec<_>>(), [all.len() as i64]);
+        assert_eq!(
+            found[1].groups.iter().map(|group| group.rows).collect::<Vec<_>>(),
+            [all.len() as i64]
+        );
     }
     let missing = Lookup { index: IndexId(99), ..group_zero(Selection::default()) };
-    let outcome = world.on(0, async move |node| node.shards.lookup(at, vec![missing], Priority::Miss).await);
+    let outcome =
+        world.on(0, async move |node| node.shards.lookup(at, vec![missing], Priority::Miss).await);
     assert_eq!(outcome.unwrap_err().code, SqlState::UNDEFINED_OBJECT);
 }
 
@@ -75,11 +84,16 @@ fn a_position_is_forgotten_unless_a_scan_is_using_it() {
     let idle = world.position();
     world.run_for(SECOND);
     let (at, contents) = world.model.borrow().latest().unwrap();
-    let shard = |shard| Lookup { index: BY_ID, target: Target::Shard(ShardId(shard)), selection: Arc::default() };
+    let shard = |shard| Lookup {
+        index: BY_ID,
+        target: Target::Shard(ShardId(shard)),
+        selection: Arc::default(),
+    };
     let (rows, forgotten) = world.on(0, async move |node| {
         let mut rows = 0;
         for lookup in (0..SHARDS).map(shard) {
-            rows += node.shards.page(at, lookup, None, Priority::Scan).await.unwrap().found.rows.len();
+            rows +=
+                node.shards.page(at, lookup, None, Priority::Scan).await.unwrap().found.rows.len();
             tokio::time::sleep(SECOND * 5 / 4).await;
         }
         (rows, node.shards.lookup(idle, vec![shard(0)], Priority::Scan).await)
@@ -142,7 +156,8 @@ fn random_faults(seed: u64) {
     let mut backups: Vec<MemoryEngine> = Vec::new();
     for _ in 0..4 {
         let workers = world.machines.len();
-        backups.extend(world.machines[backups.len()..].iter().map(|m| m.disk.borrow().copy_of_disk()));
+        backups
+            .extend(world.machines[backups.len()..].iter().map(|m| m.disk.borrow().copy_of_disk()));
         let (first, second) = (random.random_range(1..workers), random.random_range(1..workers));
         match random.random_range(0..6) {
             0 => world.restart_with(first, MemoryEngine::default()),

@@ -34,7 +34,9 @@ impl Contents {
     /// The rows that a lookup which keeps them all should find, sorted.
     pub fn expected(&self, lookup: &Lookup) -> Vec<Row> {
         let (_, column) = *self.indexes.iter().find(|(index, _)| *index == lookup.index).unwrap();
-        let value = |row: &Row, column: usize| row.get(column).unwrap_or(&self.columns[column].missing).clone();
+        let value = |row: &Row, column: usize| {
+            row.get(column).unwrap_or(&self.columns[column].missing).clone()
+        };
         let matches = |row: &&Row| {
             let key = Key::of([value(row, column)]);
             match &lookup.target {
@@ -93,7 +95,8 @@ impl Writer {
         let columns = [("id", Type::Int8), ("group", Type::Int8), ("text", Type::Text)];
         self.contents.columns = columns.map(|(name, ty)| Column::new(name, ty)).into();
         self.contents.indexes = vec![(BY_ID, 0), (BY_GROUP, 1)];
-        self.declare(vec![self.table(), index(BY_ID, 0, true), index(BY_GROUP, 1, true)], None).await;
+        self.declare(vec![self.table(), index(BY_ID, 0, true), index(BY_GROUP, 1, true)], None)
+            .await;
     }
 
     async fn add_column(&mut self) {
@@ -108,7 +111,11 @@ impl Writer {
         let migration = Migration { backfill: vec![id], publish, ..Migration::default() };
         let base = self.declare(vec![index(id, column, false)], Some(migration)).await;
         for source in (0..SHARDS).map(ShardId) {
-            let lookup = Lookup { index: BY_ID, target: Target::Shard(source), selection: Default::default() };
+            let lookup = Lookup {
+                index: BY_ID,
+                target: Target::Shard(source),
+                selection: Default::default(),
+            };
             let (at, found) = loop {
                 let (at, lookups) = (self.position, vec![lookup.clone()]);
                 let found = self.node.shards.lookup(at, lookups, Priority::Backfill).await;
@@ -119,7 +126,8 @@ impl Writer {
                 }
             };
             let rows = found.rows.iter().map(|row| PackedRow::pack(row)).collect();
-            let page = BackfillPage { index: id, source, from: Cursor::Start, to: Cursor::Done, rows };
+            let page =
+                BackfillPage { index: id, source, from: Cursor::Start, to: Cursor::Done, rows };
             self.submit(|s| (s.snapshot, s.backfill) = (at, Some(page))).await;
         }
         self.contents.indexes.push((id, column));
@@ -149,8 +157,10 @@ impl Writer {
             let id = self.random.random_range(0..IDS);
             let group = self.random.random_range(-150..50i64).max(0);
             let text = Value::text(self.random.random::<u64>().to_string().repeat(40));
-            let added = (3..self.contents.columns.len()).map(|_| Value::Int(self.random.random_range(0..50)));
-            let row: Row = [Value::Int(id), Value::Int(group), text].into_iter().chain(added).collect();
+            let added = (3..self.contents.columns.len())
+                .map(|_| Value::Int(self.random.random_range(0..50)));
+            let row: Row =
+                [Value::Int(id), Value::Int(group), text].into_iter().chain(added).collect();
             let after = self.random.random_bool(0.8).then_some(row);
             let before = match &after {
                 Some(row) => self.contents.rows.insert(id, row.clone()),
@@ -187,7 +197,8 @@ impl Writer {
 
     fn table(&self) -> Edit {
         let (name, columns) = ("t".into(), self.contents.columns.clone());
-        Table { id: TABLE, name, columns, primary: BY_ID, checks: vec![], foreign_keys: vec![] }.into()
+        Table { id: TABLE, name, columns, primary: BY_ID, checks: vec![], foreign_keys: vec![] }
+            .into()
     }
 }
 

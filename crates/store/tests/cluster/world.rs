@@ -36,9 +36,13 @@ pub struct Node {
 
 impl Node {
     pub fn counter(&self, name: &str) -> u64 {
-        let (text, prefix) = (self.host.metrics_text(), format!("weir_{name}_total "));
-        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+        metric(&self.host, &format!("{name}_total"))
     }
+}
+
+fn metric(host: &Host, name: &str) -> u64 {
+    let (text, prefix) = (host.metrics_text(), format!("weir_{name} "));
+    text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
 }
 
 type Job = Box<dyn FnOnce(Node) -> LocalBoxFuture<'static, ()>>;
@@ -55,6 +59,7 @@ pub struct Machine {
 pub struct World {
     sim: turmoil::Sim<'static>,
     seed: u64,
+    voter: Rc<RefCell<Option<Host>>>,
     pub machines: Vec<Rc<Machine>>,
     pub model: Rc<RefCell<Model>>,
 }
@@ -69,15 +74,24 @@ impl World {
             .max_message_latency(Duration::from_millis(10))
             .tcp_capacity(1 << 16)
             .build();
-        sim.host("voter", move || async move {
-            let (host, disk) = (sim::host(seed), Box::new(SimulatedDisk::new(seed)));
-            let endpoint = Endpoint::bind(host.clone(), &voters()[0], voters().remove(0)).await?;
-            let _voter = Voter::start(host, endpoint, disk, voters(), 64 << 20).await?;
-            std::future::pending().await
+        let voter: Rc<RefCell<Option<Host>>> = Rc::default();
+        let slot = voter.clone();
+        sim.host("voter", move || {
+            let slot = slot.clone();
+            async move {
+                let (host, disk) = (sim::host(seed), Box::new(SimulatedDisk::new(seed)));
+                slot.replace(Some(host.clone()));
+                let endpoint =
+                    Endpoint::bind(host.clone(), &voters()[0], voters().remove(0)).await?;
+                let _voter = Voter::start(host, endpoint, disk, voters(), 64 << 20).await?;
+                std::future::pending().await
+            }
         });
-        let mut world = Self { sim, seed, machines: Vec::new(), model: Rc::default() };
+        let mut world = Self { sim, seed, voter, machines: Vec::new(), model: Rc::default() };
         (0..workers).for_each(|_| world.add_worker());
-        world.on(0, async move |node| weir_log::init(&node.endpoint, &voters(), workers).await.unwrap());
+        world.on(0, async move |node| {
+            weir_log::init(&node.endpoint, &voters(), workers).await.unwrap()
+        });
         world.command(Command::Set(Setting::GiveUpAfter(GIVE_UP_AFTER)));
         let model = world.model.clone();
         world.on(0, async move |node| drop(spawn_local(Writer::run(node, model, seed))));
@@ -113,7 +127,11 @@ impl World {
     pub fn hold(&mut self, worker: usize, held: bool) {
         let others = (0..self.machines.len()).filter(|&other| other != worker).map(name);
         for other in others.chain(["voter".into()]) {
-            if held { self.sim.hold(name(worker), other) } else { self.sim.release(name(worker), other) }
+            if held {
+                self.sim.hold(name(worker), other)
+            } else {
+                self.sim.release(name(worker), other)
+            }
         }
     }
 
@@ -125,10 +143,15 @@ impl World {
     }
 
     /// Runs `job` on a worker, and everything else meanwhile.
-    pub fn on<T: 'static>(&mut self, worker: usize, job: impl AsyncFnOnce(Node) -> T + 'static) -> T {
+    pub fn on<T: 'static>(
+        &mut self,
+        worker: usize,
+        job: impl AsyncFnOnce(Node) -> T + 'static,
+    ) -> T {
         let result = Rc::new(RefCell::new(None));
         let slot = result.clone();
-        let job = move |node| async move { drop(slot.replace(Some(job(node).await))) }.boxed_local();
+        let job =
+            move |node| async move { drop(slot.replace(Some(job(node).await))) }.boxed_local();
         self.machines[worker].jobs.borrow_mut().push(Box::new(job));
         self.until("a job ends", |_| result.borrow().is_some());
         result.take().unwrap()
@@ -148,7 +171,11 @@ impl World {
     pub fn until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
         let deadline = self.sim.elapsed() + PATIENCE;
         while !holds(self) {
-            assert!(self.sim.elapsed() < deadline, "seed {}: waited in vain until {what}", self.seed);
+            assert!(
+                self.sim.elapsed() < deadline,
+                "seed {}: waited in vain until {what}",
+                self.seed
+            );
             self.run_for(Duration::from_millis(10));
         }
     }
@@ -162,7 +189,8 @@ impl World {
         let mut streak = 0;
         self.until("the cluster is healthy", |world| {
             world.run_for(Duration::from_millis(500));
-            let healthy = world.status().is_some_and(|status| status.healthy && status.moving_shards == 0);
+            let healthy =
+                world.status().is_some_and(|status| status.healthy && status.moving_shards == 0);
             streak = if healthy { streak + 1 } else { 0 };
             streak == 5
         });
@@ -172,8 +200,8 @@ impl World {
     pub fn until_truncated(&mut self, position: Position) {
         self.until("the log is truncated", |world| {
             world.run_for(Duration::from_secs(1));
-            let status = world.on(0, async |node| weir_log::status(&node.endpoint, &voters()).await);
-            status.voters[0].purged > position
+            let voter = world.voter.borrow().clone().unwrap();
+            metric(&voter, "log_truncated_position") > position.0
         });
     }
 
@@ -192,7 +220,11 @@ impl World {
         for worker in 0..self.machines.len() {
             let contents = contents.clone();
             let expected = self.on(worker, async move |node| audit(&node, at, &contents).await);
-            assert_eq!(rows_on(&self.machines[worker].disk.borrow()), expected, "on worker {worker}");
+            assert_eq!(
+                rows_on(&self.machines[worker].disk.borrow()),
+                expected,
+                "on worker {worker}"
+            );
             stored += expected;
         }
         let copies = self.status().unwrap().workers.iter().filter(|w| !w.draining).count().min(3);
@@ -210,7 +242,12 @@ async fn audit(node: &Node, at: Position, contents: &Contents) -> usize {
     for shard in placement.shards_of(me) {
         for &(index, _) in &contents.indexes {
             let lookup = Lookup { index, target: Target::Shard(shard), selection: Arc::default() };
-            let found = node.shards.lookup(at, vec![lookup.clone()], Priority::Scan).await.unwrap().remove(0);
+            let found = node
+                .shards
+                .lookup(at, vec![lookup.clone()], Priority::Scan)
+                .await
+                .unwrap()
+                .remove(0);
             rows += found.rows.len();
             assert!(sorted(found) == contents.expected(&lookup), "{lookup:?} is wrong at {at}");
         }
@@ -229,7 +266,12 @@ pub fn rows_on(disk: &MemoryEngine) -> usize {
     rows
 }
 
-async fn live(number: usize, seed: u64, machine: Rc<Machine>, model: Rc<RefCell<Model>>) -> turmoil::Result {
+async fn live(
+    number: usize,
+    seed: u64,
+    machine: Rc<Machine>,
+    model: Rc<RefCell<Model>>,
+) -> turmoil::Result {
     let host = sim::host(seed);
     let endpoint = Endpoint::bind(host.clone(), &address(number), address(number)).await?;
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
