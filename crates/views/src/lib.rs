@@ -1,1 +1,152 @@
-//! Runs the graphs and serves reads of views.
+//! Runs the graphs of a worker, and serves reads of views.
+//!
+//! A graph does no I/O. This crate gives it the stream, carries its upqueries to the store, and
+//! decides which worker holds what: [`keyed`] views by the home of each key, [`whole`] views in
+//! partitions beside their shards.
+//!
+//! A read names a *floor*, and its [`Answer`] is true at some position at or after that floor.
+//! Freshness and session guarantees are the caller's choice of floor: nothing here proves either,
+//! so any worker's copy of anything is as good as any other's.
+
+mod context;
+mod keyed;
+mod metrics;
+mod upqueries;
+mod whole;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+pub use weir_dataflow::Answer;
+use weir_log::Stream;
+use weir_net::{Endpoint, Host};
+use weir_plan::Flow;
+use weir_store::Shards;
+use weir_types::{Error, Key, Position, ReaderId, Row, SqlState};
+
+use crate::{context::Context, keyed::Keyed, metrics::Metrics, whole::Whole};
+
+/// How much of a worker the keyed views may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// The bytes of evictable state to hold at most.
+    pub view_memory: usize,
+    /// How many graphs to divide the keys among. One per thread is enough.
+    pub lanes: usize,
+}
+
+/// Why a read has no answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadError {
+    /// The view is not keeping up. Compute the answer once from a snapshot instead.
+    Lagging,
+    /// The reader is no longer in the catalog. Bind the statement again.
+    Gone,
+    /// There is no answer to be had for now.
+    Unavailable(Error),
+}
+
+impl ReadError {
+    fn unavailable(why: &str) -> Self {
+        let error =
+            Error::new(SqlState::CANNOT_CONNECT_NOW, format!("cannot read the view now: {why}"));
+        Self::Unavailable(error.with_hint("Retry, on another worker if you can."))
+    }
+}
+
+/// The views of one worker. Clones share everything.
+#[derive(Clone)]
+pub struct Views {
+    context: Context,
+    keyed: Arc<Keyed>,
+    whole: Arc<Whole>,
+}
+
+impl Views {
+    /// Starts following `stream`, and answering other workers.
+    pub fn start(
+        host: Host,
+        endpoint: Endpoint,
+        stream: Stream,
+        shards: Shards,
+        config: Config,
+    ) -> Views {
+        let metrics = Arc::new(Metrics::register(&host));
+        let context = Context { host, endpoint, stream, shards, metrics };
+        Views {
+            keyed: Keyed::start(context.clone(), config),
+            whole: Whole::start(context.clone()),
+            context,
+        }
+    }
+
+    /// The answer for `key`, if this worker has it at hand.
+    pub fn try_read(&self, reader: ReaderId, key: &Key, floor: Position) -> Option<Answer> {
+        let answer = match key.is_empty() {
+            true => self.whole.try_read(reader, floor),
+            false => self.keyed.try_read(reader, key, floor),
+        }?;
+        self.context.metrics.hits.inc();
+        Some(answer)
+    }
+
+    /// The rows of `keys`, one key after another, all at one position.
+    pub async fn read(
+        &self,
+        reader: ReaderId,
+        keys: Vec<Key>,
+        floor: Position,
+    ) -> Result<Answer, ReadError> {
+        let head = self.context.stream.head();
+        match head.state.catalog.reader(reader).map(|(_, reader)| &reader.flow) {
+            None => Err(ReadError::Gone),
+            Some(_) if keys.is_empty() => Ok(Answer {
+                rows: Ok([].into()),
+                since: Position(0),
+                upto: floor.max(head.position),
+            }),
+            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, floor).await,
+            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, floor).await,
+        }
+    }
+
+    /// Waits until `reader` can be read, or has left the catalog. Only a whole view takes time.
+    pub async fn built(&self, reader: ReaderId) {
+        self.whole.built(reader).await;
+    }
+}
+
+/// Several answers as one, if there is a position at which all are true.
+fn combine(mut answers: Vec<Answer>) -> Option<Answer> {
+    if answers.len() == 1 {
+        return answers.pop();
+    }
+    let since = answers.iter().map(|answer| answer.since).max()?;
+    let upto = answers.iter().map(|answer| answer.upto).min()?;
+    (since <= upto).then(|| {
+        let parts: Result<Vec<Arc<[Row]>>, Error> =
+            answers.into_iter().map(|answer| answer.rows).collect();
+        Answer { rows: parts.map(|parts| parts.concat().into()), since, upto }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::Value;
+
+    use super::*;
+
+    fn answer(rows: &[i64], since: u64, upto: u64) -> Answer {
+        let rows = rows.iter().map(|&n| Row::from_iter([Value::Int(n)])).collect();
+        Answer { rows: Ok(rows), since: Position(since), upto: Position(upto) }
+    }
+
+    #[test]
+    fn answers_combine_only_where_their_intervals_meet() {
+        assert_eq!(
+            combine(vec![answer(&[1], 2, 9), answer(&[2, 3], 5, 12)]),
+            Some(answer(&[1, 2, 3], 5, 9))
+        );
+        assert_eq!(combine(vec![answer(&[1], 2, 4), answer(&[2], 5, 12)]), None);
+    }
+}

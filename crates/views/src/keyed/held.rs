@@ -1,0 +1,184 @@
+//! One graph of keyed views, and the reads that are waiting for it.
+//!
+//! A waiting read pins its keys, and is answered at the first moment that all of them are complete,
+//! before anything can be evicted. So a read gets its answer however little memory there is.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::{sync::oneshot, time::Instant};
+use weir_dataflow::{Graph, OutputId};
+use weir_log::Step;
+use weir_plan::{Catalog, Flow};
+use weir_types::{HashMap, Key, ReaderId};
+
+use crate::{Answer, ReadError, combine};
+
+/// Beyond this many waiting reads, more are shed.
+const MAX_WAITERS: usize = 16_384;
+
+pub type Outcome = Result<Answer, ReadError>;
+
+pub struct Held {
+    pub graph: Graph,
+    shard_count: u16,
+    catalog: Arc<Catalog>,
+    outputs: HashMap<ReaderId, OutputId>,
+    /// Oldest first.
+    waiters: BTreeMap<u64, Waiter>,
+    next_waiter: u64,
+    /// Each waiter, under the one key that it needs next.
+    blocked: HashMap<(OutputId, Key), Vec<u64>>,
+}
+
+struct Waiter {
+    output: OutputId,
+    keys: Vec<Key>,
+    /// Which of the keys it is listed under.
+    needs: usize,
+    arrived: Instant,
+    reply: oneshot::Sender<Outcome>,
+}
+
+/// How a read began.
+pub enum Begun {
+    Hit(Answer),
+    /// The channel closes unanswered if the graph is replaced.
+    Miss(oneshot::Receiver<Outcome>),
+}
+
+impl Held {
+    /// Every keyed view as of `step`, with no key held.
+    pub fn new(step: &Step) -> Self {
+        let shard_count = step.state.placement.shard_count();
+        let mut held = Self {
+            graph: Graph::new(step.position, step.entry.time, shard_count),
+            shard_count,
+            catalog: Arc::default(),
+            outputs: HashMap::default(),
+            waiters: BTreeMap::new(),
+            next_waiter: 0,
+            blocked: HashMap::default(),
+        };
+        held.adopt(&step.state.catalog);
+        held
+    }
+
+    pub fn advance(&mut self, step: &Step) {
+        // The number of shards is settled by the cluster's first entry, before there are views.
+        if step.state.placement.shard_count() != self.shard_count {
+            *self = Self::new(step);
+            return;
+        }
+        let catalog = &step.state.catalog;
+        self.graph.advance(step.position, step.entry.time, &step.entry.changes, catalog);
+        if catalog.version() != self.catalog.version() {
+            self.adopt(catalog);
+        }
+    }
+
+    /// New readers are added before old ones are removed, so that what they share stays warm.
+    fn adopt(&mut self, catalog: &Arc<Catalog>) {
+        let mut old = std::mem::take(&mut self.outputs);
+        for reader in catalog.views().filter(|view| view.ready).flat_map(|view| &view.readers) {
+            if let Flow::Keyed(operator) = &reader.flow {
+                let output = old
+                    .remove(&reader.id)
+                    .unwrap_or_else(|| self.graph.add(operator, &reader.order));
+                self.outputs.insert(reader.id, output);
+            }
+        }
+        for output in old.into_values() {
+            self.blocked.retain(|(blocked_on, _), _| *blocked_on != output);
+            for (_, waiter) in self.waiters.extract_if(.., |_, waiter| waiter.output == output) {
+                let _ = waiter.reply.send(Err(ReadError::Gone));
+            }
+            self.graph.remove(output);
+        }
+        self.catalog = catalog.clone();
+    }
+
+    /// The answer for `key`, if it is held and complete.
+    pub fn read(&mut self, reader: ReaderId, key: &Key) -> Option<Answer> {
+        self.graph.read(*self.outputs.get(&reader)?, key)
+    }
+
+    pub fn is_complete(&self, reader: ReaderId, key: &Key) -> bool {
+        self.outputs.get(&reader).is_some_and(|&output| self.graph.is_complete(output, key))
+    }
+
+    /// Answers a read, or starts the fills that it needs.
+    pub fn begin(&mut self, reader: ReaderId, keys: &[Key]) -> Result<Begun, ReadError> {
+        let output = *self.outputs.get(&reader).ok_or(ReadError::Gone)?;
+        let needs = match self.answer(output, keys, 0) {
+            Ok(answer) => return Ok(Begun::Hit(answer)),
+            Err(_) if self.waiters.len() >= MAX_WAITERS => {
+                return Err(ReadError::unavailable("too many reads are waiting for the store"));
+            }
+            Err(needs) => needs,
+        };
+        keys.iter().for_each(|key| self.graph.pin(output, key));
+        let (reply, outcome) = oneshot::channel();
+        self.next_waiter += 1;
+        self.block(
+            self.next_waiter,
+            Waiter { output, keys: keys.to_vec(), needs, arrived: Instant::now(), reply },
+        );
+        Ok(Begun::Miss(outcome))
+    }
+
+    /// The rows of `keys`, or the first of them that is not complete, looking round from `from`.
+    fn answer(&mut self, output: OutputId, keys: &[Key], from: usize) -> Result<Answer, usize> {
+        let mut slots = (from..keys.len()).chain(0..from);
+        if let Some(needs) = slots.find(|&slot| !self.graph.is_complete(output, &keys[slot])) {
+            return Err(needs);
+        }
+        let answers =
+            keys.iter().map(|key| self.graph.read(output, key).expect("the key is complete"));
+        Ok(combine(answers.collect()).expect("a graph has one position"))
+    }
+
+    fn block(&mut self, id: u64, waiter: Waiter) {
+        self.blocked
+            .entry((waiter.output, waiter.keys[waiter.needs].clone()))
+            .or_default()
+            .push(id);
+        self.waiters.insert(id, waiter);
+    }
+
+    /// Answers every read whose keys have all become complete.
+    pub fn answer_waiters(&mut self) {
+        for completed in self.graph.take_completed() {
+            for id in self.blocked.remove(&completed).unwrap_or_default() {
+                let waiter = self.waiters.remove(&id).expect("only waiters are blocked");
+                match self.answer(waiter.output, &waiter.keys, waiter.needs) {
+                    Ok(answer) => self.finish(waiter, Ok(answer)),
+                    Err(needs) => self.block(id, Waiter { needs, ..waiter }),
+                }
+            }
+        }
+    }
+
+    /// How long the oldest read has waited, if any is waiting.
+    pub fn longest_wait(&self) -> Option<Duration> {
+        self.waiters.values().next().map(|waiter| waiter.arrived.elapsed())
+    }
+
+    /// Ends the reads that have waited longer than `patience`.
+    pub fn give_up(&mut self, patience: Duration, why: impl Fn() -> ReadError) {
+        while self.longest_wait().is_some_and(|wait| wait > patience) {
+            let (id, waiter) = self.waiters.pop_first().expect("a read is waiting");
+            let key = (waiter.output, waiter.keys[waiter.needs].clone());
+            let others = self.blocked.get_mut(&key).expect("a waiter is blocked");
+            others.retain(|&other| other != id);
+            if others.is_empty() {
+                self.blocked.remove(&key);
+            }
+            self.finish(waiter, Err(why()));
+        }
+    }
+
+    fn finish(&mut self, waiter: Waiter, outcome: Outcome) {
+        waiter.keys.iter().for_each(|key| self.graph.unpin(waiter.output, key));
+        let _ = waiter.reply.send(outcome);
+    }
+}

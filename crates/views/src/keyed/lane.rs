@@ -1,0 +1,198 @@
+//! A lane: one graph of keyed views, and the task that feeds it the stream and the store's replies.
+//!
+//! A key that waits for the store lags alone: the stream and the other keys go on. But a key can
+//! need a new join partner with every entry, and so never be complete when an entry ends. When a
+//! read has waited unusually long, the lane therefore lets the replies catch up before it applies
+//! the next entry, for a few milliseconds at most.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+use weir_store::Priority;
+use weir_types::{Key, Position, ReaderId};
+
+use super::held::{Begun, Held, Outcome};
+use crate::upqueries::{Replies, Upqueries};
+use crate::{Answer, ReadError, context::Context, metrics::Share};
+
+/// A read that has waited this long makes the lane pause the stream for [`PAUSE`].
+const OVERDUE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_millis(8);
+/// How long a read waits for a key that will not settle, or a store that keeps failing.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a read waits for a store that is working on it, or for the stream.
+const DEADLINE: Duration = Duration::from_secs(30);
+const FLOOR_DEADLINE: Duration = Duration::from_secs(5);
+
+pub struct Lane {
+    context: Context,
+    held: Mutex<Held>,
+    position: watch::Sender<Position>,
+    missed: Notify,
+}
+
+impl Lane {
+    pub fn start(context: Context, budget_bytes: usize) -> Arc<Self> {
+        let head = context.stream.head();
+        let (held, position) = (Mutex::new(Held::new(&head)), watch::Sender::new(head.position));
+        let lane = Arc::new(Self { context, held, position, missed: Notify::new() });
+        tokio::spawn(Feeder::new(lane.clone(), budget_bytes).run());
+        lane
+    }
+
+    pub fn try_read(&self, reader: ReaderId, key: &Key, floor: Position) -> Option<Answer> {
+        self.held.lock().read(reader, key).filter(|answer| answer.upto >= floor)
+    }
+
+    pub fn holds(&self, reader: ReaderId, key: &Key) -> bool {
+        self.held.lock().is_complete(reader, key)
+    }
+
+    pub async fn read(&self, reader: ReaderId, keys: Vec<Key>, mut floor: Position) -> Outcome {
+        let metrics = &self.context.metrics;
+        // The caller's catalog is no newer than this, and may be newer than the lane's.
+        let bound_at = self.context.stream.head().position;
+        loop {
+            self.reach(floor).await?;
+            let begun = self.held.lock().begin(reader, &keys);
+            match begun {
+                Ok(Begun::Hit(answer)) => {
+                    metrics.hits.inc_by(keys.len() as u64);
+                    return Ok(answer);
+                }
+                Ok(Begun::Miss(outcome)) => {
+                    metrics.misses.inc_by(keys.len() as u64);
+                    self.missed.notify_one();
+                    if let Ok(outcome) = outcome.await {
+                        return outcome;
+                    }
+                }
+                Err(ReadError::Gone) if floor < bound_at => floor = bound_at,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn reach(&self, floor: Position) -> Result<(), ReadError> {
+        if *self.position.borrow() >= floor {
+            return Ok(());
+        }
+        match timeout(FLOOR_DEADLINE, self.position.subscribe().wait_for(|&at| at >= floor)).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(ReadError::unavailable("this worker is behind the log")),
+        }
+    }
+}
+
+/// The lane's task.
+struct Feeder {
+    lane: Arc<Lane>,
+    budget_bytes: usize,
+    upqueries: Upqueries,
+    /// When the latest pause of the stream ends, or ended.
+    pause_ends: Instant,
+    bytes: Share,
+    keys: Share,
+    operators: Share,
+}
+
+impl Feeder {
+    fn new(lane: Arc<Lane>, budget_bytes: usize) -> Self {
+        let metrics = &lane.context.metrics;
+        Self {
+            budget_bytes,
+            upqueries: Upqueries::new(lane.context.clone()),
+            pause_ends: Instant::now(),
+            bytes: Share::of(&metrics.bytes),
+            keys: Share::of(&metrics.keys),
+            operators: Share::of(&metrics.operators),
+            lane,
+        }
+    }
+
+    async fn run(mut self) {
+        let lane = self.lane.clone();
+        let stream = &lane.context.stream;
+        loop {
+            let longest_wait = self.tend();
+            let paused = self.pause_for(longest_wait);
+            let look_again = if paused { self.pause_ends } else { Instant::now() + PATIENCE };
+            let position = *lane.position.borrow();
+            tokio::select! {
+                biased;
+                steps = stream.after(position), if !paused => match steps {
+                    Ok(steps) => {
+                        for step in steps {
+                            let mut held = lane.held.lock();
+                            held.advance(&step);
+                            held.answer_waiters();
+                            lane.position.send_replace(step.position);
+                        }
+                        // However busy the stream is, replies get their turn.
+                        while let Some(replies) = self.upqueries.ready() {
+                            self.deliver(replies);
+                        }
+                        tokio::task::coop::consume_budget().await;
+                    }
+                    Err(_) => {
+                        tracing::warn!(%position, "the views fell behind the stream; evicting every key");
+                        let head = stream.head();
+                        self.upqueries = Upqueries::new(lane.context.clone());
+                        *lane.held.lock() = Held::new(&head);
+                        lane.position.send_replace(head.position);
+                    }
+                },
+                replies = self.upqueries.next() => self.deliver(replies),
+                () = lane.missed.notified() => {}
+                () = sleep_until(look_again), if longest_wait.is_some() => {}
+            }
+        }
+    }
+
+    fn deliver(&self, replies: Replies) {
+        let mut held = self.lane.held.lock();
+        match replies.deliver(&mut held.graph) {
+            Ok(()) => held.answer_waiters(),
+            Err(error) => held.give_up(PATIENCE, || ReadError::unavailable(&error.message)),
+        }
+    }
+
+    /// Answers, evicts and sends upqueries. Returns how long the oldest read has waited.
+    fn tend(&mut self) -> Option<Duration> {
+        let mut held = self.lane.held.lock();
+        held.answer_waiters();
+        if self.upqueries.longest_wait() < PATIENCE / 4 {
+            held.give_up(PATIENCE, || ReadError::Lagging);
+        }
+        held.give_up(DEADLINE, || ReadError::unavailable("the store is taking too long"));
+
+        let evictions = held.graph.stats().evictions;
+        held.graph.evict_to(self.budget_bytes);
+        let (upqueries, stats, longest_wait) =
+            (held.graph.take_upqueries(), held.graph.stats(), held.longest_wait());
+        drop(held);
+
+        let metrics = &self.lane.context.metrics;
+        metrics.evictions.inc_by(stats.evictions - evictions);
+        metrics.upqueries.inc_by(upqueries.len() as u64);
+        self.bytes.set(stats.bytes);
+        self.keys.set(stats.held_keys);
+        self.operators.set(stats.operators);
+        self.upqueries.send(upqueries, Priority::Miss);
+        longest_wait
+    }
+
+    /// Whether the stream should wait. Pauses are spaced so that it mostly flows.
+    fn pause_for(&mut self, longest_wait: Option<Duration>) -> bool {
+        if longest_wait.is_none_or(|wait| wait < OVERDUE) {
+            return false;
+        }
+        let now = Instant::now();
+        if now > self.pause_ends + OVERDUE {
+            self.pause_ends = now + PAUSE;
+        }
+        now < self.pause_ends
+    }
+}
