@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use weir_net::Address;
 use weir_plan::Edit;
 use weir_types::IndexId;
 
@@ -28,6 +29,9 @@ pub struct Migration {
     pub publish: Vec<Edit>,
     /// The edits that remove what was declared, should the migration fail.
     pub undo: Vec<Edit>,
+    /// The worker whose open transaction will publish it, along with that transaction's writes.
+    /// Without one, the cluster sees it through.
+    pub holder: Option<Address>,
 }
 
 /// How far the scan of one shard has come.

@@ -91,6 +91,8 @@ pub enum Edit {
     Put(Object),
     /// Removes an object, and nothing that depends on it.
     Remove(ObjectId),
+    /// Takes every id that this source has handed out, for objects that are to be put later.
+    Take(Ids),
 }
 
 macro_rules! put_edit_from {
@@ -105,7 +107,7 @@ macro_rules! put_edit_from {
 put_edit_from!(Table, Index, View, Sequence);
 
 /// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ids {
     next: u32,
 }
@@ -169,10 +171,11 @@ impl Catalog {
             match edit {
                 Edit::Put(object) => {
                     self.greatest_id = self.greatest_id.max(object.greatest_id());
-                    objects.insert(object.id(), object.clone())
+                    objects.insert(object.id(), object.clone());
                 }
-                Edit::Remove(id) => objects.remove(id),
-            };
+                Edit::Remove(id) => drop(objects.remove(id)),
+                Edit::Take(ids) => self.greatest_id = self.greatest_id.max(ids.next - 1),
+            }
         }
         self.directory = Arc::new(Directory::of(objects.values()));
         self.version += 1;

@@ -1,0 +1,94 @@
+//! The end of a migration: checking old rows, waiting for views, and publishing or aborting.
+//!
+//! Every write after the declaration has met the new constraints, and every write after a unique
+//! index is complete has looked in all of it. So what holds on any one snapshot after the backfill
+//! holds for good, and the check needs no lock and conflicts with nothing.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_cluster::{ClusterState, Command, MigrationId};
+use weir_exec::{Constraint, Page, Snapshot, Transaction};
+use weir_plan::{Catalog, Edit, Found, Lookup, ObjectId};
+use weir_store::Priority;
+use weir_types::{Error, Position, Result, SequenceId, SqlState};
+
+use super::Migrations;
+
+impl Migrations {
+    /// Sees through a migration whose backfill is done.
+    pub(super) async fn conclude(&self, id: MigrationId) -> Result<()> {
+        let step = self.0.stream.head();
+        let Some(running) = step.state.migrations.get(&id) else { return Ok(()) };
+        let shards = step.state.placement.shard_count();
+        let snapshot = Arc::new(Background { migrations: self.clone(), at: step.position, shards });
+        let transaction =
+            Transaction::new(snapshot, step.state.catalog.clone(), self.0.budget.clone());
+        for constraint in pending_constraints(&step.state, id) {
+            match transaction.verify(&constraint, step.entry.time).await {
+                Ok(()) => {}
+                Err(error) if passes(&error) => return Err(error),
+                Err(error) => return self.submit(Command::Abort(id, error)).await,
+            }
+        }
+        for edit in &running.migration.undo {
+            let Edit::Remove(ObjectId::View(stand_in)) = edit else { continue };
+            for reader in step.state.catalog.view(*stand_in).iter().flat_map(|view| &view.readers) {
+                self.0.views.built(reader.id).await;
+            }
+        }
+        self.submit(Command::Publish(id)).await
+    }
+
+    /// Waits until the migration declared at `declared` is backfilled, or over.
+    pub(super) async fn prepared(&self, id: MigrationId, declared: Position) -> Result<()> {
+        self.reach(declared).await?;
+        self.until(|step| step.state.migrations.get(&id).is_none_or(|m| m.is_backfilled())).await?;
+        Ok(())
+    }
+}
+
+/// The constraints that a running migration has declared, and must check.
+pub(super) fn pending_constraints(state: &ClusterState, id: MigrationId) -> Vec<Constraint> {
+    let mut without = Catalog::clone(&state.catalog);
+    without.apply(&state.migrations[&id].migration.undo);
+    Constraint::added(&without, &state.catalog)
+}
+
+/// Whether the error is about the moment, and not about the data.
+fn passes(error: &Error) -> bool {
+    [SqlState::CANNOT_CONNECT_NOW, SqlState::SNAPSHOT_TOO_OLD].contains(&error.code)
+}
+
+/// The store at one position, read when it has nothing better to do.
+struct Background {
+    migrations: Migrations,
+    at: Position,
+    shards: u16,
+}
+
+#[async_trait]
+impl Snapshot for Background {
+    fn shard_count(&self) -> u16 {
+        self.shards
+    }
+
+    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
+        self.migrations.0.shards.lookup(self.at, lookups, Priority::Backfill).await
+    }
+
+    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page> {
+        let page =
+            self.migrations.0.shards.page(self.at, lookup, resume, Priority::Backfill).await?;
+        Ok(Page { found: page.found, resume: page.resume })
+    }
+
+    async fn draw(&self, _: SequenceId, _: usize) -> Result<Vec<u64>> {
+        Err(Error::unsupported("nextval in a constraint"))
+    }
+
+    fn random(&self) -> u64 {
+        self.migrations.0.host.random()
+    }
+}

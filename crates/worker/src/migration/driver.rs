@@ -1,0 +1,111 @@
+//! Which jobs a worker is to be doing, as a function of the cluster's state alone.
+//!
+//! No job is handed over. When the state gives it to another worker, one stops and the other starts
+//! from what the log says. If both run for a moment, the log refuses the loser's submission.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use weir_cluster::{ClusterState, Command, Cursor, MigrationId};
+use weir_net::Address;
+use weir_types::{IndexId, Result, ShardId};
+
+use super::{Migrations, concurrent_change, footprint};
+
+/// The shards of one index that the whole cluster scans at once. Every page goes to every worker,
+/// so more workers must not mean more pages.
+const SHARDS_AT_ONCE: usize = 8;
+/// The pages that one worker has in hand, over all indexes. They take turns.
+const PAGES_AT_ONCE: usize = 2;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Backfill(IndexId, ShardId),
+    /// Checks, builds and publishes a migration that is backfilled.
+    Conclude(MigrationId),
+    /// Aborts a migration whose transaction is gone.
+    Abandon(MigrationId),
+    /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
+    Sweep(u64),
+}
+
+impl Migrations {
+    pub(super) async fn drive(self) {
+        let pages = Arc::new(Semaphore::new(PAGES_AT_ONCE));
+        let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
+        let mut step = self.0.stream.head();
+        loop {
+            let jobs = jobs(&step.state, &self.0.address, &self.0.held.lock());
+            running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
+            for job in jobs {
+                running
+                    .entry(job)
+                    .or_insert_with(|| tokio::spawn(self.clone().persist(job, pages.clone())));
+            }
+            // While any migration runs every entry counts, because a hold can end without one.
+            let state = step.state.clone();
+            loop {
+                step = self.0.stream.wait_for(step.position.next()).await;
+                if !Arc::ptr_eq(&state, &step.state) || !state.migrations.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Tries a job until it is done, or is no longer this worker's.
+    async fn persist(self, job: Job, pages: Arc<Semaphore>) {
+        loop {
+            let outcome = match job {
+                Job::Backfill(index, shard) => self.backfill(index, shard, &pages).await,
+                Job::Conclude(id) => self.conclude(id).await,
+                Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
+                Job::Sweep(_) => self.sweep().await,
+            };
+            let Err(error) = outcome else { return };
+            tracing::debug!(?job, %error, "a step of a migration will be tried again");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn sweep(&self) -> Result<()> {
+        let state = self.0.stream.head().state.clone();
+        let (base, edits) = (state.catalog.version(), footprint::sweep(&state.catalog, &state));
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.submit(Command::Declare { base, edits, migration: None }).await
+    }
+}
+
+/// The jobs of the worker at `address`, whose open transactions hold the migrations `held`.
+fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeSet<Job> {
+    let placement = &state.placement;
+    let mut jobs = BTreeSet::new();
+    let Some(me) = placement.worker_at(address) else { return jobs };
+    let leads = placement.up_workers().iter().min() == Some(&me);
+    jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
+    for (&id, running) in &state.migrations {
+        for (&index, cursors) in &running.cursors {
+            let unfinished = (0..).map(ShardId).zip(cursors).filter(|(_, c)| **c != Cursor::Done);
+            let homes =
+                unfinished.filter_map(|(shard, _)| Some((shard, placement.shard_home(shard)?)));
+            let mine = homes.take(SHARDS_AT_ONCE).filter(|(_, home)| *home == me);
+            jobs.extend(mine.map(|(shard, _)| Job::Backfill(index, shard)));
+        }
+        jobs.extend(match &running.migration.holder {
+            None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
+            Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),
+            Some(holder) => {
+                let is_up =
+                    placement.worker_at(holder).is_some_and(|worker| placement.is_up(worker));
+                (leads && !is_up).then_some(Job::Abandon(id))
+            }
+        });
+    }
+    jobs
+}

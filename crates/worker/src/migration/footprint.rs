@@ -1,0 +1,155 @@
+//! Whether two schema changes, made to the same catalog, can both take effect in either order.
+
+use std::collections::BTreeSet;
+
+use weir_cluster::{ClusterState, MigrationId};
+use weir_exec::Constraint;
+use weir_expr::Expr;
+use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, Table, View};
+use weir_sql::ddl::unused_indexes;
+use weir_types::{Change, TableId};
+
+use super::Draft;
+use super::phases::Phases;
+
+/// What a change does to a catalog, and what it relies on.
+#[derive(Default)]
+pub(super) struct Footprint {
+    /// What no other change may take as well.
+    claims: BTreeSet<Claim>,
+    /// The objects that it alters in a way that their users would notice.
+    breaks: BTreeSet<ObjectId>,
+    /// The objects that it uses.
+    needs: BTreeSet<ObjectId>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Object(ObjectId),
+    Name(String),
+    /// A new index. Waiting for a twin of it is quicker than building both.
+    Columns(TableId, Vec<usize>),
+}
+
+impl Footprint {
+    /// A running migration that must end before the draft can be declared.
+    pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
+        let ours = Footprint::of(phases.result(), draft.base());
+        let mut running = draft.origin().state.migrations.iter();
+        let meets = |edits: &[Edit]| ours.meets(&Footprint::of(edits, draft.base()));
+        running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
+    }
+
+    fn meets(&self, other: &Footprint) -> bool {
+        !self.claims.is_disjoint(&other.claims)
+            || !self.breaks.is_disjoint(&other.needs)
+            || !self.needs.is_disjoint(&other.breaks)
+    }
+
+    fn of(edits: &[Edit], base: &Catalog) -> Footprint {
+        let mut footprint = Footprint::default();
+        for edit in edits {
+            match edit {
+                Edit::Put(object) => footprint.put(object, base),
+                // The stand-in for a view is no one else's concern.
+                Edit::Remove(id) if base.object(*id).is_some() => {
+                    footprint.claims.insert(Claim::Object(*id));
+                    footprint.breaks.insert(*id);
+                }
+                Edit::Remove(_) | Edit::Take(_) => {}
+            }
+        }
+        footprint
+    }
+
+    fn put(&mut self, object: &Object, base: &Catalog) {
+        self.claims.insert(Claim::Name(object.name().to_owned()));
+        match base.object(object.id()) {
+            Some(old) => {
+                self.claims.insert(Claim::Object(object.id()));
+                self.breaks.extend((!extends(object, old)).then(|| object.id()));
+            }
+            None if let Object::Index(index) = object => {
+                self.claims.insert(Claim::Columns(index.table, index.columns.clone()));
+            }
+            None => {}
+        }
+        match object {
+            Object::Table(table) => self.table(table, base),
+            Object::View(view) => self.view(view),
+            Object::Index(index) => drop(self.needs.insert(ObjectId::Table(index.table))),
+            Object::Sequence(_) => {}
+        }
+    }
+
+    fn table(&mut self, table: &Table, base: &Catalog) {
+        for key in &table.foreign_keys {
+            let own =
+                base.indexes_of(table.id).iter().filter(|index| index.leads_with(&key.columns));
+            self.needs
+                .extend(own.map(|index| index.id).chain([key.references]).map(ObjectId::Index));
+        }
+        for default in table.columns.iter().filter_map(|column| column.default.as_ref()) {
+            default.visit(&mut |expr| {
+                if let Expr::NextValue(sequence) = expr {
+                    self.needs.insert(ObjectId::Sequence(*sequence));
+                }
+            });
+        }
+    }
+
+    fn view(&mut self, view: &View) {
+        self.needs.extend(&view.uses);
+        self.needs.extend(view.query.plan.operators().filter_map(|plan| match plan {
+            Plan::Table { id, .. } => Some(ObjectId::Table(*id)),
+            Plan::View { id, .. } => Some(ObjectId::View(*id)),
+            _ => None,
+        }));
+        for reader in &view.readers {
+            self.claims.extend(reader.name.clone().map(Claim::Name));
+            self.needs.extend(reader.flow.indexes().into_iter().map(ObjectId::Index));
+        }
+    }
+}
+
+/// Whether all that was bound against `old` is as good against `new`.
+fn extends(new: &Object, old: &Object) -> bool {
+    match (new, old) {
+        (Object::Table(new), Object::Table(old)) => {
+            let mut pairs = old.columns.iter().zip(&new.columns);
+            pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
+        }
+        (Object::View(new), Object::View(old)) => {
+            new.query == old.query && new.readers.starts_with(&old.readers)
+        }
+        (Object::Index(new), Object::Index(old)) => new.unique == old.unique,
+        _ => true,
+    }
+}
+
+/// The edits that remove the implicit indexes which neither `catalog` nor a running migration needs.
+pub(super) fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
+    let mut unused: Vec<_> = unused_indexes(catalog).into_iter().map(ObjectId::Index).collect();
+    for running in state.migrations.values() {
+        let Footprint { claims, needs, .. } =
+            Footprint::of(&running.migration.publish, &state.catalog);
+        unused.retain(|id| !needs.contains(id) && !claims.contains(&Claim::Object(*id)));
+    }
+    unused.into_iter().map(Edit::Remove).collect()
+}
+
+/// A running migration whose constraints `changes` ought to have met. A draft does not show them.
+pub(super) fn unheeded(draft: &Draft, changes: &[Change]) -> Option<MigrationId> {
+    let state = &draft.origin().state;
+    let binds = |constraint: &Constraint| {
+        let parent = match constraint {
+            Constraint::ForeignKey(_, key) => state.catalog.index(key.references).map(|i| i.table),
+            _ => None,
+        };
+        changes
+            .iter()
+            .any(|change| change.table == constraint.table() || Some(change.table) == parent)
+    };
+    let mut running = state.migrations.keys().copied();
+    running.find(|&id| super::conclude::pending_constraints(state, id).iter().any(binds))
+}

@@ -1,0 +1,178 @@
+//! Splits the way from one catalog to another into what is declared and what is published.
+//!
+//! Nothing that is declared can be seen from SQL, except that new constraints already bind new
+//! writes. So a draft of any number of statements appears at one position, or not at all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_cluster::{Command, Migration};
+use weir_exec::Constraint;
+use weir_plan::{
+    Catalog, Column, Edit, Flow, ForeignKey, Index, ObjectId, Reader, ReferentialAction, Table,
+    View,
+};
+use weir_types::{Error, Result, TableId, ViewId};
+
+use super::{Draft, footprint};
+
+/// Who checks a new constraint against old rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Checks {
+    /// The migration, while writes go on.
+    Online,
+    /// The transaction that adds it, which conflicts with any write to the table meanwhile.
+    InTransaction,
+}
+
+pub(super) struct Phases {
+    /// What takes effect at once.
+    pub edits: Vec<Edit>,
+    pub migration: Option<Migration>,
+}
+
+impl Phases {
+    pub fn of(draft: &Draft, checks: Checks) -> Result<Phases> {
+        let (base, mut target) = (draft.base(), Catalog::clone(draft.catalog()));
+        target.apply(&footprint::sweep(&target, &draft.origin().state));
+        let publish = difference(base, &target);
+        let mut declared = Declared::new(base, &target);
+        declared.indexes();
+        if checks == Checks::Online {
+            draft
+                .constraints()
+                .iter()
+                .try_for_each(|constraint| declared.constraint(constraint))?;
+        }
+        let is_old = |index| target.index(index).is_some_and(|i| base.table(i.table).is_some());
+        let mut readers: Vec<&Reader> = draft.new_readers().collect();
+        readers.retain(|reader| reader.flow.indexes().into_iter().all(is_old));
+        let builds = readers.iter().any(|reader| matches!(reader.flow, Flow::Whole { .. }));
+        // A transaction's reads would have to hold for as long as the build took, so it does not wait.
+        let builds = builds && checks == Checks::Online;
+        if declared.migration.backfill.is_empty() && !declared.constrains && !builds {
+            return Ok(Phases { edits: publish, migration: None });
+        }
+        declared.readers(&readers);
+        Ok(declared.finish(publish))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.edits.is_empty()
+    }
+
+    /// The edits that the change comes to in the end.
+    pub fn result(&self) -> &[Edit] {
+        self.migration.as_ref().map_or(&self.edits, |migration| &migration.publish)
+    }
+
+    pub fn declaration(self, draft: &Draft) -> Command {
+        let base = draft.origin().state.catalog.version();
+        Command::Declare { base, edits: self.edits, migration: self.migration }
+    }
+}
+
+/// A declaration being put together.
+struct Declared<'a> {
+    base: &'a Catalog,
+    target: &'a Catalog,
+    edits: Vec<Edit>,
+    migration: Migration,
+    /// The old tables, as they are to be meanwhile.
+    tables: BTreeMap<TableId, Table>,
+    constrains: bool,
+}
+
+impl<'a> Declared<'a> {
+    /// Columns that are being added are there from the start, hidden, for the rest to refer to.
+    fn new(base: &'a Catalog, target: &'a Catalog) -> Declared<'a> {
+        let mut tables = BTreeMap::new();
+        for (old, new) in base.tables().filter_map(|old| Some((old, target.table(old.id)?))) {
+            let hidden =
+                |column: &Column| Column { name: column.name.clone(), ..column.placeholder() };
+            let mut table = Table::clone(old);
+            table.columns.extend(new.columns[old.columns.len()..].iter().map(hidden));
+            tables.insert(table.id, table);
+        }
+        let (edits, migration) = (vec![Edit::Take(target.ids())], Migration::default());
+        Declared { base, target, edits, migration, tables, constrains: false }
+    }
+
+    fn indexes(&mut self) {
+        for index in self.target.indexes() {
+            if self.base.index(index.id).is_none() && self.base.table(index.table).is_some() {
+                self.edits.push(Index { ready: false, ..Index::clone(index) }.into());
+                self.migration.backfill.push(index.id);
+                self.migration.undo.push(Edit::Remove(ObjectId::Index(index.id)));
+            }
+        }
+    }
+
+    /// Makes `constraint` bind new writes, unless no row can break it.
+    fn constraint(&mut self, constraint: &Constraint) -> Result<()> {
+        let id = constraint.table();
+        let (Some(old), Some(table)) = (self.base.table(id), self.tables.get_mut(&id)) else {
+            return Ok(());
+        };
+        // Until it is published, a new column has the same value in every row.
+        let uniform =
+            |c: usize| (c >= old.columns.len()).then(|| table.columns[c].missing.is_null());
+        match constraint {
+            Constraint::NotNull(_, column) if uniform(*column) == Some(false) => return Ok(()),
+            Constraint::NotNull(_, column) => table.columns[*column].not_null = true,
+            Constraint::Check(_, check) => table.checks.push(check.clone()),
+            Constraint::ForeignKey(_, key) => {
+                if key.columns.iter().any(|&column| uniform(column) == Some(true)) {
+                    return Ok(());
+                }
+                if self.base.index(key.references).is_none() {
+                    let what =
+                        "adding a key and a reference to it from existing rows in one transaction";
+                    return Err(Error::unsupported(what).with_hint("Commit the key first."));
+                }
+                // What a cascade did could not be undone if the migration were aborted.
+                let (on_delete, on_update) =
+                    (ReferentialAction::NoAction, ReferentialAction::NoAction);
+                table.foreign_keys.push(ForeignKey { on_delete, on_update, ..key.clone() });
+            }
+            Constraint::Unique(_) => {}
+        }
+        self.constrains = true;
+        Ok(())
+    }
+
+    /// Has the workers build `readers`, each under a nameless stand-in for its view.
+    fn readers(&mut self, readers: &[&Reader]) {
+        let mut ids = self.target.ids();
+        for &reader in readers {
+            let (view, _) = self.target.reader(reader.id).expect("the reader is the draft's");
+            let (id, readers) = (ViewId(ids.allocate()), vec![reader.clone()]);
+            self.edits.push(View { id, readers, ready: false, ..View::clone(view) }.into());
+            self.migration.undo.push(Edit::Remove(ObjectId::View(id)));
+            self.migration.publish.push(Edit::Remove(ObjectId::View(id)));
+        }
+    }
+
+    fn finish(mut self, publish: Vec<Edit>) -> Phases {
+        for table in self.tables.into_values() {
+            let mut undone = Table::clone(self.base.table(table.id).expect("the table is old"));
+            if undone != table {
+                // Rows may have been written with the hidden columns, so their places stay taken.
+                undone
+                    .columns
+                    .extend(table.columns[undone.columns.len()..].iter().map(Column::placeholder));
+                self.migration.undo.push(undone.into());
+                self.edits.push(table.into());
+            }
+        }
+        self.migration.publish.extend(publish);
+        Phases { edits: self.edits, migration: Some(self.migration) }
+    }
+}
+
+/// The edits that turn one catalog into another.
+fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
+    let kept: BTreeSet<ObjectId> = to.objects().map(|object| object.id()).collect();
+    let gone = from.objects().map(|object| object.id()).filter(|id| !kept.contains(id));
+    let changed = to.objects().filter(|object| from.object(object.id()) != Some(object));
+    gone.map(Edit::Remove).chain(changed.cloned().map(Edit::Put)).collect()
+}
