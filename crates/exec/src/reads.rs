@@ -37,7 +37,7 @@ impl Reads {
         }
     }
 
-    pub fn take(&mut self) -> Vec<Read> {
-        std::mem::take(self).reads.into_iter().collect()
+    pub fn list(&self) -> Vec<Read> {
+        self.reads.iter().cloned().collect()
     }
 }

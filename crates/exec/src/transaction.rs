@@ -141,9 +141,14 @@ impl Transaction {
         draws.filter(|&(id, _)| self.scope.catalog.sequence(id).is_some()).collect()
     }
 
+    /// What has been read so far.
+    pub fn reads(&self) -> Vec<Read> {
+        self.scope.shared.reads.lock().list()
+    }
+
     /// What must be unchanged since the snapshot, and the net change to each row.
     pub fn finish(self) -> (Vec<Read>, Vec<Change>) {
-        (self.scope.shared.reads.lock().take(), self.scope.overlay.changes(&self.scope.catalog))
+        (self.reads(), self.scope.overlay.changes(&self.scope.catalog))
     }
 
     /// Makes `after` the row with this primary key, which is now `current`.
