@@ -1,1 +1,25 @@
-//! Joins the stream, the store and the views, and runs statements.
+//! A worker: it joins the stream, the store and the views, and runs statements on them.
+//!
+//! A [`Session`] keeps Weir's promises to one client: which position a read may come from, that a
+//! write is checked by the log before anything is said about it, and that transactions are
+//! serializable. It knows nothing of any wire protocol.
+
+mod access;
+mod explain;
+mod interrupt;
+mod metrics;
+mod migration;
+mod outcome;
+mod sequences;
+mod session;
+mod settings;
+mod statement;
+mod worker;
+mod workspace;
+mod writes;
+
+pub use interrupt::Interrupt;
+pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
+pub use session::{Company, Input, Session, TransactionStatus};
+pub use statement::{Prepared, Script, Source};
+pub use worker::{Config, Worker};

@@ -1,0 +1,64 @@
+//! How a query is answered from a view's held keys.
+//!
+//! A query qualifies if all that it reads is one materialized view, once, and its conditions give
+//! the whole key of one of the view's readers. The keys that they allow are read, and the rest of
+//! the query runs over those rows.
+
+mod keys;
+mod page;
+
+use weir_expr::Expr;
+use weir_plan::{Catalog, Plan, Query};
+use weir_types::ReaderId;
+
+pub(crate) use self::keys::{KeyList, Keys};
+pub(crate) use self::page::Page;
+
+/// A query, as a read of some keys and what remains to be done.
+pub(crate) struct ViewRead {
+    pub reader: ReaderId,
+    pub keys: Keys,
+    /// The query without the conditions that the keys stand for. Its one leaf is the view.
+    pub rest: Query,
+    /// The same, if it is simple enough to run without the executor.
+    pub page: Option<Page>,
+}
+
+impl ViewRead {
+    pub(crate) fn plan(query: &Query, catalog: &Catalog) -> Option<ViewRead> {
+        let mut leaves = query.plan.operators().filter(|plan| is_stored(plan));
+        let (Some(&Plan::View { id, .. }), None) = (leaves.next(), leaves.next()) else {
+            return None;
+        };
+        let mut rest = query.clone();
+        let scan = scan(&mut rest.plan)?;
+        let (view, conditions) = match &*scan {
+            Plan::Filter { input, predicate } => ((**input).clone(), predicate.conjuncts()),
+            view => (view.clone(), Vec::new()),
+        };
+
+        let readers = catalog
+            .view(id)?
+            .readers
+            .iter()
+            .filter_map(|reader| Some((reader, Keys::find(&reader.key, &conditions)?)));
+        let (reader, (keys, others)) = readers.max_by_key(|(reader, _)| reader.key.len())?;
+        *scan = if others.is_empty() { view } else { view.filter(Expr::and(others)) };
+        let page = Page::plan(&rest, reader);
+        Some(ViewRead { reader: reader.id, keys, rest, page })
+    }
+}
+
+/// Whether this operator reads a table or a view.
+pub(crate) fn is_stored(plan: &Plan) -> bool {
+    matches!(plan, Plan::Table { .. } | Plan::View { .. })
+}
+
+/// The view in `plan`, with the filter directly above it if there is one.
+fn scan(plan: &mut Plan) -> Option<&mut Plan> {
+    let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
+    if is_view(plan) || matches!(plan, Plan::Filter { input, .. } if is_view(input)) {
+        return Some(plan);
+    }
+    plan.children_mut().into_iter().find_map(scan)
+}

@@ -1,0 +1,91 @@
+//! Ways to stop a statement: a client's cancel request, and `statement_timeout`.
+//!
+//! A statement is stopped only where that is known to leave no effect. A write that has gone to the
+//! log is always seen through to its outcome.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use weir_types::{Error, Result, SqlState};
+
+/// Cancels a session's statement from outside. Clones share their state.
+#[derive(Clone, Default)]
+pub struct Interrupt(Arc<Flag>);
+
+#[derive(Default)]
+struct Flag {
+    raised: AtomicBool,
+    changed: Notify,
+}
+
+impl Interrupt {
+    /// Stops the running statement.
+    pub fn cancel(&self) {
+        self.0.raised.store(true, Ordering::SeqCst);
+        self.0.changed.notify_waiters();
+    }
+
+    /// Forgets a request that found nothing to stop.
+    pub fn reset(&self) {
+        self.0.raised.store(false, Ordering::Relaxed);
+    }
+
+    /// Fails if there is a request to stop, which is thereby used up.
+    pub fn check(&self) -> Result<()> {
+        if self.0.raised.swap(false, Ordering::SeqCst) {
+            Err(canceled("user request"))
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn canceled(&self) -> Error {
+        loop {
+            let changed = self.0.changed.notified();
+            match self.check() {
+                Ok(()) => changed.await,
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+/// All that can stop one statement.
+#[derive(Clone, Default)]
+pub(crate) struct Guard {
+    pub interrupt: Interrupt,
+    pub deadline: Option<Instant>,
+}
+
+impl Guard {
+    /// Fails if the statement should stop.
+    pub(crate) fn check(&self) -> Result<()> {
+        match self.deadline {
+            Some(deadline) if Instant::now() >= deadline => Err(canceled("statement timeout")),
+            _ => self.interrupt.check(),
+        }
+    }
+
+    /// Awaits `work`, or drops it if the statement should stop.
+    pub(crate) async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check()?;
+        let timeout = async {
+            match self.deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = self.interrupt.canceled() => Err(error),
+            () = timeout => Err(canceled("statement timeout")),
+        }
+    }
+}
+
+fn canceled(cause: &str) -> Error {
+    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
+}

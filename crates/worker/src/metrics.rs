@@ -1,0 +1,40 @@
+//! What a worker counts about its sessions.
+
+use prometheus_client::metrics::counter::Counter;
+use weir_net::Host;
+use weir_types::{Error, SqlState};
+
+pub(crate) struct Metrics {
+    pub reads: Counter,
+    pub one_off_reads: Counter,
+    pub writes: Counter,
+    pub combined_writes: Counter,
+    pub conflicts: Counter,
+    refusals: Counter,
+    unknown_outcomes: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new(host: &Host) -> Metrics {
+        Metrics {
+            reads: host.metric("reads", "Queries of tables and views"),
+            one_off_reads: host.metric("one_off_reads", "Queries computed from a snapshot"),
+            writes: host.metric("writes", "Write statements committed"),
+            combined_writes: host
+                .metric("combined_writes", "Writes that waited for a row and shared a commit"),
+            conflicts: host
+                .metric("conflicts", "Submissions refused because their reads were stale"),
+            refusals: host.metric("refusals", "Statements refused with 57P03"),
+            unknown_outcomes: host.metric("unknown_outcomes", "Statements that ended in 40003"),
+        }
+    }
+
+    /// Counts an error that a client is given, if it is the cluster's fault.
+    pub(crate) fn count_error(&self, error: &Error) {
+        match error.code {
+            SqlState::CANNOT_CONNECT_NOW => self.refusals.inc(),
+            SqlState::STATEMENT_COMPLETION_UNKNOWN => self.unknown_outcomes.inc(),
+            _ => return,
+        };
+    }
+}

@@ -1,0 +1,79 @@
+//! Draws of sequences. No draw is handed out twice, by any worker in any of its lives.
+//!
+//! A worker reserves blocks of draws through the log and hands them out from memory. Blocks grow
+//! while they are used up quickly, so a busy sequence seldom waits and a quiet one leaves few gaps.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use weir_cluster::{Command, Submission};
+use weir_log::Refusal;
+use weir_types::{HashMap, Position, Result, SequenceId, SqlState};
+
+use crate::Worker;
+
+/// A block that lasts less than this is followed by one twice as large, up to `MAX_BLOCK`.
+const BLOCK_LIFE: Duration = Duration::from_secs(2);
+const MAX_BLOCK: u64 = 1 << 16;
+
+/// This worker's block of each sequence that it has drawn from.
+#[derive(Default)]
+pub(crate) struct Sequences(Mutex<HashMap<SequenceId, Arc<tokio::sync::Mutex<Block>>>>);
+
+#[derive(Default)]
+struct Block {
+    unused: Range<u64>,
+    size: u64,
+    reserved: Option<Instant>,
+    /// Where the log has the reservation.
+    position: Position,
+}
+
+impl Worker {
+    /// `count` draws of a sequence, in ascending order.
+    pub(crate) async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+        let block = self.block(sequence);
+        let mut block = block.lock().await;
+        let mut draws = Vec::with_capacity(count);
+        loop {
+            draws.extend(block.unused.by_ref().take(count - draws.len()));
+            if draws.len() == count {
+                return Ok(draws);
+            }
+            self.reserve(sequence, &mut block, (count - draws.len()) as u64).await?;
+        }
+    }
+
+    fn block(&self, sequence: SequenceId) -> Arc<tokio::sync::Mutex<Block>> {
+        let mut blocks = self.sequences().0.lock();
+        if !blocks.contains_key(&sequence) {
+            let head = self.stream().head();
+            blocks.retain(|&id, _| head.state.catalog.sequence(id).is_some());
+        }
+        blocks.entry(sequence).or_default().clone()
+    }
+
+    /// Tries once to renew an empty block. Losing to another worker leaves it empty.
+    async fn reserve(&self, sequence: SequenceId, block: &mut Block, at_least: u64) -> Result<()> {
+        let busy =
+            block.reserved.replace(Instant::now()).is_some_and(|at| at.elapsed() < BLOCK_LIFE);
+        block.size = if busy { block.size * 2 } else { block.size / 2 }.clamp(1, MAX_BLOCK);
+        let head = self.reach(block.position).await?;
+        let from = head.state.drawn(sequence);
+        let to = from + block.size.max(at_least);
+        let mut submission = Submission::new(self.stream().next_id(), head.position);
+        submission.commands.push(Command::Reserve { sequence, from, to });
+        match self.submit(submission).await {
+            Ok(position) => (block.unused, block.position) = (from..to, position),
+            Err(Refusal::Conflict { at }) => block.position = at,
+            Err(Refusal::Rejected(error)) if error.code == SqlState::SERIALIZATION_FAILURE => {
+                block.position = head.position.next();
+            }
+            Err(refusal) => return Err(refusal.into()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Pipelined reads that are started before their turn, so that their waits overlap.
+//!
+//! Nothing rests on these being the reads that are really asked for. An answer is used only for the
+//! same reader and keys, and only if it is true at or after the floor that holds when its turn comes.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use weir_types::{Position, ReaderId, Value};
+use weir_views::{Answer, ReadError, Views};
+
+use super::Session;
+use super::read::Wanted;
+use crate::access::KeyList;
+use crate::statement::Prepared;
+
+/// How many keys one connection may have started ahead.
+const MAX_KEYS_AHEAD: usize = 256;
+
+/// The reads that have been started, in the order of their turns.
+#[derive(Default)]
+pub(super) struct ReadsAhead {
+    queue: VecDeque<Started>,
+    keys: usize,
+}
+
+struct Started {
+    reader: ReaderId,
+    keys: KeyList,
+    state: State,
+}
+
+enum State {
+    Waiting(BoxFuture<'static, Result<Answer, ReadError>>),
+    Done(Result<Answer, ReadError>),
+}
+
+impl State {
+    fn start(views: &Views, reader: ReaderId, keys: &KeyList, floor: Position) -> State {
+        if let [key] = keys.as_slice()
+            && let Some(answer) = views.try_read(reader, key, floor)
+        {
+            return State::Done(Ok(answer));
+        }
+        let (views, keys) = (views.clone(), keys.to_vec());
+        State::Waiting(async move { views.read(reader, keys, floor).await }.boxed())
+    }
+
+    fn is_behind(&self, floor: Position) -> bool {
+        matches!(self, State::Done(Ok(answer)) if answer.upto < floor)
+    }
+}
+
+impl Session {
+    /// Starts a read that is expected to be run after those already started. Says whether it did;
+    /// if not, there is no use in offering the ones behind it.
+    pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value]) -> bool {
+        let binding = statement.binding.lock();
+        let Some(Wanted { read, keys, floor }) = self.wanted(&binding, params) else {
+            return false;
+        };
+        if keys.is_empty() || self.ahead.keys + keys.len() > MAX_KEYS_AHEAD {
+            return false;
+        }
+        self.ahead.keys += keys.len();
+        let state = State::start(self.worker.views(), read.reader, &keys, floor);
+        self.ahead.queue.push_back(Started { reader: read.reader, keys, state });
+        true
+    }
+
+    /// Whether some reads that were started ahead are still to be run.
+    pub fn is_reading_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+}
+
+impl ReadsAhead {
+    pub(super) fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.queue.clear();
+        self.keys = 0;
+    }
+
+    /// The answer to this read, if it is next and has come.
+    pub(super) fn ready(
+        &mut self,
+        reader: ReaderId,
+        keys: &KeyList,
+        floor: Position,
+    ) -> Option<Answer> {
+        let next = self.queue.front().filter(|next| next.reader == reader && next.keys == *keys)?;
+        if !matches!(&next.state, State::Done(Ok(answer)) if answer.upto >= floor) {
+            return None;
+        }
+        self.pop()?.ok()
+    }
+
+    /// Waits for the answer to this read, if it is next.
+    pub(super) async fn take(
+        &mut self,
+        views: &Views,
+        reader: ReaderId,
+        keys: &KeyList,
+        floor: Position,
+    ) -> Option<Result<Answer, ReadError>> {
+        if !self.queue.front().is_some_and(|next| next.reader == reader && next.keys == *keys) {
+            self.clear();
+            return None;
+        }
+        self.wait_for_next().await;
+        // An earlier read has raised the floor. All that it has overtaken are asked again together.
+        if self.queue[0].state.is_behind(floor) {
+            for read in self.queue.iter_mut().filter(|read| read.state.is_behind(floor)) {
+                read.state = State::start(views, read.reader, &read.keys, floor);
+            }
+            self.wait_for_next().await;
+        }
+        self.pop()
+    }
+
+    /// Drives every read until the next is done.
+    async fn wait_for_next(&mut self) {
+        std::future::poll_fn(|context| {
+            for read in &mut self.queue {
+                if let State::Waiting(answer) = &mut read.state
+                    && let Poll::Ready(answer) = answer.poll_unpin(context)
+                {
+                    read.state = State::Done(answer);
+                }
+            }
+            if matches!(self.queue[0].state, State::Done(_)) {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        })
+        .await;
+    }
+
+    fn pop(&mut self) -> Option<Result<Answer, ReadError>> {
+        let Started { keys, state, .. } = self.queue.pop_front()?;
+        self.keys -= keys.len();
+        if let State::Done(answer) = state { Some(answer) } else { None }
+    }
+}

@@ -1,0 +1,134 @@
+//! `SET` and `SHOW`, and what a client is told without asking.
+
+use std::time::Duration;
+
+use weir_log::Step;
+use weir_plan::OutputColumn;
+use weir_sql::{Environment, Isolation, TransactionModes};
+use weir_types::{Notice, Result, Row, Severity, SqlState, Type, Value};
+
+use super::Session;
+use crate::outcome::{Rows, Tag};
+use crate::settings::{self, ISOLATION, MAX_STALENESS, READ_ONLY, Values, on_off};
+
+/// The settings as a statement sees them, with what the transaction and the cluster contribute.
+pub(super) struct VisibleSettings {
+    values: Values,
+    isolation: Isolation,
+    read_only: bool,
+    max_staleness: Duration,
+}
+
+impl Environment for VisibleSettings {
+    fn setting(&self, name: &str) -> Option<String> {
+        Some(match name.to_ascii_lowercase().as_str() {
+            ISOLATION => self.isolation.name().to_owned(),
+            READ_ONLY => on_off(self.read_only).to_owned(),
+            MAX_STALENESS => settings::show_duration(self.max_staleness),
+            name => self.values.get(name)?.to_owned(),
+        })
+    }
+}
+
+pub(super) fn show_columns(name: Option<&str>) -> Vec<OutputColumn> {
+    let names = name.map_or(vec!["name", "setting"], |name| vec![settings::spelling(name)]);
+    names.into_iter().map(|name| OutputColumn { name: name.to_owned(), ty: Type::Text }).collect()
+}
+
+impl Session {
+    /// Applies a setting that the client gave on connecting.
+    pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        match self.settings.set(&name, Some(value), false) {
+            // Some drivers always send their machine's zone, and all heed the one reported back.
+            Err(error) if name == "timezone" => {
+                let message = format!("{}; the session's time zone is UTC", error.message);
+                self.notices.push(Notice::warning(SqlState::WARNING, message));
+            }
+            result => result?,
+        }
+        self.settings.keep_as_initial();
+        Ok(())
+    }
+
+    /// The settings that drivers track, if they have changed since the last call.
+    pub fn take_reports(&mut self) -> Vec<(&'static str, String)> {
+        self.reported.catch_up(&self.settings.current)
+    }
+
+    /// The notices that the client wants, of those raised since the last call.
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        if !self.notices.is_empty() {
+            match self.settings.current.get("client_min_messages") {
+                Some("error") => self.notices.clear(),
+                Some("warning") => {
+                    self.notices.retain(|notice| notice.severity == Severity::Warning)
+                }
+                _ => {}
+            }
+        }
+        std::mem::take(&mut self.notices)
+    }
+
+    pub(super) fn max_staleness(&self, step: &Step) -> Duration {
+        self.settings.current.max_staleness.unwrap_or(step.state.settings.max_staleness)
+    }
+
+    pub(super) fn visible_settings(&self) -> VisibleSettings {
+        let values = self.settings.current.clone();
+        let transaction = self.transaction.as_ref();
+        VisibleSettings {
+            isolation: transaction
+                .map_or_else(|| values.default_isolation(), |open| open.isolation),
+            read_only: self.is_read_only(),
+            max_staleness: self.max_staleness(&self.worker.stream().head()),
+            values,
+        }
+    }
+
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if let ISOLATION | READ_ONLY = name {
+            let value = value.map(|value| settings::canonical(name, value)).transpose()?;
+            let defaults = &self.settings.current;
+            let mut modes = TransactionModes::default();
+            if name == ISOLATION {
+                let level = value.as_deref().and_then(Isolation::from_name);
+                modes.isolation = Some(level.unwrap_or(defaults.default_isolation()));
+            } else {
+                modes.read_only = Some(value.map_or(defaults.default_read_only(), |on| on == "on"));
+            }
+            return self.set_modes(modes);
+        }
+        self.settings.set(name, value, local)?;
+        self.horizon = None;
+        if local && self.transaction.is_none() {
+            self.warn_outside_block("SET LOCAL");
+            self.settings.end_transaction();
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_default_modes(&mut self, modes: TransactionModes) -> Result<()> {
+        if let Some(level) = modes.isolation {
+            self.set(settings::DEFAULT_ISOLATION, Some(level.name()), false)?;
+        }
+        if let Some(read_only) = modes.read_only {
+            self.set(settings::DEFAULT_READ_ONLY, Some(on_off(read_only)), false)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn show(&self, name: Option<&str>) -> Result<Rows> {
+        let visible = self.visible_settings();
+        let value = |name| {
+            visible.setting(name).map(Value::text).ok_or_else(|| settings::unrecognized(name))
+        };
+        let rows: Vec<Row> = match name {
+            Some(name) => vec![[value(name)?].into()],
+            None => settings::names()
+                .map(|name| Ok([Value::text(name), value(name)?].into()))
+                .collect::<Result<_>>()?,
+        };
+        Ok(Rows::selected(rows).tagged(Tag { verb: "SHOW", count: None }))
+    }
+}

@@ -1,0 +1,254 @@
+//! One client's state, and the way each kind of statement is run.
+//!
+//! The caller drives a session one statement at a time, and must [`abort`](Session::abort) it after
+//! any error. A statement that is [alone](Company::Alone) outside a block is a transaction of its
+//! own, and never fails for a conflict.
+
+mod ahead;
+mod configure;
+mod control;
+mod prepare;
+mod read;
+mod transaction;
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use weir_expr::Context;
+use weir_sql::{Arguments, Statement};
+use weir_types::{Error, HashMap, Notice, Position, Result, Row, Value};
+
+use self::ahead::ReadsAhead;
+use self::read::Horizon;
+use self::transaction::Transaction;
+use crate::interrupt::{Guard, Interrupt};
+use crate::outcome::{CopyOut, Outcome, Rows};
+use crate::settings::{Reported, Settings};
+use crate::statement::{Binding, Prepared};
+use crate::writes::{self, Job, Verdict};
+use crate::{Worker, explain};
+
+/// Whether a statement shares an implicit transaction with others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Company {
+    /// It joins a transaction that is open, but opens none.
+    Alone,
+    /// It opens one if need be, which lasts until [`Session::commit_implicit`].
+    Batch,
+}
+
+/// What a client supplies to a statement.
+#[derive(Clone)]
+pub enum Input {
+    /// The values of its parameters.
+    Params(Arc<[Value]>),
+    /// The lines of a `COPY ... FROM STDIN`.
+    Rows(Arc<[Row]>),
+}
+
+impl Input {
+    pub(crate) fn params(&self) -> &[Value] {
+        match self {
+            Input::Params(params) => params,
+            Input::Rows(_) => &[],
+        }
+    }
+}
+
+/// Where a session stands between statements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// In no transaction.
+    Idle,
+    /// In a transaction.
+    Open,
+    /// In a block that has failed, and takes only its own end.
+    Failed,
+}
+
+/// One client's connection to a worker.
+pub struct Session {
+    worker: Worker,
+    settings: Settings,
+    reported: Reported,
+    statements: HashMap<String, Arc<Prepared>>,
+    transaction: Option<Box<Transaction>>,
+    /// The latest position that the client has written at or been shown.
+    floor: Position,
+    /// How fresh the reads must be that have arrived so far.
+    horizon: Option<Horizon>,
+    ahead: ReadsAhead,
+    /// Reads that are not yet in the worker's counter, which every thread shares.
+    uncounted_reads: u64,
+    guard: Guard,
+    notices: Vec<Notice>,
+}
+
+impl Session {
+    /// A session with the default settings, which has seen nothing.
+    pub fn new(worker: Worker) -> Session {
+        Session {
+            worker,
+            settings: Settings::default(),
+            reported: Reported::default(),
+            statements: HashMap::default(),
+            transaction: None,
+            floor: Position::default(),
+            horizon: None,
+            ahead: ReadsAhead::default(),
+            uncounted_reads: 0,
+            guard: Guard::default(),
+            notices: Vec::new(),
+        }
+    }
+
+    /// The means to cancel this session's statements.
+    pub fn interrupt(&self) -> &Interrupt {
+        &self.guard.interrupt
+    }
+
+    /// Must be called whenever more arrives from the client, before any of it is run. One proof of
+    /// freshness serves every read that had been sent when it was taken, and no other.
+    pub fn input_arrived(&mut self) {
+        self.horizon = None;
+        self.ahead.clear();
+    }
+
+    /// Lets go of what only a busy session needs. To be called before waiting for the client.
+    pub fn rest(&mut self) {
+        self.horizon = None;
+        if self.uncounted_reads > 0 {
+            self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
+        }
+    }
+
+    /// The most bytes of rows that one statement may bring.
+    pub fn statement_bytes(&self) -> usize {
+        self.worker.statement_bytes()
+    }
+
+    /// Runs a statement.
+    pub async fn execute(
+        &mut self,
+        statement: &Arc<Prepared>,
+        input: &Input,
+        company: Company,
+    ) -> Result<Outcome> {
+        self.check_not_failed(&statement.source)?;
+        self.guard.deadline =
+            self.settings.current.statement_timeout.map(|limit| Instant::now() + limit);
+        if company == Company::Batch {
+            self.open_implicit();
+        }
+        // The catalog can change what a statement does, but not what kind it is.
+        let binding = statement.binding.lock().clone();
+        Ok(match &binding.statement {
+            Statement::Query { locking, .. } => {
+                Outcome::Rows(self.query(statement, input.params(), *locking).await?)
+            }
+            Statement::CopyOut { query, format } => {
+                let rows = self.query(statement, input.params(), false).await?;
+                let (format, columns) = (format.clone(), query.columns.clone());
+                Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
+            }
+            Statement::Insert(_)
+            | Statement::Update(_)
+            | Statement::Delete(_)
+            | Statement::Truncate(_)
+            | Statement::CopyIn(_) => {
+                self.check_writable(writes::verb(&binding.statement))?;
+                match self.transaction {
+                    Some(_) => self.write_in_transaction(statement, input).await?,
+                    None => self.write_alone(statement, input).await?,
+                }
+            }
+            Statement::Ddl(ddl) => {
+                self.check_writable(ddl.tag())?;
+                self.migrate(ddl).await?;
+                Outcome::done(ddl.tag())
+            }
+            Statement::Execute { name, arguments } => {
+                Box::pin(self.execute_named(statement, name, arguments, input)).await?
+            }
+            Statement::Explain(_) => {
+                let binding = self.current_binding(statement).await?;
+                let Statement::Explain(subject) = &binding.statement else { unreachable!() };
+                Outcome::Rows(explain::explain(subject, &binding.catalog)?)
+            }
+            other => self.control(other).await?,
+        })
+    }
+
+    /// Gets the next batch of a result that streams.
+    pub async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
+        let result = self.guard.run(rows.fetch()).await;
+        if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
+    }
+
+    /// Takes note that `error` is being reported, which fails any transaction.
+    pub fn abort(&mut self, error: &Error) {
+        self.worker.metrics().count_error(error);
+        self.ahead.clear();
+        match &mut self.transaction {
+            Some(transaction) if transaction.explicit => transaction.failed = true,
+            _ => self.roll_back(),
+        }
+    }
+
+    async fn write_alone(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+        loop {
+            let binding = self.current_binding(statement).await?;
+            let job = Job { binding, input: input.clone(), guard: self.guard.clone() };
+            if let Verdict::Settled { at, result } = self.worker.write(job).await {
+                self.floor = self.floor.max(at);
+                return result;
+            }
+        }
+    }
+
+    async fn migrate(&mut self, ddl: &weir_sql::ddl::Ddl) -> Result<()> {
+        if self.transaction.is_some() {
+            return self.stage(ddl).await;
+        }
+        // Not to be cancelled: once declared, it would go on regardless.
+        let (position, notices) = self.worker.migrations().run(ddl).await?;
+        self.floor = self.floor.max(position);
+        self.horizon = None;
+        self.notices.extend(notices);
+        Ok(())
+    }
+
+    /// `EXECUTE`.
+    async fn execute_named(
+        &mut self,
+        statement: &Prepared,
+        name: &str,
+        arguments: &Arguments,
+        input: &Input,
+    ) -> Result<Outcome> {
+        let target = self.statement(name)?.clone();
+        let binding: Arc<Binding> = target.binding.lock().clone();
+        if matches!(binding.statement, Statement::Execute { .. } | Statement::CopyIn(_)) {
+            return Err(Error::unsupported("EXECUTE of EXECUTE or COPY"));
+        }
+        if target.columns() != statement.columns() {
+            return Err(Prepared::outdated());
+        }
+        let context = Context::new(input.params(), self.now());
+        let arguments = arguments.bind(target.params(), &binding.catalog)?;
+        let params = arguments.iter().map(|argument| argument.eval(&[], &context));
+        let input = Input::Params(params.collect::<Result<_>>()?);
+        self.execute(&target, &input, Company::Alone).await
+    }
+
+    /// The value of `now()`.
+    fn now(&self) -> i64 {
+        self.transaction.as_ref().map_or_else(|| self.worker.now(), |transaction| transaction.began)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.rest();
+    }
+}

@@ -1,0 +1,170 @@
+//! From text to prepared statements, and keeping those bound to the right catalog.
+//!
+//! A name is reported missing only after this worker has caught up with the log, so a client can
+//! use what it has just created through another worker.
+
+use std::sync::Arc;
+
+use weir_plan::{Catalog, OutputColumn};
+use weir_sql::{Parsed, Statement};
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::Session;
+use super::configure::show_columns;
+use crate::explain;
+use crate::statement::{Binding, Prepared, Script, Source};
+
+/// Parsing more than this would hold up the other connections on the thread.
+const INLINE_PARSE_BYTES: usize = 16 << 10;
+/// How many statements a session may keep prepared.
+const MAX_STATEMENTS: usize = 1 << 14;
+
+impl Session {
+    /// Parses any number of statements. `declared` gives types for their first parameters.
+    pub async fn parse(&mut self, text: &str, declared: &[Type]) -> Result<Script> {
+        if let Some(script) = self.worker.scripts().get(text, declared) {
+            return Ok(script);
+        }
+        let mut parsed = if text.len() <= INLINE_PARSE_BYTES {
+            weir_sql::parse(text)?
+        } else {
+            let text = text.to_owned();
+            self.worker.host().blocking(move || weir_sql::parse(&text)).await?
+        };
+        if parsed.is_empty() {
+            parsed.push(Parsed::default());
+        }
+        let script = parsed.into_iter().map(|one| Source::new(one, declared.to_vec())).collect();
+        self.worker.scripts().insert(text, &script);
+        Ok(script)
+    }
+
+    /// Resolves a statement's names, and so fixes its parameters and columns.
+    pub async fn bind(&mut self, source: &Arc<Source>) -> Result<Arc<Prepared>> {
+        self.check_not_failed(source)?;
+        let binding = self.bind_source(source, &self.catalog()).await;
+        let binding = match binding {
+            Err(error) if may_be_news(&error) && self.pinned_catalog().is_none() => {
+                self.guard.interrupt.check()?;
+                let step = self.worker.latest().await?;
+                self.bind_source(source, &step.state.catalog).await?
+            }
+            binding => binding?,
+        };
+        let columns = self.columns_of(&binding.statement)?;
+        Ok(Prepared::new(source.clone(), binding, columns))
+    }
+
+    /// Keeps one statement under a name. The empty name is replaced freely.
+    pub async fn prepare(&mut self, name: &str, text: &str, declared: &[Type]) -> Result<()> {
+        if name.is_empty() {
+            self.close_statement(name);
+        }
+        let [source] = &*self.parse(text, declared).await? else {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        };
+        self.keep(name, source).await
+    }
+
+    pub(super) async fn keep(&mut self, name: &str, source: &Arc<Source>) -> Result<()> {
+        if self.statements.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        if self.statements.len() >= MAX_STATEMENTS {
+            let message =
+                format!("a session can keep at most {MAX_STATEMENTS} statements prepared");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        let statement = self.bind(source).await?;
+        self.statements.insert(name.to_owned(), statement);
+        Ok(())
+    }
+
+    /// The statement that [`prepare`](Self::prepare) would make, if that takes no work.
+    pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
+        let [source] = &*self.worker.scripts().get(text, declared)? else { return None };
+        let binding = source.bound_to(&self.catalog())?;
+        let columns = self.columns_of(&binding.statement).ok()?;
+        Some(Prepared::new(source.clone(), binding, columns))
+    }
+
+    /// The statement kept under `name`.
+    pub fn statement(&self, name: &str) -> Result<&Arc<Prepared>> {
+        self.statements.get(name).ok_or_else(|| {
+            let message = format!("prepared statement \"{name}\" does not exist");
+            Error::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
+        })
+    }
+
+    /// Forgets the statement kept under `name`, if there is one.
+    pub fn close_statement(&mut self, name: &str) {
+        self.statements.remove(name);
+    }
+
+    /// The statement's binding for the catalog that the session sees now.
+    pub(super) async fn current_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
+        self.rebind(statement, &self.catalog()).await
+    }
+
+    /// The statement's binding for `catalog`.
+    pub(super) async fn rebind(
+        &mut self,
+        statement: &Prepared,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Binding>> {
+        let binding = statement.binding.lock().clone();
+        if binding.suits(catalog) {
+            return Ok(binding);
+        }
+        // Clients encode parameters for the types that they were told at first.
+        let binding = self.bind_source(&statement.source, catalog).await?;
+        if binding.params == statement.params() {
+            return statement.rebind(binding);
+        }
+        let source = Source::new(statement.source.parsed.clone(), statement.params().to_vec());
+        statement.rebind(self.bind_source(&source, catalog).await?)
+    }
+
+    async fn bind_source(
+        &mut self,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Binding>> {
+        if let Some(binding) = source.bound_to(catalog) {
+            return Ok(binding);
+        }
+        let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
+        let (source, catalog) = (source.clone(), catalog.clone());
+        if source.parsed.text().len() <= INLINE_PARSE_BYTES {
+            return source.bind(catalog, since, &settings);
+        }
+        self.worker.host().blocking(move || source.bind(catalog, since, &settings)).await
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        let latest = || self.worker.stream().head().state.catalog.clone();
+        self.pinned_catalog().cloned().unwrap_or_else(latest)
+    }
+
+    fn columns_of(&self, statement: &Statement) -> Result<Option<Vec<OutputColumn>>> {
+        Ok(match statement {
+            Statement::Show(name) => Some(show_columns(name.as_deref())),
+            Statement::Explain(_) => Some(explain::columns()),
+            Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),
+            other => other.columns().map(<[_]>::to_vec),
+        })
+    }
+}
+
+/// Whether a later catalog might let the statement bind.
+fn may_be_news(error: &Error) -> bool {
+    matches!(
+        error.code,
+        SqlState::UNDEFINED_TABLE
+            | SqlState::UNDEFINED_COLUMN
+            | SqlState::UNDEFINED_OBJECT
+            | SqlState::INVALID_COLUMN_REFERENCE
+    )
+}

@@ -1,0 +1,223 @@
+//! Reads outside a transaction, and the position that each may come from.
+//!
+//! A read's floor is the latest of three positions: the one that proves it fresh, the one from which
+//! its catalog is in force, and (unless `bounded`) the session's own. An answer serves if it is true
+//! at or after the floor. It is taken to be read at the first such position, so that the session's
+//! floor rises no further than it must and the next read seldom has to wait.
+
+use std::sync::Arc;
+
+use weir_expr::Context;
+use weir_log::Step;
+use weir_sql::Statement;
+use weir_types::{Position, Result, Row, Value};
+use weir_views::{Answer, ReadError};
+
+use super::{Company, Session};
+use crate::access::{KeyList, ViewRead};
+use crate::outcome::Rows;
+use crate::settings::Consistency;
+use crate::statement::{Binding, Prepared};
+use crate::workspace::{Purpose, Workspace};
+
+/// What is known about the log since the client's input last arrived.
+pub(super) struct Horizon {
+    /// Whatever is true here or later is fresh enough for that input.
+    fresh: Position,
+    /// The latest step seen, which tells the catalog in force up to there.
+    step: Arc<Step>,
+    now: i64,
+}
+
+/// A read of a view that is ready to be made.
+pub(super) struct Wanted<'a> {
+    pub read: &'a ViewRead,
+    pub keys: KeyList,
+    pub floor: Position,
+}
+
+impl Session {
+    /// Runs a read of a view whose answer is in this worker's memory. This is the path that most
+    /// statements take: it never waits. Anything else, errors included, is left to
+    /// [`execute`](Self::execute).
+    pub fn try_execute(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        company: Company,
+    ) -> Option<Rows> {
+        let binding = statement.binding.lock();
+        let Wanted { read, keys, floor } =
+            self.wanted(&binding, params).filter(|_| company == Company::Alone)?;
+        let page = read.page.as_ref()?;
+        let answer = match keys.as_slice() {
+            _ if !self.ahead.is_empty() => self.ahead.ready(read.reader, &keys, floor)?,
+            [key] => self.worker.views().try_read(read.reader, key, floor)?,
+            _ => return None,
+        };
+        if !self.accept(&binding, floor.max(answer.since)) {
+            return None;
+        }
+        let context = Context::new(params, self.horizon.as_ref()?.now);
+        let rows = page.of(answer.rows.ok()?, keys.len(), &context).ok()?;
+        self.uncounted_reads += 1;
+        Some(rows)
+    }
+
+    /// What a statement asks of a view, if that can be told without waiting.
+    pub(super) fn wanted<'a>(
+        &mut self,
+        binding: &'a Binding,
+        params: &[Value],
+    ) -> Option<Wanted<'a>> {
+        let read = binding.view_read.as_ref()?;
+        if self.transaction.is_some()
+            || !matches!(binding.statement, Statement::Query { locking: false, .. })
+        {
+            return None;
+        }
+        if self.horizon.is_none() {
+            self.horizon = self.horizon_at_hand();
+        }
+        let horizon =
+            self.horizon.as_ref().filter(|horizon| binding.suits(&horizon.step.state.catalog))?;
+        let keys = read.keys.list(&Context::new(params, horizon.now)).ok()??;
+        Some(Wanted { read, keys, floor: self.floor_for(horizon.fresh).max(binding.since) })
+    }
+
+    fn horizon_at_hand(&self) -> Option<Horizon> {
+        if self.settings.current.consistency == Consistency::Strict {
+            return None;
+        }
+        let step = self.worker.stream().head();
+        let fresh = self.worker.stream().required(self.max_staleness(&step))?;
+        Some(Horizon { fresh, step, now: self.worker.now() })
+    }
+
+    fn floor_for(&self, fresh: Position) -> Position {
+        match self.settings.current.consistency {
+            Consistency::Session | Consistency::Strict => fresh.max(self.floor),
+            Consistency::Bounded => fresh,
+        }
+    }
+
+    /// Takes a read to have happened at `position`, if its catalog is known to be in force there.
+    fn accept(&mut self, binding: &Binding, position: Position) -> bool {
+        let Some(horizon) = &mut self.horizon else { return false };
+        if position > horizon.step.position {
+            horizon.step = self.worker.stream().head();
+        }
+        let step = &horizon.step;
+        let known = position <= step.position && Arc::ptr_eq(&binding.catalog, &step.state.catalog);
+        if known {
+            self.floor = self.floor.max(position);
+        }
+        known
+    }
+
+    pub(super) async fn query(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        locking: bool,
+    ) -> Result<Rows> {
+        let guard = self.guard.clone();
+        if !statement.binding.lock().reads_data {
+            let binding = self.current_binding(statement).await?;
+            let context = Context::new(params, self.now());
+            return self.scratch().query(&binding, &context).map(Rows::streamed);
+        }
+        self.uncounted_reads += 1;
+        if self.transaction.is_some() {
+            return guard.run(self.query_in_transaction(statement, params)).await;
+        }
+        guard.run(self.query_alone(statement, params, locking)).await
+    }
+
+    async fn query_alone(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+        locking: bool,
+    ) -> Result<Rows> {
+        let fresh = self.prove_freshness(locking).await?;
+        let (floor, now) = (self.floor_for(fresh), self.now());
+        // Each turn but the last follows a change of the catalog.
+        loop {
+            let step = self.worker.reach(floor).await?;
+            let binding = self.rebind(statement, &step.state.catalog).await?;
+            self.horizon = Some(Horizon { fresh, step: step.clone(), now });
+            let (floor, context) = (floor.max(binding.since), Context::new(params, now));
+            if let Some(read) = &binding.view_read
+                && let Some(keys) = read.keys.list(&context)?
+                && let Some(answer) = self.read_view(read, &keys, floor).await?
+            {
+                let position = floor.max(answer.since);
+                self.worker.reach(position).await?;
+                if self.accept(&binding, position) {
+                    return self.finish(read, answer.rows?, keys.len(), &context);
+                }
+            } else {
+                self.floor = self.floor.max(step.position);
+                self.worker.metrics().one_off_reads.inc();
+                let workspace = Workspace::new(&self.worker, step, Purpose::Reading);
+                return workspace.query(&binding, &context).map(Rows::streamed);
+            }
+        }
+    }
+
+    async fn prove_freshness(&mut self, locking: bool) -> Result<Position> {
+        if !locking && let Some(horizon) = self.horizon.take().or_else(|| self.horizon_at_hand()) {
+            return Ok(horizon.fresh);
+        }
+        if locking || self.settings.current.consistency == Consistency::Strict {
+            return self.worker.stream().latest().await;
+        }
+        let max_staleness = self.max_staleness(&self.worker.stream().head());
+        self.worker.await_proof(max_staleness).await
+    }
+
+    /// The rows of some keys, or `None` if the view cannot give them and they must be computed.
+    pub(super) async fn read_view(
+        &mut self,
+        read: &ViewRead,
+        keys: &KeyList,
+        floor: Position,
+    ) -> Result<Option<Answer>> {
+        let views = self.worker.views();
+        let result = match self.ahead.take(views, read.reader, keys, floor).await {
+            Some(result) => result,
+            None if keys.is_empty() => {
+                Ok(Answer { rows: Ok([].into()), since: floor, upto: floor })
+            }
+            None => views.read(read.reader, keys.to_vec(), floor).await,
+        };
+        match result {
+            Ok(answer) => Ok(Some(answer)),
+            // A view that has gone since was still there at the step that the caller holds.
+            Err(ReadError::Lagging | ReadError::Gone) => Ok(None),
+            Err(ReadError::Unavailable(error)) => Err(error),
+        }
+    }
+
+    /// Runs the rest of a query over the rows of its keys.
+    pub(super) fn finish(
+        &self,
+        read: &ViewRead,
+        rows: Arc<[Row]>,
+        keys: usize,
+        context: &Context,
+    ) -> Result<Rows> {
+        match &read.page {
+            Some(page) => page.of(rows, keys, context),
+            None => {
+                self.scratch().transaction.query_over(&read.rest, context, rows).map(Rows::streamed)
+            }
+        }
+    }
+
+    /// A workspace for a query that reads no table.
+    fn scratch(&self) -> Workspace {
+        Workspace::new(&self.worker, self.worker.stream().head(), Purpose::Reading)
+    }
+}

@@ -1,0 +1,384 @@
+//! Transactions of several statements, explicit or implicit. All are serializable.
+//!
+//! A transaction reads at one snapshot, taken at its first use of data and holding every write
+//! acknowledged by then. If it only reads, that snapshot is its place in the order. If it writes,
+//! the log commits it only if nothing that it read has changed since.
+//!
+//! Until it writes, it takes a view's answer whenever that is true at the snapshot. Such an answer
+//! does not say which rows it rests on, so the first write computes those queries again to find out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use weir_expr::Context;
+use weir_log::{Refusal, Step};
+use weir_plan::Catalog;
+use weir_sql::Isolation;
+use weir_sql::ddl::Ddl;
+use weir_types::{Error, Position, Result, SqlState, Value};
+
+use super::control::outside_block;
+use super::{Input, Session, TransactionStatus};
+use crate::migration::Draft;
+use crate::outcome::{Outcome, Rows};
+use crate::settings::Settings;
+use crate::statement::{Binding, Prepared, Source};
+use crate::workspace::{Purpose, Workspace};
+use crate::writes::is_transient;
+
+/// How many of a transaction's queries may be answered by views.
+const MAX_VIEW_READS: usize = 1024;
+const MAX_SAVEPOINTS: usize = 4096;
+/// The unit of the pause before a batch is run again, and how many of them it can grow to.
+const PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSES: u32 = 50;
+
+pub(super) struct Transaction {
+    /// Whether the client said BEGIN.
+    pub explicit: bool,
+    pub failed: bool,
+    pub isolation: Isolation,
+    pub read_only: bool,
+    /// The value of `now()`.
+    pub began: i64,
+    /// What a rollback restores.
+    settings: Settings,
+    savepoints: Vec<Savepoint>,
+    data: Option<Data>,
+}
+
+/// What a transaction has once its snapshot is taken.
+struct Data {
+    workspace: Workspace,
+    /// The workspace before any write.
+    origin: weir_exec::Savepoint,
+    /// Changes to the catalog, which take effect at the commit.
+    draft: Option<Draft>,
+    /// The queries that views answered, which are missing from the workspace's reads.
+    view_reads: Vec<(Arc<Binding>, Arc<[Value]>)>,
+    /// How many write statements have run, even to no effect.
+    writes: u64,
+}
+
+struct Savepoint {
+    name: String,
+    settings: Settings,
+    read_only: bool,
+    rows: Option<weir_exec::Savepoint>,
+    draft: Option<Draft>,
+}
+
+/// To a transaction's client, a snapshot that is gone means the same as a conflict: run it again.
+pub(super) fn expired(mut error: Error) -> Error {
+    if error.code == SqlState::SNAPSHOT_TOO_OLD {
+        error.code = SqlState::SERIALIZATION_FAILURE;
+    }
+    error
+}
+
+fn depends_on_rows(error: &Error) -> bool {
+    !is_transient(error) && error.code != SqlState::QUERY_CANCELED
+}
+
+impl Data {
+    fn new(workspace: Workspace) -> Data {
+        Data {
+            origin: workspace.transaction.savepoint(),
+            workspace,
+            draft: None,
+            view_reads: Vec::new(),
+            writes: 0,
+        }
+    }
+
+    fn catalog(&self) -> &Arc<Catalog> {
+        self.draft.as_ref().map_or(&self.workspace.step().state.catalog, Draft::catalog)
+    }
+
+    fn has_written(&self) -> bool {
+        self.writes > 0 || self.draft.is_some()
+    }
+
+    /// Adds to the workspace's reads what the views' answers rested on.
+    async fn account_for_view_reads(&mut self, now: i64) -> Result<()> {
+        while let Some((binding, params)) = self.view_reads.last() {
+            let batches = self.workspace.query(binding, &Context::new(params, now))?;
+            batches.try_for_each(async |_| Ok(())).await?;
+            self.view_reads.pop();
+        }
+        Ok(())
+    }
+}
+
+impl Session {
+    /// Where the session stands.
+    pub fn status(&self) -> TransactionStatus {
+        match &self.transaction {
+            None => TransactionStatus::Idle,
+            Some(open) if open.failed => TransactionStatus::Failed,
+            Some(_) => TransactionStatus::Open,
+        }
+    }
+
+    /// Whether the client has said BEGIN, and not yet COMMIT or ROLLBACK.
+    pub fn in_block(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|open| open.explicit)
+    }
+
+    /// Whether there is a transaction for [`commit_implicit`](Self::commit_implicit) to end.
+    pub fn in_implicit_transaction(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|open| !open.explicit)
+    }
+
+    /// Commits the transaction that a batch has opened.
+    pub async fn commit_implicit(&mut self) -> Result<()> {
+        if self.in_implicit_transaction() { self.commit().await } else { Ok(()) }
+    }
+
+    /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
+    pub async fn give_way(&mut self, conflicts: u32) -> Result<()> {
+        self.roll_back();
+        let pause = self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES));
+        tokio::time::sleep(pause).await;
+        self.open_implicit();
+        self.guard.interrupt.check()
+    }
+
+    /// The open transaction, after opening an implicit one if there is none.
+    pub(super) fn open_implicit(&mut self) -> &mut Transaction {
+        self.transaction.get_or_insert_with(|| {
+            Box::new(Transaction {
+                explicit: false,
+                failed: false,
+                isolation: self.settings.current.default_isolation(),
+                read_only: self.settings.current.default_read_only(),
+                began: self.worker.now(),
+                settings: self.settings.clone(),
+                savepoints: Vec::new(),
+                data: None,
+            })
+        })
+    }
+
+    pub(super) fn block(&mut self, what: &str) -> Result<&mut Transaction> {
+        self.transaction
+            .as_deref_mut()
+            .filter(|open| open.explicit)
+            .ok_or_else(|| outside_block(what))
+    }
+
+    pub(super) fn check_not_failed(&self, source: &Source) -> Result<()> {
+        if self.status() == TransactionStatus::Failed && !source.parsed.ends_failed_transaction() {
+            let message =
+                "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_read_only(&self) -> bool {
+        let default = || self.settings.current.default_read_only();
+        self.transaction.as_ref().map_or_else(default, |open| open.read_only)
+    }
+
+    pub(super) fn check_writable(&self, verb: &str) -> Result<()> {
+        if self.is_read_only() {
+            let message = format!(
+                "cannot execute {} in a read-only transaction",
+                verb.trim_end_matches(" 0")
+            );
+            return Err(Error::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    /// The catalog of the transaction, once it has a snapshot.
+    pub(super) fn pinned_catalog(&self) -> Option<&Arc<Catalog>> {
+        Some(self.transaction.as_ref()?.data.as_ref()?.catalog())
+    }
+
+    fn data(&mut self) -> &mut Data {
+        let open = self.transaction.as_mut().expect("a transaction is open");
+        open.data.as_mut().expect("it has a snapshot")
+    }
+
+    fn pin(&mut self, step: Arc<Step>) {
+        self.floor = self.floor.max(step.position);
+        let data = Data::new(Workspace::new(&self.worker, step, Purpose::Writing));
+        self.open_implicit().data = Some(data);
+    }
+
+    /// Takes the transaction's snapshot, if it has none yet.
+    async fn ensure_snapshot(&mut self) -> Result<()> {
+        if self.pinned_catalog().is_none() {
+            let step = self.guard.run(self.worker.latest()).await?;
+            self.pin(step);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn query_in_transaction(
+        &mut self,
+        statement: &Prepared,
+        params: &[Value],
+    ) -> Result<Rows> {
+        let is_first = self.pinned_catalog().is_none();
+        self.ensure_snapshot().await?;
+        let binding = self.current_binding(statement).await?;
+        let context = Context::new(params, self.now());
+        let data = self.data();
+        let snapshot = data.workspace.step().position;
+        if !data.has_written()
+            && data.view_reads.len() < MAX_VIEW_READS
+            && let Some(read) = &binding.view_read
+            && let Some(keys) = read.keys.list(&context)?
+            && let Some(answer) = self.read_view(read, &keys, snapshot).await?
+            && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
+        {
+            self.data().view_reads.push((binding.clone(), params.into()));
+            return self.finish(read, answer.rows?, keys.len(), &context);
+        }
+        self.worker.metrics().one_off_reads.inc();
+        self.data().workspace.query(&binding, &context).map(Rows::streamed)
+    }
+
+    /// Moves a snapshot at which nothing has been read on to `position`, if the catalog allows.
+    async fn move_snapshot(&mut self, position: Position) -> Result<bool> {
+        let Some(step) = self.worker.step_at(position).await? else { return Ok(false) };
+        let same_catalog = Arc::ptr_eq(&step.state.catalog, self.data().catalog());
+        if same_catalog {
+            self.pin(step);
+        }
+        Ok(same_catalog)
+    }
+
+    pub(super) async fn write_in_transaction(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Outcome> {
+        self.ensure_snapshot().await?;
+        let binding = self.current_binding(statement).await?;
+        let (guard, now) = (self.guard.clone(), self.now());
+        let data = self.data();
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
+        data.writes += 1;
+        match guard.run(data.workspace.write(&binding, input, now)).await {
+            // A constraint may have been broken only by rows that are gone by now.
+            Err(error) if depends_on_rows(&error) && data.draft.is_none() => {
+                let validation = data.workspace.validation();
+                let refusal = self.worker.submit(validation).await.err();
+                Err(self.refused(refusal.ok_or(error)?).await)
+            }
+            result => result.map_err(expired),
+        }
+    }
+
+    /// Adds a DDL statement to the transaction.
+    pub(super) async fn stage(&mut self, ddl: &Ddl) -> Result<()> {
+        self.ensure_snapshot().await?;
+        let (guard, now) = (self.guard.clone(), self.now());
+        let data = self.data();
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
+        let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
+        let notices = draft.stage(ddl)?;
+        data.workspace.transaction.set_catalog(draft.catalog().clone());
+        self.notices.extend(notices);
+        Ok(())
+    }
+
+    pub(super) async fn commit(&mut self) -> Result<()> {
+        let data = self.transaction.as_mut().and_then(|open| open.data.take());
+        if let Some(data) = data.filter(Data::has_written) {
+            match self.commit_data(data).await {
+                Ok(position) => self.floor = self.floor.max(position),
+                Err(error) => {
+                    self.roll_back();
+                    return Err(error);
+                }
+            }
+        }
+        self.transaction = None;
+        self.settings.end_transaction();
+        self.horizon = None;
+        Ok(())
+    }
+
+    async fn commit_data(&mut self, data: Data) -> Result<Position> {
+        let position = match data.draft {
+            Some(draft) => {
+                let transaction = data.workspace.transaction;
+                self.worker.migrations().commit(draft, transaction).await.map_err(expired)?
+            }
+            None => match self.worker.submit(data.workspace.submission()).await {
+                Ok(position) => position,
+                Err(refusal) => return Err(self.refused(refusal).await),
+            },
+        };
+        self.worker.metrics().writes.inc_by(data.writes);
+        Ok(position)
+    }
+
+    async fn refused(&mut self, refusal: Refusal) -> Error {
+        if let Refusal::Conflict { at } = refusal {
+            // A client that tried again at once could get a snapshot from before its rival.
+            self.worker.catch_up(at).await;
+        }
+        expired(refusal.into())
+    }
+
+    pub(super) fn roll_back(&mut self) {
+        if let Some(open) = self.transaction.take() {
+            self.settings = open.settings;
+            self.horizon = None;
+        }
+    }
+
+    pub(super) fn savepoint(&mut self, name: &str) -> Result<()> {
+        let settings = self.settings.clone();
+        let open = self.block("SAVEPOINT")?;
+        if open.savepoints.len() >= MAX_SAVEPOINTS {
+            let message = format!("a transaction can have at most {MAX_SAVEPOINTS} savepoints");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        open.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            settings,
+            read_only: open.read_only,
+            rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
+            draft: open.data.as_ref().and_then(|data| data.draft.clone()),
+        });
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self, name: &str) -> Result<()> {
+        let open = self.block("RELEASE SAVEPOINT")?;
+        open.savepoints.truncate(open.find_savepoint(name)?);
+        Ok(())
+    }
+
+    /// What was read after the savepoint stays read: the client has seen it.
+    pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let open = self.block("ROLLBACK TO SAVEPOINT")?;
+        let index = open.find_savepoint(name)?;
+        open.savepoints.truncate(index + 1);
+        let savepoint = &open.savepoints[index];
+        if let Some(data) = &mut open.data {
+            data.draft = savepoint.draft.clone();
+            data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
+        }
+        (open.failed, open.read_only) = (false, savepoint.read_only);
+        self.settings = savepoint.settings.clone();
+        Ok(())
+    }
+}
+
+impl Transaction {
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            Error::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
+    }
+}

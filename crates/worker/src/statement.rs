@@ -1,0 +1,240 @@
+//! A statement on its way from text to a plan: [`Source`], [`Binding`], [`Prepared`].
+//!
+//! Sources and their bindings are shared by all of a worker's sessions, so a client that sends the
+//! same text again pays for neither parsing nor binding. A binding is used only with the very
+//! catalog that it was made from.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
+use weir_sql::{Bound, Environment, Parsed, Statement};
+use weir_types::{Error, HashMap, Position, Result, SqlState, Type};
+
+use crate::access::{ViewRead, is_stored};
+
+/// Longer texts are mostly data, and unlikely to come again.
+const CACHED_TEXT_BYTES: usize = 4 << 10;
+/// About how many bytes of trees and plans one byte of text turns into.
+const EXPANSION: usize = 200;
+
+/// The statements of one text; at least one.
+pub type Script = Arc<[Arc<Source>]>;
+
+/// A parsed statement, with the parameter types that its client declared.
+pub struct Source {
+    pub(crate) parsed: Parsed,
+    declared: Vec<Type>,
+    latest: Mutex<Option<Arc<Binding>>>,
+}
+
+impl Source {
+    pub(crate) fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
+        Arc::new(Source { parsed, declared, latest: Mutex::new(None) })
+    }
+
+    /// The binding that it has for `catalog`, if any.
+    pub(crate) fn bound_to(&self, catalog: &Arc<Catalog>) -> Option<Arc<Binding>> {
+        self.latest.lock().clone().filter(|binding| binding.suits(catalog))
+    }
+
+    /// Binds it to `catalog`, which is known to be in force from `since`.
+    pub(crate) fn bind(
+        &self,
+        catalog: Arc<Catalog>,
+        since: Position,
+        environment: &dyn Environment,
+    ) -> Result<Arc<Binding>> {
+        let Bound { statement, params, reads_settings } =
+            weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
+        let query = match &statement {
+            Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
+            _ => None,
+        };
+        let binding = Arc::new(Binding {
+            view_read: query.and_then(|query| ViewRead::plan(query, &catalog)),
+            reads_data: query.is_some_and(|query| query.plan.operators().any(is_stored)),
+            inlined: OnceLock::new(),
+            catalog,
+            since,
+            reads_settings,
+            statement,
+            params,
+        });
+        *self.latest.lock() = Some(binding.clone());
+        Ok(binding)
+    }
+}
+
+/// A statement bound to one catalog.
+pub(crate) struct Binding {
+    pub catalog: Arc<Catalog>,
+    /// A position at which `catalog` is in force. Reads must not be from before it.
+    pub since: Position,
+    reads_settings: bool,
+    pub statement: Statement,
+    pub params: Vec<Type>,
+    /// Whether it is a query of some table or view.
+    pub reads_data: bool,
+    pub view_read: Option<ViewRead>,
+    inlined: OnceLock<Result<Option<Statement>>>,
+}
+
+impl Binding {
+    pub(crate) fn suits(&self, catalog: &Arc<Catalog>) -> bool {
+        Arc::ptr_eq(&self.catalog, catalog) && !self.reads_settings
+    }
+
+    /// The statement with its views replaced by their definitions, which most reads never need.
+    pub(crate) fn over_tables(&self) -> Result<&Statement> {
+        let inline = || {
+            let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
+            if !plan_of(&self.statement).is_some_and(|plan| plan.operators().any(is_view)) {
+                return Ok(None);
+            }
+            let mut statement = self.statement.clone();
+            if let Statement::Query { query: Query { plan, .. }, .. }
+            | Statement::CopyOut { query: Query { plan, .. }, .. }
+            | Statement::Insert(Insert { source: plan, .. })
+            | Statement::Update(Update { source: plan, .. })
+            | Statement::Delete(Delete { source: plan, .. }) = &mut statement
+            {
+                *plan = weir_sql::inline_views(plan, &self.catalog)?;
+            }
+            Ok(Some(statement))
+        };
+        let inlined = self.inlined.get_or_init(inline).as_ref().map_err(Error::clone)?;
+        Ok(inlined.as_ref().unwrap_or(&self.statement))
+    }
+}
+
+/// The rows that a statement starts from.
+pub(crate) fn plan_of(statement: &Statement) -> Option<&Plan> {
+    match statement {
+        Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(&query.plan),
+        Statement::Insert(Insert { source, .. })
+        | Statement::Update(Update { source, .. })
+        | Statement::Delete(Delete { source, .. }) => Some(source),
+        _ => None,
+    }
+}
+
+/// A statement that a session can run. Its parameters and columns never change.
+pub struct Prepared {
+    pub(crate) source: Arc<Source>,
+    /// Kept here as well as in the source, so that reads on different threads share no lock.
+    pub(crate) binding: Mutex<Arc<Binding>>,
+    params: Vec<Type>,
+    columns: Option<Vec<OutputColumn>>,
+}
+
+impl Prepared {
+    pub(crate) fn new(
+        source: Arc<Source>,
+        binding: Arc<Binding>,
+        columns: Option<Vec<OutputColumn>>,
+    ) -> Arc<Prepared> {
+        let params = binding.params.clone();
+        Arc::new(Prepared { source, binding: Mutex::new(binding), params, columns })
+    }
+
+    /// The error for a statement whose description the catalog has made untrue.
+    pub fn outdated() -> Error {
+        Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+    }
+
+    /// Takes a newer binding, provided that clients could not tell.
+    pub(crate) fn rebind(&self, binding: Arc<Binding>) -> Result<Arc<Binding>> {
+        let mut current = self.binding.lock();
+        let fields = |binding: &Binding| match &binding.statement {
+            Statement::CopyIn(copy) => Some(copy.fields.clone()),
+            statement => statement.columns().map(<[_]>::to_vec),
+        };
+        if fields(&binding) != fields(&current) {
+            return Err(Prepared::outdated());
+        }
+        *current = binding.clone();
+        Ok(binding)
+    }
+
+    /// The types of its parameters.
+    pub fn params(&self) -> &[Type] {
+        &self.params
+    }
+
+    /// The columns of its result, if it returns rows.
+    pub fn columns(&self) -> Option<&[OutputColumn]> {
+        self.columns.as_deref()
+    }
+
+    /// Whether it is a SELECT or the like.
+    pub fn is_query(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::Query { .. })
+    }
+
+    /// What it needs from the client, if it is `COPY ... FROM STDIN`.
+    pub fn copy_in(&self) -> Option<CopyIn> {
+        match &self.binding.lock().statement {
+            Statement::CopyIn(copy) => Some(copy.clone()),
+            _ => None,
+        }
+    }
+
+    /// Whether a rollback undoes all that it does, so that it can be run again from its parameters.
+    pub fn is_repeatable(&self) -> bool {
+        use Statement::{CopyIn, CopyOut, Deallocate, Prepare};
+        let statement = &self.binding.lock().statement;
+        !matches!(statement, CopyIn(_) | CopyOut { .. } | Prepare { .. } | Deallocate(_))
+    }
+}
+
+/// The texts that a worker has seen lately. One that is not used for a whole generation is dropped.
+pub(crate) struct ScriptCache {
+    generations: Mutex<Generations>,
+    generation_bytes: usize,
+}
+
+#[derive(Default)]
+struct Generations {
+    /// For each text, a script for each way in which its parameters were declared.
+    young: HashMap<String, Vec<Script>>,
+    old: HashMap<String, Vec<Script>>,
+    young_bytes: usize,
+}
+
+impl ScriptCache {
+    pub(crate) fn new(memory_bytes: usize) -> ScriptCache {
+        ScriptCache { generations: Mutex::default(), generation_bytes: memory_bytes / 2 }
+    }
+
+    pub(crate) fn get(&self, text: &str, declared: &[Type]) -> Option<Script> {
+        let find = |generation: &HashMap<String, Vec<Script>>| {
+            generation.get(text)?.iter().find(|script| script[0].declared == declared).cloned()
+        };
+        let generations = self.generations.lock();
+        if let Some(script) = find(&generations.young) {
+            return Some(script);
+        }
+        let script = find(&generations.old)?;
+        drop(generations);
+        self.insert(text, &script);
+        Some(script)
+    }
+
+    pub(crate) fn insert(&self, text: &str, script: &Script) {
+        if text.len() > CACHED_TEXT_BYTES {
+            return;
+        }
+        let mut generations = self.generations.lock();
+        generations.young.entry(text.to_owned()).or_default().push(script.clone());
+        generations.young_bytes += text.len() * EXPANSION;
+        if generations.young_bytes > self.generation_bytes {
+            let old = std::mem::take(&mut generations.young);
+            let expired =
+                std::mem::replace(&mut *generations, Generations { old, ..Generations::default() });
+            // Freeing a generation takes a while, and need not hold up other sessions.
+            drop(generations);
+            drop(expired);
+        }
+    }
+}

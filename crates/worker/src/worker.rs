@@ -1,0 +1,250 @@
+//! A worker's parts, and the waits for the log that its sessions share. Every such wait is bounded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use weir_cluster::Submission;
+use weir_exec::Budget;
+use weir_log::{Refusal, Step, Stream, StreamConfig};
+use weir_net::{Address, Endpoint, Host};
+use weir_store::{Engine, EngineError, Shards, Store};
+use weir_types::{Error, Position, Result, SqlState};
+use weir_views::Views;
+
+use crate::metrics::Metrics;
+use crate::migration::Migrations;
+use crate::sequences::Sequences;
+use crate::statement::ScriptCache;
+use crate::writes::Claims;
+
+/// How long a read waits for a proof of freshness. An election fits well inside this.
+const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a statement waits for the stream to bring a position.
+const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What part of the memory is for running statements, for recent entries, and for cached plans.
+const STATEMENT_SHARE: usize = 3;
+const WINDOW_SHARE: usize = 16;
+const SCRIPT_SHARE: usize = 32;
+
+/// How a worker is set up.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where the voters are.
+    pub voters: Vec<Address>,
+    /// The worker's zone.
+    pub zone: String,
+    /// The memory that the engine leaves, from which each buffer takes its share.
+    pub memory_bytes: u64,
+    /// The part of it for the views' evictable state.
+    pub view_memory_bytes: u64,
+    /// How many threads the node's runtime has.
+    pub threads: usize,
+}
+
+/// A node that serves SQL. Clones share everything.
+#[derive(Clone)]
+pub struct Worker(Arc<Parts>);
+
+struct Parts {
+    host: Host,
+    stream: Stream,
+    shards: Shards,
+    views: Views,
+    migrations: Migrations,
+    sequences: Sequences,
+    budget: Budget,
+    scripts: ScriptCache,
+    claims: Claims,
+    metrics: Metrics,
+    memory_bytes: usize,
+    /// The newest version of the catalog that a session has used, and where it was first seen.
+    catalog_seen: Mutex<(u64, Position)>,
+}
+
+impl Worker {
+    /// Starts a worker on what `engine` holds. It joins its cluster in the background.
+    pub fn start(
+        host: Host,
+        endpoint: Endpoint,
+        engine: Arc<dyn Engine>,
+        config: Config,
+    ) -> Result<Worker, EngineError> {
+        let Config { voters, zone, memory_bytes, view_memory_bytes, threads } = config;
+        let memory_bytes = memory_bytes as usize;
+        let (address, budget) =
+            (endpoint.address().clone(), Budget::new(memory_bytes / STATEMENT_SHARE));
+        let store = Store::open(engine)?;
+        let following = StreamConfig { voters, zone, window_bytes: memory_bytes / WINDOW_SHARE };
+        let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
+        let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), threads);
+        let holding =
+            weir_views::Config { view_memory: view_memory_bytes as usize, lanes: threads };
+        let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
+        Ok(Worker(Arc::new(Parts {
+            migrations: Migrations::start(
+                host.clone(),
+                address,
+                stream.clone(),
+                shards.clone(),
+                views.clone(),
+                budget.clone(),
+            ),
+            sequences: Sequences::default(),
+            budget,
+            scripts: ScriptCache::new(memory_bytes / SCRIPT_SHARE),
+            claims: Claims::default(),
+            metrics: Metrics::new(&host),
+            catalog_seen: Mutex::default(),
+            host,
+            stream,
+            shards,
+            views,
+            memory_bytes,
+        })))
+    }
+
+    /// Whether it can serve a read within the cluster's staleness bound now.
+    pub fn is_fresh(&self) -> bool {
+        let head = self.stream().head();
+        let required = self.stream().required(head.state.settings.max_staleness);
+        head.state.placement.is_placed()
+            && required.is_some_and(|position| position <= head.position)
+    }
+
+    /// The machine that it runs on.
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    /// Its connection to the log.
+    pub fn stream(&self) -> &Stream {
+        &self.0.stream
+    }
+
+    /// Its views.
+    pub fn views(&self) -> &Views {
+        &self.0.views
+    }
+
+    pub(crate) fn shards(&self) -> &Shards {
+        &self.0.shards
+    }
+
+    pub(crate) fn migrations(&self) -> &Migrations {
+        &self.0.migrations
+    }
+
+    pub(crate) fn sequences(&self) -> &Sequences {
+        &self.0.sequences
+    }
+
+    pub(crate) fn scripts(&self) -> &ScriptCache {
+        &self.0.scripts
+    }
+
+    pub(crate) fn claims(&self) -> &Claims {
+        &self.0.claims
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    /// The memory that running statements share.
+    pub(crate) fn budget(&self) -> &Budget {
+        &self.0.budget
+    }
+
+    /// The most memory that one statement could get.
+    pub(crate) fn statement_bytes(&self) -> usize {
+        self.0.memory_bytes / STATEMENT_SHARE
+    }
+
+    /// The time for `now()`.
+    pub(crate) fn now(&self) -> i64 {
+        self.host().wall_clock_micros()
+    }
+
+    /// A random duration up to `limit`.
+    pub(crate) fn jitter(&self, limit: Duration) -> Duration {
+        limit * (self.host().random() % 1024) as u32 / 1024
+    }
+
+    /// A position from which the latest catalog is in force: the earliest that is known.
+    pub(crate) fn catalog_since(&self) -> Position {
+        let mut seen = self.0.catalog_seen.lock();
+        let head = self.stream().head();
+        if head.state.catalog.version() != seen.0 {
+            *seen = (head.state.catalog.version(), head.position);
+        }
+        seen.1
+    }
+
+    /// The latest step, once that is at or after `position`.
+    pub(crate) async fn reach(&self, position: Position) -> Result<Arc<Step>> {
+        let reached = timeout(STREAM_PATIENCE, self.stream().wait_for(position)).await;
+        reached.map_err(|_| unavailable("this worker is behind the log"))
+    }
+
+    /// Gives the stream a chance to bring `position`, for a caller that can do without.
+    pub(crate) async fn catch_up(&self, position: Position) {
+        let _ = timeout(PROOF_PATIENCE, self.stream().wait_for(position)).await;
+    }
+
+    /// The step at exactly `position`, unless it has been forgotten.
+    pub(crate) async fn step_at(&self, position: Position) -> Result<Option<Arc<Step>>> {
+        let head = self.reach(position).await?;
+        if head.position == position {
+            return Ok(Some(head));
+        }
+        let steps = self.stream().after(Position(position.0 - 1)).await;
+        Ok(steps.ok().and_then(|steps| steps.into_iter().next()))
+    }
+
+    /// A step that covers everything acknowledged or seen before the call.
+    pub(crate) async fn latest(&self) -> Result<Arc<Step>> {
+        self.reach(self.stream().latest().await?).await
+    }
+
+    /// A position that is fresh enough for a read that was sent before the call.
+    pub(crate) async fn await_proof(&self, max_staleness: Duration) -> Result<Position> {
+        let periodic = async {
+            loop {
+                match self.stream().required(max_staleness) {
+                    Some(position) => return position,
+                    None => self.stream().next_proof().await,
+                }
+            }
+        };
+        // A bound below the interval between proofs is met only by asking for one.
+        let proof = async {
+            tokio::select! {
+                biased;
+                position = periodic => position,
+                Ok(position) = self.stream().latest() => position,
+            }
+        };
+        let proof = timeout(PROOF_PATIENCE, proof).await;
+        proof.map_err(|_| unavailable("this worker cannot prove that its data is fresh"))
+    }
+
+    pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
+        let changes_nothing = submission.changes.is_empty();
+        match self.stream().submit(submission).await {
+            Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),
+            Err(conflict @ Refusal::Conflict { .. }) => {
+                self.metrics().conflicts.inc();
+                Err(conflict)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn unavailable(message: &str) -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+        .with_hint("Retry, on another worker if possible.")
+}

@@ -1,0 +1,142 @@
+//! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_cluster::Submission;
+use weir_exec::{Page, RowStream, Snapshot, Transaction};
+use weir_expr::Context;
+use weir_log::Step;
+use weir_plan::{Found, Lookup, Target};
+use weir_sql::Statement;
+use weir_store::Priority;
+use weir_types::{Result, SequenceId};
+
+use crate::Worker;
+use crate::outcome::{Outcome, Rows, Tag};
+use crate::session::Input;
+use crate::statement::Binding;
+use crate::writes::verb;
+
+/// What a workspace is for, which decides how soon a busy shard gets to it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    Reading,
+    Writing,
+}
+
+/// A transaction of the executor's, and the step that it reads.
+pub(crate) struct Workspace {
+    pub transaction: Transaction,
+    snapshot: Arc<StoreAt>,
+}
+
+impl Workspace {
+    pub(crate) fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Workspace {
+        let catalog = step.state.catalog.clone();
+        let snapshot = Arc::new(StoreAt { worker: worker.clone(), step, purpose });
+        let transaction = Transaction::new(snapshot.clone(), catalog, worker.budget().clone());
+        Workspace { transaction, snapshot }
+    }
+
+    pub(crate) fn step(&self) -> &Arc<Step> {
+        &self.snapshot.step
+    }
+
+    /// Computes a query from the tables.
+    pub(crate) fn query(&self, binding: &Binding, context: &Context) -> Result<RowStream> {
+        match binding.over_tables()? {
+            Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
+                self.transaction.query(query, context)
+            }
+            other => unreachable!("{other:?} is not a query"),
+        }
+    }
+
+    /// Runs a write statement. If it fails, it has changed nothing.
+    pub(crate) async fn write(
+        &mut self,
+        binding: &Binding,
+        input: &Input,
+        now: i64,
+    ) -> Result<Outcome> {
+        let (statement, context) = (binding.over_tables()?, &Context::new(input.params(), now));
+        let transaction = &mut self.transaction;
+        let written = match (statement, input) {
+            (Statement::Insert(insert), _) => transaction.insert(insert, context).await?,
+            (Statement::Update(update), _) => transaction.update(update, context).await?,
+            (Statement::Delete(delete), _) => transaction.delete(delete, context).await?,
+            (Statement::CopyIn(copy), Input::Rows(lines)) => {
+                transaction.copy(copy, lines, context).await?
+            }
+            (Statement::Truncate(tables), _) => {
+                transaction.truncate(tables).await?;
+                return Ok(Outcome::done(verb(statement)));
+            }
+            (other, _) => unreachable!("{other:?} is not a write, or lacks its input"),
+        };
+        let tag = Tag::counted(verb(statement), written.count);
+        Ok(match statement.columns() {
+            Some(_) => Outcome::Rows(Rows::selected(written.rows).tagged(tag)),
+            None => Outcome::Done(tag),
+        })
+    }
+
+    /// Asks the log only whether what has been read so far is still current.
+    pub(crate) fn validation(&self) -> Submission {
+        Submission { reads: self.transaction.reads(), ..self.snapshot.submission() }
+    }
+
+    /// Asks the log to commit the writes.
+    pub(crate) fn submission(self) -> Submission {
+        let (reads, changes) = self.transaction.finish();
+        Submission { reads, changes, ..self.snapshot.submission() }
+    }
+}
+
+struct StoreAt {
+    worker: Worker,
+    step: Arc<Step>,
+    purpose: Purpose,
+}
+
+impl StoreAt {
+    fn submission(&self) -> Submission {
+        Submission::new(self.worker.stream().next_id(), self.step.position)
+    }
+
+    fn priority(&self, lookup: Option<&Lookup>) -> Priority {
+        match (lookup.map(|lookup| &lookup.target), self.purpose) {
+            (Some(Target::Shard(_)), _) => Priority::Scan,
+            (_, Purpose::Writing) => Priority::Write,
+            (_, Purpose::Reading) => Priority::Miss,
+        }
+    }
+}
+
+#[async_trait]
+impl Snapshot for StoreAt {
+    fn shard_count(&self) -> u16 {
+        self.step.state.placement.shard_count()
+    }
+
+    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
+        let priority = self.priority(lookups.first());
+        self.worker.shards().lookup(self.step.position, lookups, priority).await
+    }
+
+    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page> {
+        let priority = self.priority(Some(&lookup));
+        let page = self.worker.shards().page(self.step.position, lookup, resume, priority).await?;
+        Ok(Page { found: page.found, resume: page.resume })
+    }
+
+    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
+        self.worker.draw(sequence, count).await
+    }
+
+    fn random(&self) -> u64 {
+        self.worker.host().random()
+    }
+}

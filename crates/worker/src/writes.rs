@@ -1,0 +1,299 @@
+//! Write statements that are transactions of their own.
+//!
+//! A statement runs on this worker's latest snapshot, however stale, and goes to the log with what
+//! it read. It is run again until the log finds those reads current. Only then is its result
+//! reported, even if that is an error or no rows.
+//!
+//! Writers of one row would nearly all lose that race, so they take turns instead. The first claims
+//! the rows that it changes. Those that come while it is at the log join its line, and then run one
+//! after another in a single transaction. A hot row thus takes a whole line's updates per round trip.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use weir_cluster::Submission;
+use weir_log::Refusal;
+use weir_plan::Catalog;
+use weir_sql::Statement;
+use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
+
+use crate::Worker;
+use crate::interrupt::Guard;
+use crate::outcome::Outcome;
+use crate::session::Input;
+use crate::statement::Binding;
+use crate::workspace::{Purpose, Workspace};
+
+/// A statement that changes more rows than this neither claims them nor waits for them.
+const MAX_CLAIMED_ROWS: usize = 16;
+/// A transaction takes no more of a line's statements once it has this many, or has run this long.
+const MAX_COMBINED: usize = 1024;
+const MAX_COMBINING_TIME: Duration = Duration::from_millis(20);
+/// How long a write waits for a shard that does not answer, and how long between its tries.
+const SHARD_PATIENCE: Duration = Duration::from_secs(10);
+const SHARD_PAUSE: Duration = Duration::from_millis(20);
+/// The longest pause between turns, which a slow round trip would otherwise stretch without bound.
+const MAX_PAUSE: Duration = Duration::from_millis(50);
+
+/// A write statement, with all that it takes to run it again.
+pub(crate) struct Job {
+    pub binding: Arc<Binding>,
+    pub input: Input,
+    pub guard: Guard,
+}
+
+/// How a job ended.
+pub(crate) enum Verdict {
+    /// For good. The result reflects the log up to `at`.
+    Settled { at: Position, result: Result<Outcome> },
+    /// With no effect, because the catalog has changed. It must be bound again.
+    Outdated,
+}
+
+impl Verdict {
+    fn failed(error: Error) -> Verdict {
+        Verdict::Settled { at: Position::default(), result: Err(error) }
+    }
+
+    fn position(&self) -> Position {
+        match self {
+            Verdict::Settled { at, .. } => *at,
+            Verdict::Outdated => Position::default(),
+        }
+    }
+}
+
+type RowId = (TableId, Key);
+type Waiter = (Job, oneshot::Sender<Verdict>);
+
+/// The rows that this worker's statements are committing, and who waits for them.
+#[derive(Default)]
+pub(crate) struct Claims(Mutex<Lines>);
+
+#[derive(Default)]
+struct Lines {
+    /// Each claimed row's line, which is named by the first row of the claim.
+    claimed: HashMap<RowId, RowId>,
+    waiting: HashMap<RowId, VecDeque<Waiter>>,
+}
+
+impl Claims {
+    /// Claims `rows`, of which there is at least one, or puts `job` in the line for one of them.
+    fn claim(&self, rows: &[RowId], job: Job) -> Result<Job, oneshot::Receiver<Verdict>> {
+        let Lines { claimed, waiting } = &mut *self.0.lock();
+        if let Some(line) = rows.iter().find_map(|row| claimed.get(row)) {
+            let (sender, receiver) = oneshot::channel();
+            waiting.entry(line.clone()).or_default().push_back((job, sender));
+            return Err(receiver);
+        }
+        claimed.extend(rows.iter().map(|row| (row.clone(), rows[0].clone())));
+        Ok(job)
+    }
+
+    /// Adds the claim's line to `line`. If that leaves it empty, gives the claim up.
+    fn gather(&self, rows: &[RowId], line: &mut VecDeque<Waiter>) {
+        let Lines { claimed, waiting } = &mut *self.0.lock();
+        line.extend(waiting.remove(&rows[0]).into_iter().flatten());
+        if line.is_empty() {
+            rows.iter().for_each(|row| drop(claimed.remove(row)));
+        }
+    }
+}
+
+/// Some jobs, run in order on one snapshot.
+struct Attempt {
+    catalog: Arc<Catalog>,
+    submission: Submission,
+    /// For each job, its result; `None` if it is outdated.
+    results: Vec<Option<Result<Outcome>>>,
+}
+
+impl Attempt {
+    /// The rows that it changes, unless they are many.
+    fn rows(&self) -> Vec<RowId> {
+        let changes = &self.submission.changes;
+        let id = |change: &weir_types::Change| {
+            let key = &self.catalog.primary_key(self.catalog.table(change.table)?).columns;
+            Some((change.table, change.before.as_ref().or(change.after.as_ref())?.key(key)))
+        };
+        if changes.len() > MAX_CLAIMED_ROWS {
+            Vec::new()
+        } else {
+            changes.iter().filter_map(id).collect()
+        }
+    }
+}
+
+impl Worker {
+    /// Runs a job to its end. The future must not be dropped, since others may wait in its line.
+    pub(crate) async fn write(&self, mut job: Job) -> Verdict {
+        let mut losses = 0;
+        loop {
+            let started = Instant::now();
+            let attempt = match self.attempt(&[&job]).await {
+                Ok(attempt) => attempt,
+                Err(error) => return Verdict::failed(error),
+            };
+            let rows = attempt.rows();
+            if !rows.is_empty() {
+                job = match self.claims().claim(&rows, job) {
+                    Ok(job) => job,
+                    Err(turn) => return wait(turn).await,
+                };
+            }
+            let verdict = self.settle(attempt).await.and_then(|mut verdicts| verdicts.pop());
+            if !rows.is_empty() {
+                return match verdict {
+                    Some(verdict) => {
+                        self.pass_on(rows, VecDeque::new(), verdict.position());
+                        verdict
+                    }
+                    None => {
+                        let (sender, turn) = oneshot::channel();
+                        self.pass_on(rows, [(job, sender)].into(), Position::default());
+                        wait(turn).await
+                    }
+                };
+            }
+            if let Some(verdict) = verdict {
+                return verdict;
+            }
+            // With nothing to queue on, rivals are spread out by pauses that grow.
+            sleep(self.jitter((started.elapsed() * losses).min(MAX_PAUSE))).await;
+            losses += 1;
+        }
+    }
+
+    /// Leaves a claim to a task of its own, so that no client waits for those behind it.
+    fn pass_on(&self, rows: Vec<RowId>, line: VecDeque<Waiter>, committed: Position) {
+        tokio::spawn(self.clone().serve_line(rows, line, committed));
+    }
+
+    async fn serve_line(
+        self,
+        rows: Vec<RowId>,
+        mut line: VecDeque<Waiter>,
+        mut committed: Position,
+    ) {
+        let (mut losses, mut contended) = (0, false);
+        loop {
+            // The log's answer can outrun the stream, and an earlier snapshot is sure to lose.
+            self.catch_up(committed).await;
+            self.claims().gather(&rows, &mut line);
+            if line.is_empty() {
+                return;
+            }
+            let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|(job, _)| job).collect();
+            let attempt = self.attempt(&jobs).await;
+            let submitted = Instant::now();
+            let verdicts = match attempt {
+                Ok(attempt) => self.settle(attempt).await,
+                Err(error) => Some(jobs.iter().map(|_| Verdict::failed(error.clone())).collect()),
+            };
+            losses = if verdicts.is_some() { 0 } else { losses + 1 };
+            contended |= losses > 0 || line.len() > 1;
+            for verdict in verdicts.into_iter().flatten() {
+                let (_, sender) = line.pop_front().expect("each verdict is a job's");
+                committed = committed.max(verdict.position());
+                self.metrics().combined_writes.inc();
+                // Its session is gone only if the node is stopping.
+                let _ = sender.send(verdict);
+            }
+            // Lines for the same row on other workers set off from the same entry as this one, and
+            // the nearest to the leader would always win. So the winner holds back the longest.
+            if contended && losses < 2 {
+                sleep(self.jitter((submitted.elapsed() * (2 - losses)).min(MAX_PAUSE))).await;
+            }
+        }
+    }
+
+    /// Runs the first job, and as many more as there is time for.
+    async fn attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
+        let started = Instant::now();
+        loop {
+            match self.try_attempt(jobs).await {
+                Err(_) if started.elapsed() < SHARD_PATIENCE && self.is_fresh() => {
+                    sleep(self.jitter(SHARD_PAUSE)).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
+        let (started, step, now) = (Instant::now(), self.stream().head(), self.now());
+        let catalog = step.state.catalog.clone();
+        let mut workspace = Workspace::new(self, step, Purpose::Writing);
+        let mut results = Vec::new();
+        for job in jobs {
+            if !Arc::ptr_eq(&job.binding.catalog, &catalog) {
+                results.push(None);
+                continue;
+            }
+            let before = workspace.transaction.savepoint();
+            let result = job.guard.run(workspace.write(&job.binding, &job.input, now)).await;
+            match &result {
+                Err(error) if is_transient(error) => return Err(error.clone()),
+                Err(_) => workspace.transaction.roll_back(&before),
+                Ok(_) => {}
+            }
+            results.push(Some(result));
+            if started.elapsed() > MAX_COMBINING_TIME {
+                break;
+            }
+        }
+        Ok(Attempt { catalog, submission: workspace.submission(), results })
+    }
+
+    /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
+    async fn settle(&self, attempt: Attempt) -> Option<Vec<Verdict>> {
+        let Attempt { submission, results, .. } = attempt;
+        let is_moot = |result: &Option<Result<Outcome>>| match result {
+            Some(Err(error)) => error.code == SqlState::QUERY_CANCELED,
+            other => other.is_none(),
+        };
+        let moot = results.iter().all(is_moot);
+        let outcome = if moot { Ok(Position::default()) } else { self.submit(submission).await };
+        if let Err(Refusal::Conflict { at }) = outcome {
+            self.catch_up(at).await;
+            return None;
+        }
+        let verdict = |result| match (result, &outcome) {
+            (None, _) => Verdict::Outdated,
+            (Some(result), &Ok(at)) => {
+                self.metrics().writes.inc_by(u64::from(Result::is_ok(&result)));
+                Verdict::Settled { at, result }
+            }
+            // It changed nothing, whatever became of the others.
+            (Some(Err(_)), Err(Refusal::Unknown)) => Verdict::failed(Refusal::Unavailable.into()),
+            (Some(_), Err(refusal)) => Verdict::failed(refusal.clone().into()),
+        };
+        Some(results.into_iter().map(verdict).collect())
+    }
+}
+
+async fn wait(turn: oneshot::Receiver<Verdict>) -> Verdict {
+    turn.await.unwrap_or_else(|_| Verdict::failed(Refusal::Unknown.into()))
+}
+
+/// Whether an error comes from the store's condition, and says nothing about the statement.
+pub(crate) fn is_transient(error: &Error) -> bool {
+    matches!(error.code, SqlState::CANNOT_CONNECT_NOW | SqlState::SNAPSHOT_TOO_OLD)
+}
+
+/// A write statement's command tag, up to its count.
+pub(crate) fn verb(statement: &Statement) -> &'static str {
+    match statement {
+        // The zero is where PostgreSQL once gave the new row's oid.
+        Statement::Insert(_) => "INSERT 0",
+        Statement::Update(_) => "UPDATE",
+        Statement::Delete(_) => "DELETE",
+        Statement::Truncate(_) => "TRUNCATE TABLE",
+        Statement::CopyIn(_) => "COPY",
+        other => unreachable!("{other:?} is not a write"),
+    }
+}
