@@ -1,0 +1,162 @@
+//! What the server sends.
+//!
+//! The messages that answer every read are written straight into the buffer, without allocating.
+//! The rest go through `pgwire`'s encoders.
+
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::Message;
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use weir_plan::OutputColumn;
+use weir_types::{Error, Notice, Severity, Type, Value};
+use weir_worker::{Rows, Tag, TransactionStatus};
+
+use crate::frontend::{Format, Formats};
+
+/// Errors quote what the client sent, which may be huge.
+const FIELD_BYTES: usize = 4096;
+
+/// The messages that have no body.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Signal {
+    ParseComplete = b'1',
+    BindComplete = b'2',
+    CloseComplete = b'3',
+    CopyDone = b'c',
+    EmptyQuery = b'I',
+    NoData = b'n',
+    PortalSuspended = b's',
+}
+
+/// Encoded messages, in the order in which they are to be sent.
+#[derive(Default)]
+pub(crate) struct Output(pub BytesMut);
+
+impl Output {
+    pub(crate) fn message(&mut self, message: impl Message) {
+        message.encode(&mut self.0).expect("what we send is within the protocol's limits");
+    }
+
+    /// Writes a message whose length is known only once `body` has written it.
+    pub(crate) fn frame(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
+        self.0.put_slice(&[tag, 0, 0, 0, 0]);
+        let start = self.0.len() - 4;
+        body(&mut self.0);
+        let length = (self.0.len() - start) as u32;
+        self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
+    }
+
+    pub(crate) fn signal(&mut self, signal: Signal) {
+        self.0.put_slice(&[signal as u8, 0, 0, 0, 4]);
+    }
+
+    pub(crate) fn ready(&mut self, status: TransactionStatus) {
+        let status = match status {
+            TransactionStatus::Idle => b'I',
+            TransactionStatus::Open => b'T',
+            TransactionStatus::Failed => b'E',
+        };
+        self.0.put_slice(&[b'Z', 0, 0, 0, 5, status]);
+    }
+
+    pub(crate) fn complete(&mut self, tag: Tag) {
+        self.frame(b'C', |body| {
+            body.put_slice(tag.verb.as_bytes());
+            if let Some(count) = tag.count {
+                body.put_u8(b' ');
+                Value::Int(count as i64).write_text(&Type::Int8, body);
+            }
+            body.put_u8(0);
+        });
+    }
+
+    pub(crate) fn describe_parameters(&mut self, types: &[Type]) {
+        self.message(ParameterDescription::new(types.iter().map(Type::oid).collect()));
+    }
+
+    /// Says what rows a statement returns, if any. Some drivers ask before every read.
+    pub(crate) fn describe_rows(&mut self, columns: Option<&[OutputColumn]>, formats: &Formats) {
+        let Some(columns) = columns else { return self.signal(Signal::NoData) };
+        self.frame(b'T', |body| {
+            body.put_u16(columns.len() as u16);
+            for (index, OutputColumn { name, ty }) in columns.iter().enumerate() {
+                body.put_slice(name.as_bytes());
+                // The name's terminator; then the table and column that it came from, left unsaid.
+                body.put_slice(&[0; 7]);
+                body.put_u32(ty.oid());
+                body.put_i16(ty.len());
+                body.put_i32(ty.typmod());
+                body.put_i16(formats.get(index) as i16);
+            }
+        });
+    }
+
+    /// Sends the next of the rows that are at hand, and says whether there was one.
+    pub(crate) fn row(
+        &mut self,
+        rows: &mut Rows,
+        columns: &[OutputColumn],
+        formats: &Formats,
+    ) -> bool {
+        let Some(row) = rows.next_row() else { return false };
+        self.frame(b'D', |body| {
+            body.put_u16(columns.len() as u16);
+            for (index, column) in columns.iter().enumerate() {
+                put_field(body, row.get(index), &column.ty, formats.get(index));
+            }
+        });
+        true
+    }
+
+    pub(crate) fn error(&mut self, error: &Error) {
+        self.message(ErrorResponse::new(error_fields("ERROR", error)));
+    }
+
+    /// An error after which the connection is closed.
+    pub(crate) fn fatal(&mut self, error: &Error) {
+        self.message(ErrorResponse::new(error_fields("FATAL", error)));
+    }
+
+    pub(crate) fn notice(&mut self, notice: Notice) {
+        let severity = match notice.severity {
+            Severity::Notice => "NOTICE",
+            Severity::Warning => "WARNING",
+        };
+        let fields = error_fields(severity, &Error::new(notice.code, notice.message));
+        self.message(NoticeResponse::new(fields));
+    }
+}
+
+/// Writes a value after its length, which is -1 for NULL.
+pub(crate) fn put_field(body: &mut BytesMut, value: &Value, ty: &Type, format: Format) {
+    body.put_i32(-1);
+    if value.is_null() {
+        return;
+    }
+    let start = body.len();
+    match format {
+        Format::Text => value.write_text(ty, body),
+        Format::Binary => value.write_binary(ty, body),
+    }
+    let length = (body.len() - start) as u32;
+    body[start - 4..start].copy_from_slice(&length.to_be_bytes());
+}
+
+fn error_fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    let position = error.position.map(|position| position.to_string());
+    let fields = [
+        (b'S', Some(severity)),
+        (b'V', Some(severity)),
+        (b'C', Some(error.code.as_str())),
+        (b'M', Some(error.message.as_str())),
+        (b'D', error.detail.as_deref()),
+        (b'H', error.hint.as_deref()),
+        (b'P', position.as_deref()),
+        (b't', error.table.as_deref()),
+        (b'c', error.column.as_deref()),
+        (b'n', error.constraint.as_deref()),
+    ];
+    let clip = |text: &str| text[..text.floor_char_boundary(FIELD_BYTES)].replace('\0', "\\0");
+    fields.into_iter().filter_map(|(code, text)| Some((code, clip(text?)))).collect()
+}

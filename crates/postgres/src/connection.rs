@@ -1,0 +1,257 @@
+//! One client's connection: the loop over its messages, and the simple query protocol.
+//!
+//! Messages are handled one at a time and answered in order. An error aborts the transaction; if
+//! it came from the extended protocol, everything up to the next Sync is then dropped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
+use weir_types::{Error, Result, SqlState, Value};
+use weir_worker::{Company, Input, Outcome, Prepared, Rows, Session, Source, Worker};
+
+use crate::backend::Signal;
+use crate::cancel::{CancelKey, Sessions};
+use crate::extended::Portals;
+use crate::frontend::{Formats, Message, violation};
+use crate::implicit::Transcript;
+use crate::startup::{self, Purpose};
+use crate::wire::Wire;
+
+/// How long a client may take to say who it is.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct Connection {
+    pub wire: Wire,
+    pub session: Session,
+    pub portals: Portals,
+    pub transcript: Transcript,
+    /// Whether messages are being dropped until a Sync.
+    skipping: bool,
+}
+
+/// A statement to run, with all that shapes its reply.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub statement: &'a Arc<Prepared>,
+    pub params: &'a [Value],
+    pub formats: &'a Formats,
+}
+
+impl Connection {
+    /// Talks to a client until it leaves.
+    pub(crate) async fn serve(wire: Wire, worker: Worker, sessions: &Sessions) {
+        let random = worker.host().random();
+        let key = CancelKey { process: (random >> 33) as i32, secret: random as i32 };
+        let mut connection = Connection {
+            wire,
+            session: Session::new(worker),
+            portals: Portals::default(),
+            transcript: Transcript::default(),
+            skipping: false,
+        };
+        if let Err(error) = connection.converse(key, sessions).await {
+            connection.wire.output.fatal(&error);
+        }
+        // If the client has gone there is nobody left to tell.
+        let _ = connection.wire.flush().await;
+    }
+
+    async fn converse(&mut self, key: CancelKey, sessions: &Sessions) -> Result<()> {
+        let greeting = startup::greet(&mut self.wire, &mut self.session);
+        let purpose = tokio::time::timeout(STARTUP_TIMEOUT, greeting).await;
+        if let Purpose::Cancel(key) = purpose.map_err(|_| violation("startup timed out"))?? {
+            sessions.cancel(key);
+            return Ok(());
+        }
+        let _registration = sessions.register(key, self.session.interrupt().clone());
+        self.wire.output.message(BackendKeyData::new(key.process, SecretKey::I32(key.secret)));
+        self.ready();
+        loop {
+            let Some(frame) = self.wire.take_frame()? else {
+                self.session.rest();
+                self.wire.flush().await?;
+                self.receive().await?;
+                self.session.interrupt().reset();
+                continue;
+            };
+            let result = match Message::decode(&frame) {
+                Ok(Message::Terminate) => return Ok(()),
+                _ if self.skipping && frame[0] != b'S' => continue,
+                Ok(message) => self.handle(message).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok(()) if self.wire.is_full() => self.wire.flush().await?,
+                Ok(()) => {}
+                Err(error) if self.wire.is_broken() => return Err(error),
+                Err(error) => self.fail(frame[0], &error),
+            }
+        }
+    }
+
+    /// Waits for more input. The session must hear of it, because reads are fresh as of sending.
+    pub(crate) async fn receive(&mut self) -> Result<()> {
+        self.wire.receive().await?;
+        self.session.input_arrived();
+        Ok(())
+    }
+
+    async fn handle(&mut self, message: Message<'_>) -> Result<()> {
+        match message {
+            Message::Bind(bind) => self.bind(&bind),
+            Message::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
+            Message::Sync => self.sync().await,
+            Message::Describe(target) => self.describe(target),
+            Message::Query(text) => Box::pin(self.query(text)).await,
+            Message::Parse { name, text, type_oids } => {
+                Box::pin(self.parse(name, text, &type_oids)).await
+            }
+            Message::Close(target) => {
+                self.close(target);
+                Ok(())
+            }
+            Message::Flush => self.wire.flush().await,
+            Message::FunctionCall => Err(Error::unsupported("the function call protocol")),
+            // What is left of a COPY that has failed.
+            Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
+            Message::Terminate => unreachable!("the loop has ended"),
+        }
+    }
+
+    /// Reports the failure of the message with this tag.
+    fn fail(&mut self, tag: u8, error: &Error) {
+        self.session.abort(error);
+        self.transcript.clear();
+        self.send_notices();
+        self.wire.output.error(error);
+        match tag {
+            b'Q' | b'S' | b'F' => self.ready(),
+            _ => self.skipping = true,
+        }
+    }
+
+    /// Ends a reply, and with it any implicit transaction.
+    async fn sync(&mut self) -> Result<()> {
+        if self.session.in_implicit_transaction() {
+            Box::pin(self.commit_implicit()).await?;
+        }
+        self.ready();
+        Ok(())
+    }
+
+    fn ready(&mut self) {
+        self.skipping = false;
+        self.send_notices();
+        for (name, value) in self.session.take_reports() {
+            self.wire.output.message(ParameterStatus::new(name.to_owned(), value));
+        }
+        let status = self.session.status();
+        self.portals.expire(status);
+        self.wire.ready(status);
+    }
+
+    pub(crate) fn send_notices(&mut self) {
+        for notice in self.session.take_notices() {
+            self.wire.output.notice(notice);
+        }
+    }
+
+    async fn query(&mut self, text: &str) -> Result<()> {
+        self.session.close_statement("");
+        let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
+        let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
+        for source in script.iter() {
+            // Nothing has been promised about the columns yet, so they are free to change.
+            while let Err(error) = self.query_one(source, company).await {
+                if error != Prepared::outdated() {
+                    return Err(error);
+                }
+            }
+        }
+        self.sync().await
+    }
+
+    async fn query_one(&mut self, source: &Arc<Source>, company: Company) -> Result<()> {
+        let statement = &self.wire.meanwhile(self.session.bind(source)).await?;
+        if !statement.params().is_empty() {
+            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+        }
+        let request = Request { statement, params: &[], formats: &Formats::TEXT };
+        let outcome = match self.session.try_execute(statement, &[], company) {
+            Some(rows) => Outcome::Rows(rows),
+            None => self.run(request, company).await?,
+        };
+        if let Outcome::Rows(_) = outcome {
+            self.wire.output.describe_rows(statement.columns(), request.formats);
+        }
+        self.reply(request, outcome, None).await.map(drop)
+    }
+
+    /// Runs a statement that may have to wait.
+    pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Outcome> {
+        let input = match request.statement.copy_in() {
+            Some(copy) => Input::Rows(self.copy_in(&copy).await?.into()),
+            None => Input::Params(request.params.into()),
+        };
+        let outcome = loop {
+            let implicit = self.session.in_implicit_transaction()
+                || (company == Company::Batch && !self.session.in_block());
+            let work = self.session.execute(request.statement, &input, company);
+            match self.wire.meanwhile(work).await {
+                Err(error) if implicit => self.start_over(error).await?,
+                result => break result?,
+            }
+        };
+        self.send_notices();
+        Ok(outcome)
+    }
+
+    /// Sends an outcome. If that takes more than `max_rows`, returns the rest of them.
+    pub(crate) async fn reply(
+        &mut self,
+        request: Request<'_>,
+        outcome: Outcome,
+        max_rows: Option<usize>,
+    ) -> Result<Option<Rows>> {
+        let start = self.wire.written();
+        let mut rest = None;
+        match outcome {
+            Outcome::Empty => self.wire.output.signal(Signal::EmptyQuery),
+            Outcome::Done(tag) => self.wire.output.complete(tag),
+            Outcome::Rows(rows) => rest = self.send_rows(request, rows, max_rows).await?,
+            Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
+        }
+        if self.session.in_implicit_transaction() {
+            self.transcript.record(request, &self.wire, start, rest.is_none());
+        } else {
+            self.transcript.clear();
+        }
+        Ok(rest)
+    }
+
+    async fn send_rows(
+        &mut self,
+        request: Request<'_>,
+        mut rows: Rows,
+        max_rows: Option<usize>,
+    ) -> Result<Option<Rows>> {
+        let columns = request.statement.columns().expect("it has returned rows");
+        let mut count = 0;
+        while Some(count) != max_rows {
+            if self.wire.output.row(&mut rows, columns, request.formats) {
+                count += 1;
+                if self.wire.is_full() {
+                    self.wire.flush().await?;
+                }
+            } else if rows.is_finished() {
+                self.wire.output.complete(rows.tag(count as u64));
+                return Ok(None);
+            } else {
+                Box::pin(self.wire.meanwhile(self.session.fetch(&mut rows))).await?;
+            }
+        }
+        self.wire.output.signal(Signal::PortalSuspended);
+        Ok(Some(rows))
+    }
+}

@@ -1,0 +1,346 @@
+//! COPY's three formats to rows. The rows do not depend on where the data is cut into messages.
+
+use bytes::{Buf, BytesMut};
+use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
+use weir_types::{Error, Result, Row, SqlState, Value, utf8};
+
+use super::SIGNATURE;
+
+fn malformed(message: impl Into<String>) -> Error {
+    Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+}
+
+pub(super) struct Decoder<'a> {
+    format: &'a CopyFormat,
+    columns: &'a [OutputColumn],
+    /// The data since the last whole record.
+    pending: BytesMut,
+    search: LineSearch,
+    /// How many records have been taken, a header included.
+    records: u64,
+    /// Whether the end-of-data marker has been seen.
+    ended: bool,
+    rows: Vec<Row>,
+    rows_bytes: usize,
+    max_bytes: usize,
+}
+
+/// How far the end of a line has been looked for, so that a long line is gone over only once.
+#[derive(Default)]
+struct LineSearch {
+    offset: usize,
+    quoted: bool,
+    escaped: bool,
+}
+
+impl LineSearch {
+    /// The offset of the first newline that is not part of a field.
+    fn find(&mut self, data: &[u8], encoding: CopyEncoding) -> Option<usize> {
+        for (offset, &byte) in data.iter().enumerate().skip(self.offset) {
+            match encoding {
+                _ if self.escaped => self.escaped = false,
+                _ if byte == b'\n' && !self.quoted => {
+                    self.offset = 0;
+                    return Some(offset);
+                }
+                CopyEncoding::Csv { quote, .. } if byte == quote => self.quoted = !self.quoted,
+                CopyEncoding::Csv { escape, .. } => self.escaped = self.quoted && byte == escape,
+                CopyEncoding::Text | CopyEncoding::Binary => self.escaped = byte == b'\\',
+            }
+        }
+        self.offset = data.len();
+        None
+    }
+}
+
+impl<'a> Decoder<'a> {
+    /// A decoder that refuses to hold more than `max_bytes`.
+    pub(super) fn new(
+        format: &'a CopyFormat,
+        columns: &'a [OutputColumn],
+        max_bytes: usize,
+    ) -> Self {
+        Decoder {
+            format,
+            columns,
+            pending: BytesMut::new(),
+            search: LineSearch::default(),
+            records: 0,
+            ended: false,
+            rows: Vec::new(),
+            rows_bytes: 0,
+            max_bytes,
+        }
+    }
+
+    pub(super) fn push(&mut self, data: &[u8]) -> Result<()> {
+        if self.ended {
+            return Ok(());
+        }
+        self.pending.extend_from_slice(data);
+        loop {
+            if self.rows_bytes + self.pending.len() > self.max_bytes {
+                let message = format!("COPY data exceeds the limit of {} bytes", self.max_bytes);
+                return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                    .with_hint("Load the rows in several COPY statements."));
+            }
+            if self.ended || !self.take_record().map_err(|error| self.locate(error))? {
+                return Ok(());
+            }
+            self.records += 1;
+        }
+    }
+
+    pub(super) fn finish(mut self) -> Result<Vec<Row>> {
+        if !self.ended {
+            let rest = self.pending.split();
+            let result = match self.format.encoding {
+                CopyEncoding::Binary if self.records == 0 => Err(unsigned()),
+                _ if rest.is_empty() => Ok(()),
+                CopyEncoding::Binary => Err(malformed("unexpected EOF in COPY data")),
+                _ if self.search.quoted => Err(malformed("unterminated CSV quoted field")),
+                _ => self.line(&rest),
+            };
+            result.map_err(|error| self.locate(error))?;
+        }
+        Ok(self.rows)
+    }
+
+    fn locate(&self, error: Error) -> Error {
+        let binary = self.format.encoding == CopyEncoding::Binary;
+        let place = format!("COPY data, line {}.", self.records + u64::from(!binary));
+        let detail = error.detail.as_ref().map_or(place.clone(), |more| format!("{place} {more}"));
+        error.with_detail(detail)
+    }
+
+    /// Takes one record from `pending`, if a whole one is there.
+    fn take_record(&mut self) -> Result<bool> {
+        let length = if self.format.encoding != CopyEncoding::Binary {
+            let Some(end) = self.search.find(&self.pending, self.format.encoding) else {
+                return Ok(false);
+            };
+            let line = self.pending.split_to(end);
+            self.line(&line)?;
+            Some(1)
+        } else if self.records == 0 {
+            binary_header(&self.pending)?
+        } else {
+            self.tuple()?
+        };
+        Ok(length.inspect(|&length| self.pending.advance(length)).is_some())
+    }
+
+    fn line(&mut self, line: &[u8]) -> Result<()> {
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        self.ended = line == b"\\.";
+        if self.ended || (self.format.header && self.records == 0) {
+            return Ok(());
+        }
+        let mut values = Vec::with_capacity(self.columns.len());
+        let mut field = Vec::new();
+        let mut rest = Some(line);
+        for column in self.columns {
+            let missing = || malformed(format!("missing data for column \"{}\"", column.name));
+            let data = rest.ok_or_else(missing)?;
+            field.clear();
+            let length = match self.format.encoding {
+                CopyEncoding::Csv { quote, escape } => {
+                    csv_field(data, self.format.delimiter, quote, escape, &mut field)
+                }
+                _ => text_field(data, self.format.delimiter, &mut field),
+            };
+            // The marker counts only as written, so quoting or escaping it gives the string.
+            values.push(match &data[..length] == self.format.null.as_bytes() {
+                true => Value::Null,
+                false => Value::parse_text(&column.ty, utf8(&field)?)?,
+            });
+            rest = data.get(length + 1..);
+        }
+        if rest.is_some() {
+            return Err(malformed("extra data after last expected column"));
+        }
+        self.keep(values);
+        Ok(())
+    }
+
+    /// Decodes a binary tuple, if all of it is there, and returns its length.
+    fn tuple(&mut self) -> Result<Option<usize>> {
+        let mut data = &self.pending[..];
+        let Ok(count) = data.try_get_i16() else { return Ok(None) };
+        if count == -1 {
+            self.ended = true;
+            return Ok(Some(2));
+        }
+        if usize::try_from(count) != Ok(self.columns.len()) {
+            let expected = self.columns.len();
+            return Err(malformed(format!("row field count is {count}, expected {expected}")));
+        }
+        let mut fields = Vec::with_capacity(self.columns.len());
+        for _ in self.columns {
+            fields.push(match data.try_get_i32() {
+                Ok(-1) => None,
+                Ok(..-1) => return Err(malformed("invalid field size")),
+                Ok(length) if length as usize <= data.len() => data.split_off(..length as usize),
+                Ok(_) | Err(_) => return Ok(None),
+            });
+        }
+        let length = self.pending.len() - data.len();
+        let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
+            field.map_or(Ok(Value::Null), |bytes| Value::parse_binary(&column.ty, bytes))
+        });
+        self.keep(values.collect::<Result<_>>()?);
+        Ok(Some(length))
+    }
+
+    fn keep(&mut self, values: Vec<Value>) {
+        let row: Row = values.into_iter().collect();
+        self.rows_bytes += size_of::<Row>() + row.heap_size();
+        self.rows.push(row);
+    }
+}
+
+fn unsigned() -> Error {
+    malformed("COPY file signature not recognized")
+}
+
+/// The length of the binary format's header, if all of it is there.
+fn binary_header(data: &[u8]) -> Result<Option<usize>> {
+    let Some((signature, mut rest)) = data.split_first_chunk() else { return Ok(None) };
+    if signature != SIGNATURE {
+        return Err(unsigned());
+    }
+    let (Ok(flags), Ok(extension)) = (rest.try_get_u32(), rest.try_get_u32()) else {
+        return Ok(None);
+    };
+    if flags >> 16 != 0 {
+        return Err(malformed("unrecognized critical flags in COPY file header"));
+    }
+    let extension = extension as usize;
+    Ok((rest.len() >= extension).then(|| data.len() - rest.len() + extension))
+}
+
+/// Unescapes the text field that `data` starts with into `field`, and returns its length in `data`.
+fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
+    let mut rest = data;
+    loop {
+        let (byte, length) = match *rest {
+            [] => return data.len(),
+            [byte, ..] if byte == delimiter => return data.len() - rest.len(),
+            [b'\\', b'0'..=b'7', ..] => numeric_escape(rest, 1, 8),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => numeric_escape(rest, 2, 16),
+            [b'\\', letter, ..] => {
+                let control = b"btnvfr".iter().position(|&known| known == letter);
+                (control.map_or(letter, |index| 0x08 + index as u8), 2)
+            }
+            [byte, ..] => (byte, 1),
+        };
+        field.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+/// The byte and the length of `\123` or `\x53`, whose digits come after `prefix` bytes.
+fn numeric_escape(data: &[u8], prefix: usize, radix: u32) -> (u8, usize) {
+    let digits =
+        data.iter().take(4).skip(prefix).map_while(|&byte| char::from(byte).to_digit(radix));
+    let (value, length) =
+        digits.fold((0, prefix), |(value, n), digit| (value * radix + digit, n + 1));
+    (value as u8, length)
+}
+
+/// Unquotes the CSV field that `data` starts with into `field`, and returns its length in `data`.
+fn csv_field(data: &[u8], delimiter: u8, quote: u8, escape: u8, field: &mut Vec<u8>) -> usize {
+    let (mut offset, mut quoted) = (0, false);
+    loop {
+        match data[offset..] {
+            [] => return offset,
+            [byte, ..] if byte == delimiter && !quoted => return offset,
+            [byte, next, ..] if quoted && byte == escape && (next == quote || next == escape) => {
+                field.push(next);
+                offset += 1;
+            }
+            [byte, ..] if byte == quote => quoted = !quoted,
+            [byte, ..] => field.push(byte),
+        }
+        offset += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::Type;
+
+    use super::super::encode::Encoder;
+    use super::*;
+
+    const CSV: CopyEncoding = CopyEncoding::Csv { quote: b'"', escape: b'"' };
+
+    fn format(encoding: CopyEncoding) -> CopyFormat {
+        let text = encoding == CopyEncoding::Text;
+        let (delimiter, null) = if text { (b'\t', "\\N") } else { (b',', "") };
+        CopyFormat { encoding, delimiter, null: null.to_owned(), header: false }
+    }
+
+    fn columns() -> Vec<OutputColumn> {
+        [("id", Type::Int8), ("body", Type::Text)]
+            .map(|(name, ty)| OutputColumn { name: name.to_owned(), ty })
+            .into()
+    }
+
+    fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {
+        let columns = columns();
+        let mut decoder = Decoder::new(format, &columns, 1 << 16);
+        data.chunks(piece).try_for_each(|piece| decoder.push(piece))?;
+        decoder.finish()
+    }
+
+    fn row(id: i64, body: Option<&str>) -> Row {
+        [Value::Int(id), body.map_or(Value::Null, Value::text)].into_iter().collect()
+    }
+
+    #[test]
+    fn rows_read_back_however_the_data_is_cut() {
+        let bodies = ["", "\\N", "\\.", "a,\"b\"\t\\", "two\nlines\r\n", "naïve\r", "\\\""];
+        let rows: Vec<Row> =
+            bodies.iter().map(|&body| row(1, Some(body))).chain([row(2, None)]).collect();
+        let backslashed = CopyEncoding::Csv { quote: b'"', escape: b'\\' };
+        for encoding in [CopyEncoding::Text, CSV, backslashed, CopyEncoding::Binary] {
+            let (format, columns, mut data) = (format(encoding), columns(), BytesMut::new());
+            let mut encoder = Encoder::new(&format, &columns);
+            rows.iter().for_each(|row| encoder.row(row.iter(), &mut data));
+            if encoding == CopyEncoding::Binary {
+                encoder.binary_trailer(&mut data);
+            }
+            for piece in 1..=data.len() {
+                assert_eq!(decode(&format, &data, piece).unwrap(), rows, "{encoding:?} by {piece}");
+            }
+        }
+    }
+
+    #[test]
+    fn escapes_line_endings_headers_and_the_end_marker() {
+        let rows = decode(&format(CopyEncoding::Text), b"1\t\\101\\x42\\q\r\n\\.\nignored", 3);
+        assert_eq!(rows.unwrap(), [row(1, Some("ABq"))]);
+        let headed = CopyFormat { header: true, ..format(CSV) };
+        let rows = decode(&headed, b"id,body\n1,a\"b,\"c\n2,", 3);
+        assert_eq!(rows.unwrap(), [row(1, Some("ab,c")), row(2, None)]);
+    }
+
+    #[test]
+    fn bad_data_gets_its_code() {
+        let long = [b'1'; 1 << 17];
+        let cases: [(CopyEncoding, &[u8], &str); 8] = [
+            (CopyEncoding::Text, b"1\n", "22P04"),
+            (CopyEncoding::Text, b"1\ta\tb\n", "22P04"),
+            (CopyEncoding::Text, b"x\ta\n", "22P02"),
+            (CopyEncoding::Text, b"1\t\\0\n", "22021"),
+            (CopyEncoding::Text, &long, "54000"),
+            (CSV, b"1,\"open\n", "22P04"),
+            (CopyEncoding::Binary, b"not the signature", "22P04"),
+            (CopyEncoding::Binary, b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0", "22P04"),
+        ];
+        for (encoding, data, code) in cases {
+            assert_eq!(decode(&format(encoding), data, 100).unwrap_err().code.as_str(), code);
+        }
+    }
+}

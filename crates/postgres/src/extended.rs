@@ -1,0 +1,248 @@
+//! The extended query protocol: Parse, Bind, Describe, Execute and Close.
+//!
+//! A read that hits in this worker's memory goes from Bind to CommandComplete without suspending or
+//! allocating. When one has to wait, the reads pipelined behind it are started too.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use weir_types::{Error, HashMap, Result, SqlState, Type, Value, utf8};
+use weir_worker::{Company, Outcome, Prepared, Rows, TransactionStatus};
+
+use crate::backend::Signal;
+use crate::connection::{Connection, Request};
+use crate::frontend::{self, Bind, Format, Formats, Message, Target, violation};
+
+/// How many named portals a transaction may have open.
+const MAX_PORTALS: usize = 1024;
+
+pub(crate) type Params = SmallVec<[Value; 4]>;
+
+/// A statement with its parameters, and how far it has run.
+struct Portal {
+    statement: Arc<Prepared>,
+    params: Params,
+    formats: Formats,
+    progress: Progress,
+}
+
+enum Progress {
+    Unstarted,
+    Suspended(Box<Rows>),
+    Finished,
+}
+
+/// A connection's portals. They last until the end of their transaction.
+#[derive(Default)]
+pub(crate) struct Portals {
+    unnamed: Option<Portal>,
+    named: HashMap<String, Portal>,
+}
+
+impl Portals {
+    fn get(&self, name: &str) -> Result<&Portal> {
+        let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
+        portal.ok_or_else(|| no_such_portal(name))
+    }
+
+    fn take(&mut self, name: &str) -> Option<Portal> {
+        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    }
+
+    fn put(&mut self, name: &str, portal: Portal) -> Result<()> {
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+        } else if self.named.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
+        } else if self.named.len() >= MAX_PORTALS {
+            let message = format!("a transaction can have at most {MAX_PORTALS} portals open");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        } else {
+            self.named.insert(name.to_owned(), portal);
+        }
+        Ok(())
+    }
+
+    /// Drops them all unless their transaction goes on.
+    pub(crate) fn expire(&mut self, status: TransactionStatus) {
+        if status != TransactionStatus::Open {
+            self.unnamed = None;
+            self.named.clear();
+        }
+    }
+}
+
+fn no_such_portal(name: &str) -> Error {
+    Error::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
+}
+
+impl Connection {
+    pub(crate) async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Result<()> {
+        let types = parameter_types(type_oids)?;
+        self.wire.meanwhile(self.session.prepare(name, text, &types)).await?;
+        self.wire.output.signal(Signal::ParseComplete);
+        Ok(())
+    }
+
+    pub(crate) fn bind(&mut self, bind: &Bind) -> Result<()> {
+        let statement = self.session.statement(bind.statement)?.clone();
+        let params = decode_params(bind, &statement)?;
+        if let Some(columns) = statement.columns() {
+            bind.result_formats.check(columns.len(), "result columns")?;
+        }
+        let formats = bind.result_formats.clone();
+        let portal = Portal { statement, params, formats, progress: Progress::Unstarted };
+        self.portals.put(bind.portal, portal)?;
+        self.wire.output.signal(Signal::BindComplete);
+        Ok(())
+    }
+
+    pub(crate) fn describe(&mut self, target: Target) -> Result<()> {
+        match target {
+            Target::Statement(name) => {
+                let statement = self.session.statement(name)?;
+                self.wire.output.describe_parameters(statement.params());
+                self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
+            }
+            Target::Portal(name) => {
+                let portal = self.portals.get(name)?;
+                self.wire.output.describe_rows(portal.statement.columns(), &portal.formats);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn close(&mut self, target: Target) {
+        match target {
+            Target::Statement(name) => self.session.close_statement(name),
+            Target::Portal(name) => drop(self.portals.take(name)),
+        }
+        self.wire.output.signal(Signal::CloseComplete);
+    }
+
+    pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
+        let mut portal = self.portals.take(name).ok_or_else(|| no_such_portal(name))?;
+        let Portal { statement, params, formats, progress } = &mut portal;
+        let request = Request { statement, params, formats };
+        let outcome = match std::mem::replace(progress, Progress::Finished) {
+            Progress::Unstarted => {
+                match self.session.try_execute(statement, params, Company::Alone) {
+                    Some(rows) => Outcome::Rows(rows),
+                    None => Box::pin(self.start(request)).await?,
+                }
+            }
+            Progress::Suspended(rows) => Outcome::Rows(*rows),
+            Progress::Finished if statement.is_query() => Outcome::Rows(Rows::selected([])),
+            Progress::Finished => {
+                let message = format!("portal \"{name}\" cannot be run");
+                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
+        };
+        if let Some(rest) = self.reply(request, outcome, max_rows).await? {
+            portal.progress = Progress::Suspended(Box::new(rest));
+        }
+        self.portals.put(name, portal)
+    }
+
+    async fn start(&mut self, request: Request<'_>) -> Result<Outcome> {
+        // Reads before a batch's first write stand alone, so that a pipeline of them costs no more
+        // under one Sync than under many.
+        if request.statement.is_query() {
+            self.read_ahead(request);
+            return self.run(request, Company::Alone).await;
+        }
+        let company = self.company(request.statement).await?;
+        self.run(request, company).await
+    }
+
+    /// Finds out whether a statement is the last before a Sync. A client cannot be waiting for a
+    /// reply until it has sent a Sync or a Flush, so it is safe to wait for one of those.
+    async fn company(&mut self, statement: &Prepared) -> Result<Company> {
+        loop {
+            let skipped = |message: &Message| matches!(message, Message::Close(_) | Message::Flush);
+            match frontend::arrived(&self.wire.input).find(|message| !skipped(message)) {
+                Some(Message::Sync) => return Ok(Company::Alone),
+                Some(_) => return Ok(Company::Batch),
+                None => {}
+            }
+            let whole = !matches!(frontend::frame_length(&self.wire.input), Ok(None));
+            if whole || statement.copy_in().is_some() {
+                return Ok(Company::Batch);
+            }
+            self.wire.flush_replies().await?;
+            self.receive().await?;
+        }
+    }
+
+    /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This
+    /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
+    fn read_ahead(&mut self, first: Request) {
+        let is_bind = |message: Message| matches!(message, Message::Bind(_));
+        if self.session.is_reading_ahead()
+            || !frontend::arrived(&self.wire.input).any(is_bind)
+            || !self.session.read_ahead(first.statement, first.params)
+        {
+            return;
+        }
+        // The unnamed statement, if a Parse on the way replaces it.
+        let mut unnamed = None;
+        for message in frontend::arrived(&self.wire.input) {
+            match message {
+                Message::Parse { name: "", text, type_oids } => {
+                    let types = parameter_types(&type_oids).ok();
+                    unnamed = types.and_then(|types| self.session.cached(text, &types));
+                    if unnamed.is_none() {
+                        return;
+                    }
+                }
+                Message::Bind(bind) => {
+                    let statement = match &unnamed {
+                        Some(statement) if bind.statement.is_empty() => Ok(statement),
+                        _ => self.session.statement(bind.statement),
+                    };
+                    let Ok(statement) = statement.cloned() else { return };
+                    let Ok(params) = decode_params(&bind, &statement) else { return };
+                    if !self.session.read_ahead(&statement, &params) {
+                        return;
+                    }
+                }
+                Message::Execute { .. } | Message::Describe(_) | Message::Sync | Message::Flush => {
+                }
+                _ => return,
+            }
+        }
+    }
+}
+
+/// The types that a Parse declares. Zero leaves one to be inferred.
+fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
+    let declared = |&oid: &u32| match oid {
+        0 => Ok(Type::Unknown),
+        _ => Type::from_oid(oid)
+            .ok_or_else(|| Error::unsupported(format_args!("the type with oid {oid}"))),
+    };
+    oids.iter().map(declared).collect()
+}
+
+fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params> {
+    let types = statement.params();
+    if bind.parameter_count != types.len() {
+        return Err(violation(format!(
+            "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+            bind.parameter_count,
+            bind.statement,
+            types.len()
+        )));
+    }
+    bind.parameter_formats.check(types.len(), "parameters")?;
+    let mut params = Params::new();
+    for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
+        params.push(match (bytes, bind.parameter_formats.get(index)) {
+            (None, _) => Value::Null,
+            (Some(bytes), Format::Text) => Value::parse_text(ty, utf8(bytes)?)?,
+            (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
+        });
+    }
+    Ok(params)
+}

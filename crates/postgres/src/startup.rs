@@ -1,0 +1,161 @@
+//! The start of a connection, up to the first ReadyForQuery.
+//!
+//! Encryption is declined and any later minor version is negotiated down to 3.0; clients carry on
+//! after both. The user `weir` reaches the database `weir` with no password.
+
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
+use weir_types::{Error, Result, SqlState};
+use weir_worker::Session;
+
+use crate::cancel::CancelKey;
+use crate::frontend::{Fields, violation};
+use crate::wire::Wire;
+
+const PACKET_BYTES: usize = 10_000;
+const VERSION_3_0: i32 = 3 << 16;
+const CANCEL: i32 = 1234 << 16 | 5678;
+const SSL: i32 = 1234 << 16 | 5679;
+const GSS: i32 = 1234 << 16 | 5680;
+/// The one user, and the one database.
+const NAME: &str = "weir";
+
+/// Why a client has connected.
+pub(crate) enum Purpose {
+    Session,
+    Cancel(CancelKey),
+}
+
+/// Reads the client's opening, and configures `session` as it asks.
+pub(crate) async fn greet(wire: &mut Wire, session: &mut Session) -> Result<Purpose> {
+    // A client may ask for each kind of encryption before it starts up.
+    for _ in 0..3 {
+        let packet = packet(wire).await?;
+        let mut fields = Fields(&packet[4..]);
+        match fields.i32()? {
+            SSL | GSS => {
+                wire.output.0.put_u8(b'N');
+                wire.flush().await?;
+            }
+            CANCEL => {
+                let key = CancelKey { process: fields.i32()?, secret: fields.i32()? };
+                return Ok(Purpose::Cancel(key));
+            }
+            version => return start(wire, session, version, fields).map(|()| Purpose::Session),
+        }
+    }
+    Err(violation("too many requests for encryption"))
+}
+
+async fn packet(wire: &mut Wire) -> Result<BytesMut> {
+    loop {
+        if let Some(&header) = wire.input.first_chunk() {
+            let length = u32::from_be_bytes(header) as usize;
+            if !(8..=PACKET_BYTES).contains(&length) {
+                return Err(violation("invalid length of startup packet"));
+            }
+            if wire.input.len() >= length {
+                return Ok(wire.input.split_to(length));
+            }
+        }
+        wire.receive().await?;
+    }
+}
+
+fn start(wire: &mut Wire, session: &mut Session, version: i32, mut fields: Fields) -> Result<()> {
+    let (major, minor) = (version >> 16, version & 0xffff);
+    if major != 3 {
+        return Err(Error::unsupported(format_args!("frontend protocol {major}.{minor}")));
+    }
+    let (mut user, mut database, mut extensions) = (None, None, Vec::new());
+    loop {
+        let name = fields.string()?;
+        if name.is_empty() {
+            break;
+        }
+        match (name, fields.string()?) {
+            ("user", value) => user = Some(value),
+            ("database", value) => database = Some(value).filter(|value| !value.is_empty()),
+            ("replication", "0" | "false" | "off" | "no") => {}
+            ("replication", _) => return Err(Error::unsupported("a replication connection")),
+            ("options", value) => {
+                for (name, value) in options(value)? {
+                    session.configure(&name, &value)?;
+                }
+            }
+            _ if name.starts_with("_pq_.") => extensions.push(name.to_owned()),
+            (_, value) => session.configure(name, value)?,
+        }
+    }
+    fields.finish()?;
+    if minor > 0 || !extensions.is_empty() {
+        wire.output.message(NegotiateProtocolVersion::new(VERSION_3_0, extensions));
+    }
+    admit(user, database)?;
+    wire.output.message(Authentication::Ok);
+    Ok(())
+}
+
+fn admit(user: Option<&str>, database: Option<&str>) -> Result<()> {
+    let unauthorized = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+    let error = match (user, database) {
+        (Some(NAME), Some(NAME) | None) => return Ok(()),
+        (Some(NAME), Some(database)) => Error::new(
+            SqlState::INVALID_CATALOG_NAME,
+            format!("database \"{database}\" does not exist"),
+        ),
+        (Some(user), _) => Error::new(unauthorized, format!("role \"{user}\" does not exist")),
+        (None, _) => Error::new(unauthorized, "no user name specified in startup packet"),
+    };
+    Err(error.with_hint("Connect as the user \"weir\" to the database \"weir\"."))
+}
+
+/// The settings in an `options` parameter: `-c name=value` or `--name=value`.
+fn options(text: &str) -> Result<Vec<(String, String)>> {
+    let mut settings = Vec::new();
+    let mut words = words(text).into_iter();
+    while let Some(word) = words.next() {
+        let assignment = match word.as_str() {
+            "-c" => words.next(),
+            _ => word.strip_prefix("--").or(word.strip_prefix("-c")).map(str::to_owned),
+        };
+        let Some((name, value)) = assignment.as_deref().and_then(|text| text.split_once('='))
+        else {
+            let message = format!("invalid command-line argument for server process: {word}");
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+        };
+        settings.push((name.replace('-', "_"), value.to_owned()));
+    }
+    Ok(settings)
+}
+
+/// Splits at the spaces that no backslash protects.
+fn words(text: &str) -> Vec<String> {
+    let (mut words, mut word) = (Vec::new(), String::new());
+    let mut chars = text.chars();
+    while let Some(char) = chars.next() {
+        match char {
+            '\\' => word.extend(chars.next()),
+            _ if char.is_ascii_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(char),
+        }
+    }
+    words.push(word);
+    words.retain(|word| !word.is_empty());
+    words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_come_in_three_spellings() {
+        let settings = options(r" -c a=1  -cb=x\ y --c-d=e=f").unwrap();
+        let settings: Vec<_> = settings.iter().map(|(n, v)| (n.as_str(), v.as_str())).collect();
+        assert_eq!(settings, [("a", "1"), ("b", "x y"), ("c_d", "e=f")]);
+        for bad in ["-c", "-c a", "-x", "a=1"] {
+            assert_eq!(options(bad).unwrap_err().code, SqlState::SYNTAX_ERROR, "{bad}");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! A client's socket and its buffers.
+//!
+//! Output is held back until the input runs out, so a pipelined batch costs one write. It goes
+//! sooner only if there is much of it, or if a finished reply would otherwise wait for a slow one.
+
+use std::pin::pin;
+use std::task::Poll;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use weir_net::Socket;
+use weir_types::{Error, Result, SqlState};
+use weir_worker::TransactionStatus;
+
+use crate::backend::Output;
+use crate::frontend::frame_length;
+
+/// The least room offered to a read from the socket.
+const READ_BYTES: usize = 4 << 10;
+/// How much output may gather before it is sent.
+const FLUSH_BYTES: usize = 64 << 10;
+/// A buffer that has grown past this for one large message is not kept.
+const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
+
+pub(crate) struct Wire {
+    socket: Box<dyn Socket>,
+    /// What has arrived and is not yet handled.
+    pub input: BytesMut,
+    /// Whether `input` has grown past [`KEPT_BYTES`].
+    oversized: bool,
+    pub output: Output,
+    /// How many bytes came before `output`.
+    sent: usize,
+    /// Whether `output` holds a whole reply, which its client could act on.
+    reply_waiting: bool,
+    /// Set once nothing more can be understood or delivered.
+    broken: bool,
+}
+
+impl Wire {
+    pub(crate) fn new(socket: Box<dyn Socket>) -> Wire {
+        Wire {
+            socket,
+            input: BytesMut::new(),
+            oversized: false,
+            output: Output::default(),
+            sent: 0,
+            reply_waiting: false,
+            broken: false,
+        }
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.broken
+    }
+
+    /// How many bytes have been sent.
+    pub(crate) fn sent(&self) -> usize {
+        self.sent
+    }
+
+    /// How many bytes have been sent or are waiting to be.
+    pub(crate) fn written(&self) -> usize {
+        self.sent + self.output.0.len()
+    }
+
+    /// Takes the next frame, if it has arrived.
+    pub(crate) fn take_frame(&mut self) -> Result<Option<BytesMut>> {
+        let length = frame_length(&self.input).inspect_err(|_| self.broken = true)?;
+        Ok(length.map(|length| self.input.split_to(length)))
+    }
+
+    /// Waits for more input.
+    pub(crate) async fn receive(&mut self) -> Result<()> {
+        if self.oversized && self.input.is_empty() {
+            self.input = BytesMut::new();
+            self.oversized = false;
+        }
+        self.input.reserve(READ_BYTES);
+        self.oversized |= self.input.capacity() > KEPT_BYTES;
+        match self.socket.read_buf(&mut self.input).await {
+            Ok(1..) => Ok(()),
+            Ok(0) | Err(_) => Err(self.lose()),
+        }
+    }
+
+    /// Ends a reply.
+    pub(crate) fn ready(&mut self, status: TransactionStatus) {
+        self.output.ready(status);
+        self.reply_waiting = true;
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.output.0.len() >= FLUSH_BYTES
+    }
+
+    pub(crate) async fn flush(&mut self) -> Result<()> {
+        let result = self.socket.write_all(&self.output.0).await;
+        self.sent = self.written();
+        self.reply_waiting = false;
+        self.output.0.clear();
+        if self.output.0.capacity() > KEPT_BYTES {
+            self.output = Output::default();
+        }
+        result.map_err(|_| self.lose())
+    }
+
+    /// Sends the output if the client could act on it.
+    pub(crate) async fn flush_replies(&mut self) -> Result<()> {
+        if self.reply_waiting { self.flush().await } else { Ok(()) }
+    }
+
+    /// Awaits `work`, first sending the finished replies if it turns out not to be instant.
+    pub(crate) async fn meanwhile<T>(
+        &mut self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut work = pin!(work);
+        if self.reply_waiting {
+            if let Poll::Ready(result) = futures::poll!(&mut work) {
+                return result;
+            }
+            // The work goes on while a slow client is written to, since others may depend on it.
+            let (result, flushed) = futures::join!(work, self.flush());
+            return flushed.and(result);
+        }
+        work.await
+    }
+
+    fn lose(&mut self) -> Error {
+        self.broken = true;
+        Error::new(SqlState::CONNECTION_FAILURE, "connection to client lost")
+    }
+}
