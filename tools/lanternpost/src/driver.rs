@@ -94,7 +94,7 @@ impl<'a> Driver<'a> {
             let record = &mut *record.lock();
             for Lane { pool, retries, .. } in &mut self.lanes {
                 for event in events.iter().filter(|event| event.is_readable()) {
-                    pool.receive(event.token(), &mut buffer, |request, reply, now| {
+                    pool.receive(event, &mut buffer, |request, reply, now| {
                         let refused = stage.answered(request, reply, now, record);
                         retries.extend(refused.map(|request| (now + RETRY_DELAY, request)));
                     });

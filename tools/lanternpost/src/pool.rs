@@ -7,6 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use mio::event::Event;
 use mio::{Registry, Token};
 
 use crate::wire::{Connection, Reply};
@@ -26,6 +27,7 @@ pub(crate) struct Pool<'a, T> {
     slots: Vec<Slot<T>>,
     first_token: usize,
     max_depth: usize,
+    turn: usize,
     /// The requests of connections that were lost, for the owner to take.
     pub orphans: Vec<T>,
 }
@@ -39,12 +41,15 @@ impl<'a, T> Pool<'a, T> {
         max_depth: usize,
     ) -> Self {
         let slot = |server| Slot { server, connection: None, connect_at: Instant::now() };
-        Pool { servers, slots: homes.map(slot).collect(), first_token, max_depth, orphans: vec![] }
+        Pool { servers, slots: homes.map(slot).collect(), first_token, max_depth, turn: 0, orphans: vec![] }
     }
 
     /// The least busy connection and its depth, unless all are full or down.
     pub(crate) fn least_busy(&mut self) -> Option<(&mut Connection<T>, usize)> {
-        let connections = self.slots.iter_mut().filter_map(|slot| slot.connection.as_mut());
+        // Ties go to each in turn, or a light load would all go to the first server.
+        self.turn = (self.turn + 1) % self.slots.len();
+        let (last, first) = self.slots.split_at_mut(self.turn);
+        let connections = first.iter_mut().chain(last).filter_map(|slot| slot.connection.as_mut());
         let ready = connections.filter_map(|open| open.depth().map(|depth| (open, depth)));
         ready.filter(|&(_, depth)| depth < self.max_depth).min_by_key(|&(_, depth)| depth)
     }
@@ -79,16 +84,16 @@ impl<'a, T> Pool<'a, T> {
         }
     }
 
-    /// Takes in the replies on the connection with `token`, if that is one of this pool's.
+    /// Takes in the replies on the connection that `event` is for, if that is one of this pool's.
     pub(crate) fn receive(
         &mut self,
-        token: Token,
+        event: &Event,
         buffer: &mut [u8],
         answered: impl FnMut(T, Reply, Instant),
     ) {
-        let index = token.0.wrapping_sub(self.first_token);
+        let index = event.token().0.wrapping_sub(self.first_token);
         let connection = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut());
-        if connection.is_some_and(|open| open.receive(buffer, answered).is_err()) {
+        if connection.is_some_and(|open| open.receive(buffer, answered).is_err() || event.is_read_closed()) {
             self.fail_over(index);
         }
     }

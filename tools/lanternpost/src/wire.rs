@@ -131,18 +131,22 @@ impl<T> Connection<T> {
         mut answered: impl FnMut(T, Reply, Instant),
     ) -> io::Result<()> {
         loop {
-            match self.socket.read(buffer) {
+            let read = match self.socket.read(buffer) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(read) => self.input.extend_from_slice(&buffer[..read]),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
-            }
+                read => read?,
+            };
+            self.input.extend_from_slice(&buffer[..read]);
             self.silent_since = Instant::now();
             while let Some((tag, body)) = message(&self.input[self.scanned..]) {
                 self.scanned += HEADER + body.len();
                 if tag == b'Z' {
                     self.finish_reply(&mut answered)?;
                 }
+            }
+            // A short read has emptied the socket; asking again would cost a system call.
+            if read < buffer.len() {
+                return Ok(());
             }
         }
     }

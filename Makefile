@@ -1,0 +1,28 @@
+# Everything is built in the release profile, so that RocksDB is compiled only once.
+
+# Flags for `make bench` and `make demo`: make bench ARGS="--cores 8 --scale 20"
+ARGS ?=
+# Many tests start six processes of their own, so one runs for every two cores, and at most 12.
+TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
+
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
+.PHONY: build demo test bench
+
+build:
+	@scripts/prerequisites build
+	cargo build --release --locked
+
+demo: build
+	@scripts/prerequisites psql || echo "The demo runs without psql."
+	@target/release/lanternpost demo $(ARGS)
+
+test:
+	@scripts/prerequisites build lint postgres psql
+	cargo fmt --all --check
+	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+bench: build
+	@scripts/prerequisites postgres
+	target/release/lanternpost bench --json target/bench.json $(ARGS)
