@@ -30,6 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The finest timeout that polling offers. Waiting it out counts toward a request's latency.
 const TICK: Duration = Duration::from_millis(1);
+/// The least time between two polls. Waking for every single reply costs more than all else.
+const ROUND: Duration = Duration::from_micros(200);
 /// What the requests get that were pipelined behind a Parse that was refused.
 const NO_SUCH_STATEMENT: &str = "26000";
 
@@ -86,7 +88,10 @@ impl<'a> Driver<'a> {
     pub(crate) fn run(mut self, record: &Mutex<Record>) -> Result<()> {
         let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
         let (stage, mut buffer) = (self.stage, vec![0; 64 << 10]);
+        let mut round = Instant::now();
         while !self.is_done(Instant::now()) {
+            std::thread::sleep(ROUND.saturating_sub(round.elapsed()));
+            round = Instant::now();
             match poll.poll(&mut events, Some(TICK)) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
                 polled => polled?,

@@ -41,7 +41,14 @@ impl<'a, T> Pool<'a, T> {
         max_depth: usize,
     ) -> Self {
         let slot = |server| Slot { server, connection: None, connect_at: Instant::now() };
-        Pool { servers, slots: homes.map(slot).collect(), first_token, max_depth, turn: 0, orphans: vec![] }
+        Pool {
+            servers,
+            slots: homes.map(slot).collect(),
+            first_token,
+            max_depth,
+            turn: 0,
+            orphans: vec![],
+        }
     }
 
     /// The least busy connection and its depth, unless all are full or down.
@@ -93,7 +100,9 @@ impl<'a, T> Pool<'a, T> {
     ) {
         let index = event.token().0.wrapping_sub(self.first_token);
         let connection = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut());
-        if connection.is_some_and(|open| open.receive(buffer, answered).is_err() || event.is_read_closed()) {
+        if connection
+            .is_some_and(|open| open.receive(buffer, answered).is_err() || event.is_read_closed())
+        {
             self.fail_over(index);
         }
     }
