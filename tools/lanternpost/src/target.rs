@@ -100,7 +100,7 @@ impl Target {
     }
 
     /// Returns when the view can be read, even if the server that was asked for it dies meanwhile.
-    pub(crate) fn create_view(&self, view: &View) -> Result<()> {
+    pub fn create_view(&self, view: &View) -> Result<()> {
         let created = self.execute_all(&view.create(self.system));
         let code = created.as_ref().err().and_then(|e| e.downcast_ref::<postgres::Error>()?.code());
         if code != Some(&SqlState::DUPLICATE_TABLE) {

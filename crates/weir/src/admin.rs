@@ -1,0 +1,180 @@
+//! `weir init`, `status` and `drain`: short-lived clients of the voters. Each is safe to run again.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use weir_log::LogStatus;
+use weir_net::{Address, Endpoint, Host};
+
+use crate::security::require_loopback;
+
+const POLL: Duration = Duration::from_millis(50);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// The flags that say which cluster is meant.
+#[derive(clap::Args)]
+pub struct Voters {
+    /// The addresses of all the voters.
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
+    pub log: Vec<Address>,
+    /// Allows addresses beyond loopback, with no certificates or passwords.
+    #[arg(long)]
+    pub insecure: bool,
+}
+
+impl Voters {
+    pub fn all(&self) -> Result<&[Address]> {
+        for (index, voter) in self.log.iter().enumerate() {
+            ensure!(!self.log[..index].contains(voter), "--log names {voter} twice");
+        }
+        Ok(&self.log)
+    }
+
+    pub fn client(&self) -> Result<Client<'_>> {
+        require_loopback("--log", &self.log, self.insecure)?;
+        Ok(Client { endpoint: Endpoint::client(Host::real()), voters: self.all()? })
+    }
+}
+
+pub struct Client<'a> {
+    endpoint: Endpoint,
+    voters: &'a [Address],
+}
+
+impl Client<'_> {
+    /// Creates the cluster unless it exists, and waits until so many workers serve.
+    pub async fn init(&self, workers: u32) -> Result<()> {
+        let serving = |status: &LogStatus| {
+            let placed = status.cluster.iter().filter(|cluster| cluster.shards > 0);
+            let members = placed.flat_map(|cluster| &cluster.workers);
+            members.filter(|worker| worker.up).count() >= workers as usize
+        };
+        self.explaining(async {
+            weir_log::init(&self.endpoint, self.voters, workers).await?;
+            self.until(serving).await
+        })
+        .await
+    }
+
+    async fn status(&self) -> LogStatus {
+        weir_log::status(&self.endpoint, self.voters).await
+    }
+
+    async fn until(&self, condition: impl Fn(&LogStatus) -> bool) -> Result<()> {
+        while !condition(&self.status().await) {
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits for `work` as long as it takes, saying now and then what is in the way.
+    async fn explaining(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let explain = async {
+            loop {
+                tokio::time::sleep(EXPLAIN_EVERY).await;
+                eprintln!("waiting: {}", self.status().await.problems.join("; "));
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = explain => never,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    voters: Voters,
+    /// How many workers to wait for. The shards are first spread over these.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    workers: u32,
+}
+
+impl Init {
+    pub async fn run(self) -> Result<()> {
+        self.voters.client()?.init(self.workers).await?;
+        println!("the cluster is serving");
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    voters: Voters,
+    /// Prints JSON, in which "healthy" is true only if every member is up and caught up and every
+    /// shard is fully replicated.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Status {
+    pub async fn run(self) -> Result<()> {
+        let status = self.voters.client()?.status().await;
+        match self.json {
+            true => println!("{}", serde_json::to_string_pretty(&status)?),
+            false => print!("{}", Overview(&status)),
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Drain {
+    #[command(flatten)]
+    voters: Voters,
+    /// The worker, by the address that `weir status` shows.
+    #[arg(value_name = "HOST:PORT")]
+    worker: Address,
+}
+
+impl Drain {
+    pub async fn run(self) -> Result<()> {
+        let client = self.voters.client()?;
+        weir_log::drain(&client.endpoint, client.voters, self.worker.clone()).await?;
+        let empty = |status: &LogStatus| {
+            status.cluster.as_ref().is_some_and(|cluster| {
+                let mut drained = cluster.workers.iter().filter(|at| at.address == self.worker);
+                drained.all(|worker| worker.serving + worker.copying == 0)
+            })
+        };
+        client.explaining(client.until(empty)).await?;
+        println!("{} holds no shards, and can be stopped", self.worker);
+        Ok(())
+    }
+}
+
+/// A status, for people.
+pub struct Overview<'a>(pub &'a LogStatus);
+
+impl fmt::Display for Overview<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Overview(status) = self;
+        writeln!(f, "The cluster is {}.", if status.healthy { "healthy" } else { "not healthy" })?;
+        status.problems.iter().try_for_each(|problem| writeln!(f, "  - {problem}"))?;
+        writeln!(f, "\n{:<24} STATE           TERM  COMMITTED", "VOTER")?;
+        for voter in &status.voters {
+            let role = format!("{:?}", voter.role).to_lowercase();
+            let (address, term, position) = (&voter.address, voter.term, voter.position.0);
+            writeln!(f, "{address:<24} {role:<10} {term:>9} {position:>10}")?;
+        }
+        let Some(cluster) = &status.cluster else { return Ok(()) };
+        writeln!(f, "\n{:<24} STATE     ZONE          APPLIED  SHARDS  COPYING", "WORKER")?;
+        for worker in &cluster.workers {
+            let state = match (worker.up, worker.draining) {
+                (false, _) => "down",
+                (true, true) => "draining",
+                (true, false) => "up",
+            };
+            let (address, zone, applied) = (&worker.address, &worker.zone, worker.applied.0);
+            let (serving, copying) = (worker.serving, worker.copying);
+            writeln!(
+                f,
+                "{address:<24} {state:<9} {zone:<10} {applied:>10} {serving:>7} {copying:>8}"
+            )?;
+        }
+        writeln!(f, "\nThe log is at position {}.", cluster.position.0)
+    }
+}

@@ -1,0 +1,69 @@
+//! A folder that only one process uses at a time.
+//!
+//! The lock is the kernel's, so it ends with its holder, however that ends, and a copy of the folder
+//! is not locked. The file names the holder.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+
+const LOCK: &str = "lock";
+/// A process that was killed a moment ago may still be letting go of its files.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Locks the folder, creating it if need be.
+    pub fn lock(path: &Path) -> Result<Folder> {
+        let open = || {
+            fs::create_dir_all(path)?;
+            File::options().create(true).append(true).open(path.join(LOCK))
+        };
+        let mut lock = open().with_context(|| format!("cannot use {}", path.display()))?;
+        let deadline = Instant::now() + LOCK_WAIT;
+        while let Err(error) = lock.try_lock() {
+            match error {
+                TryLockError::Error(error) => bail!("cannot lock {}: {error}", path.display()),
+                TryLockError::WouldBlock if Instant::now() > deadline => {
+                    let holder = fs::read_to_string(path.join(LOCK)).unwrap_or_default();
+                    bail!("{} is in use by process {holder}", path.display());
+                }
+                TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(20)),
+            }
+        }
+        // The name is a courtesy, and a full disk is no reason not to start.
+        let _ = lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id()));
+        Ok(Folder { path: path.canonicalize()?, _lock: lock })
+    }
+
+    /// The process that has locked the folder at `path`, if one has.
+    pub fn holder(path: &Path) -> Option<u32> {
+        let path = path.join(LOCK);
+        let held = matches!(File::open(&path).ok()?.try_lock(), Err(TryLockError::WouldBlock));
+        fs::read_to_string(path).ok().filter(|_| held)?.parse().ok()
+    }
+
+    /// The absolute path of `name` in the folder.
+    pub fn join(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    /// Writes a file such that a reader finds all of it or none.
+    pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
+        let (path, draft) = (self.join(name), self.join(&format!("{name}.new")));
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(contents)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,61 @@
+//! What a node serves on `--http`. It answers from the moment the port is bound, even while recovering.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_TYPE, REFRESH};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use tokio::net::TcpListener;
+use weir_net::{Address, Endpoint, Host};
+
+use crate::admin::Overview;
+use crate::node::Role;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Clone)]
+pub struct Pages {
+    pub host: Host,
+    pub endpoint: Endpoint,
+    pub voters: Vec<Address>,
+    /// Empty until the node has started.
+    pub role: Arc<OnceLock<Role>>,
+}
+
+impl Pages {
+    pub async fn serve(self, listener: TcpListener) {
+        let routes = Router::new()
+            .route("/", get(status))
+            .route("/metrics", get(metrics))
+            .route("/ready", get(ready));
+        axum::serve(listener, routes.with_state(self)).await.expect("axum retries failed accepts");
+    }
+
+    fn readiness(&self) -> (StatusCode, &'static str) {
+        match self.role.get().is_some_and(Role::is_ready) {
+            true => (StatusCode::OK, "ready\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        }
+    }
+}
+
+async fn status(State(pages): State<Pages>) -> impl IntoResponse {
+    let status = weir_log::status(&pages.endpoint, &pages.voters).await;
+    let (address, (_, readiness)) = (pages.endpoint.address(), pages.readiness());
+    let metrics = pages.host.metrics_text();
+    let plain = |line: &&str| !line.starts_with('#') && !line.contains("_bucket");
+    let metrics: Vec<_> = metrics.lines().filter(plain).collect();
+    let (overview, metrics) = (Overview(&status), metrics.join("\n"));
+    ([(REFRESH, "2")], format!("Weir node {address}: {readiness}\n{overview}\n{metrics}\n"))
+}
+
+async fn metrics(State(pages): State<Pages>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], pages.host.metrics_text())
+}
+
+async fn ready(State(pages): State<Pages>) -> impl IntoResponse {
+    pages.readiness()
+}

@@ -1,0 +1,85 @@
+//! The `weir` command: it gives the other crates a real machine to run on.
+//!
+//! Flags, folders, signals, threads and HTTP end here. Nothing below this crate knows of them, which is
+//! what lets the simulator run the same node.
+
+mod admin;
+mod folder;
+mod http;
+mod node;
+mod resources;
+mod security;
+mod up;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A distributed SQL database whose views are always up to date.
+#[derive(Parser)]
+#[command(name = "weir", version)]
+enum Command {
+    /// Runs a whole cluster on this machine, or resumes the one in its folder.
+    Up(up::Up),
+    /// Runs one node: a voter if its address is in --log, and otherwise a worker.
+    Node(node::Node),
+    /// Creates the cluster, once, and returns when its workers serve.
+    Init(admin::Init),
+    /// Shows the cluster's members, and whether it is healthy.
+    Status(admin::Status),
+    /// Moves a worker's shards to the others, and returns when it can be stopped for good.
+    Drain(admin::Drain),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Up(up) => block_on(1, up.run()),
+        Command::Node(node) => node.run(),
+        Command::Init(init) => block_on(1, init.run()),
+        Command::Status(status) => block_on(1, status.run()),
+        Command::Drain(drain) => block_on(1, drain.run()),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs `main` on a runtime of so many threads. With one, no task ever crosses between threads.
+fn block_on(threads: usize, main: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = match threads {
+        1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+        _ => tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_stack_size(STACK_BYTES)
+            .enable_all()
+            .build()?,
+    };
+    let outcome = runtime.block_on(main);
+    // Stopping is a crash as far as the disks know, so there is nothing to wait for or to tidy.
+    std::mem::forget(runtime);
+    outcome
+}
+
+/// As much as the main thread has, so that how deep a query may nest does not depend on `--threads`.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Ends at SIGINT or SIGTERM, including one that comes before it is first awaited.
+fn stop_requested() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,198 @@
+//! `weir node`: one voter or worker, from its flags to its exit.
+//!
+//! A node exits only when it is told to, when it cannot start, or when an invariant breaks: a panic on
+//! any thread ends the whole process, so that no half of a node goes on answering.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tracing_subscriber::EnvFilter;
+use weir_log::{FileDisk, Voter};
+use weir_net::{Address, Endpoint, Host};
+use weir_store::RocksEngine;
+use weir_worker::{Config, Worker};
+
+use crate::admin::Voters;
+use crate::folder::Folder;
+use crate::http::Pages;
+use crate::resources::{Limits, Memory};
+use crate::security::{require_loopback, resolve};
+
+/// If this is set, the node exits when its standard input closes, as it does when its parent dies.
+pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
+/// A leader that finds no successor in this time stops all the same.
+const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
+const LOG_FOLDER: &str = "log";
+const STORE_FOLDER: &str = "store";
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// The node's folder. It may be intact, empty or an old copy.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to listen for other nodes.
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Address,
+    /// Where a worker listens for SQL clients.
+    #[arg(long, value_name = "HOST:PORT")]
+    sql: Address,
+    /// Where to serve the status page, /metrics and /ready.
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Address,
+    #[command(flatten)]
+    voters: Voters,
+    /// The address by which other nodes know this one [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<Address>,
+    /// What this node may fail together with. A shard's replicas go to different zones.
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    zone: String,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+/// What a node runs, once it has started.
+pub enum Role {
+    Voter(Voter),
+    Worker(Worker),
+}
+
+impl Role {
+    pub fn is_ready(&self) -> bool {
+        match self {
+            Role::Voter(voter) => voter.is_ready(),
+            Role::Worker(worker) => worker.is_fresh(),
+        }
+    }
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        for (flag, at) in [("--listen", &self.listen), ("--sql", &self.sql), ("--http", &self.http)]
+        {
+            require_loopback(flag, std::slice::from_ref(at), self.voters.insecure)?;
+        }
+        let (address, memory) = (self.address()?, self.limits.memory()?);
+        let folder = Folder::lock(&self.dir)?;
+        prepare_process();
+        crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
+        // Without unlocking the folder or running C++ destructors under threads that still write.
+        signal_hook::low_level::exit(0)
+    }
+
+    /// The node's identity. A voter's is spelled as in `--log`, since that is how all others know it.
+    fn address(&self) -> Result<Address> {
+        let (own, voters) = (self.advertise.as_ref().unwrap_or(&self.listen), self.voters.all()?);
+        if voters.contains(own) {
+            return Ok(own.clone());
+        }
+        let resolved = resolve(own);
+        ensure!(
+            !resolved.iter().any(|at| at.ip().is_unspecified()),
+            "other nodes cannot reach this one at {own}: pass --advertise HOST:PORT"
+        );
+        let is_own = |voter: &&Address| resolve(voter).iter().any(|at| resolved.contains(at));
+        Ok(voters.iter().find(is_own).unwrap_or(own).clone())
+    }
+
+    async fn serve(&self, address: Address, folder: &Folder, memory: Memory) -> Result<()> {
+        let stop = crate::stop_requested()?;
+        let (host, role) = (Host::real(), Arc::new(OnceLock::new()));
+        let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
+            .await
+            .with_context(|| format!("cannot bind --listen {}", self.listen))?;
+        let http = TcpListener::bind(self.http.as_str())
+            .await
+            .with_context(|| format!("cannot bind --http {}", self.http))?;
+        let voters = self.voters.all()?.to_vec();
+        let pages =
+            Pages { host: host.clone(), endpoint: endpoint.clone(), voters, role: role.clone() };
+        tokio::spawn(pages.serve(http));
+
+        let run = async {
+            let started = self.start(host, endpoint, folder, memory).await?;
+            role.get_or_init(|| started);
+            std::future::pending().await
+        };
+        tokio::select! {
+            failure = run => return failure,
+            () = stop => tracing::info!("stopping"),
+        }
+        if let Some(Role::Voter(voter)) = role.get()
+            && tokio::time::timeout(HAND_OVER_WAIT, voter.hand_over()).await.is_err()
+        {
+            tracing::warn!("no other voter took over");
+        }
+        Ok(())
+    }
+
+    async fn start(
+        &self,
+        host: Host,
+        endpoint: Endpoint,
+        folder: &Folder,
+        memory: Memory,
+    ) -> Result<Role> {
+        let (address, voters) = (endpoint.address().clone(), self.voters.all()?.to_vec());
+        let (log, store) = (folder.join(LOG_FOLDER), folder.join(STORE_FOLDER));
+        let (dir, threads) = (self.dir.display(), self.limits.threads(1));
+        if voters.contains(&address) {
+            ensure!(!store.exists(), "{dir} is a worker's folder, but {address} is in --log");
+            tracing::info!(%address, %dir, threads, "starting a voter");
+            let disk = FileDisk::open(host.clone(), log).context("cannot open the log")?;
+            let voter = Voter::start(host, endpoint, Box::new(disk), voters, memory.usable).await;
+            return Ok(Role::Voter(voter.context("cannot start the voter")?));
+        }
+        ensure!(!log.exists(), "{dir} is a voter's folder, but {address} is not in --log");
+        tracing::info!(%address, sql = %self.sql, %dir, threads, ?memory, "starting a worker");
+        let sql = host.listen(&self.sql).await;
+        let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
+        let engine = RocksEngine::open(store, memory.engine).context("cannot open the store")?;
+        let config = Config {
+            voters,
+            zone: self.zone.clone(),
+            memory_bytes: memory.usable - memory.engine,
+            view_memory_bytes: memory.views,
+            threads,
+        };
+        let worker = Worker::start(host, endpoint, Arc::new(engine), config);
+        let worker = worker.context("cannot start the worker")?;
+        tokio::spawn(weir_postgres::serve(sql, worker.clone()));
+        Ok(Role::Worker(worker))
+    }
+}
+
+/// Sets up what belongs to the whole process: its log, its ways to end, and its limit on open files.
+fn prepare_process() {
+    let filter = EnvFilter::try_from_env("WEIR_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("info,openraft=off")))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    if std::env::var_os(EXIT_WITH_STDIN).is_some() {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            signal_hook::low_level::exit(1);
+        });
+    }
+
+    let mut files = getrlimit(Resource::Nofile);
+    files.current = files.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, files) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,101 @@
+//! `weir up`: a whole cluster on loopback, each node its own process.
+//!
+//! `cluster.json` is removed at the start, and appears, whole, once SQL is served. No node outlives
+//! `up`: it stops them when asked to, and they exit by themselves if it is killed.
+
+mod layout;
+mod process;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+
+use self::layout::{Layout, Shape};
+use self::process::Process;
+use crate::admin::Voters;
+use crate::folder::Folder;
+use crate::resources::Limits;
+
+const CLUSTER_FILE: &str = "cluster.json";
+const POLL: Duration = Duration::from_millis(25);
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// The cluster's folder.
+    #[arg(long, default_value = "weir-data")]
+    dir: PathBuf,
+    #[command(flatten)]
+    shape: Shape,
+    #[command(flatten)]
+    limits: Limits,
+}
+
+impl Up {
+    pub async fn run(self) -> Result<()> {
+        let stop = crate::stop_requested()?;
+        self.limits.memory()?;
+        let folder = Folder::lock(&self.dir)?;
+        let layout = Layout::resolve(&self.shape, &folder)?;
+        let _ = std::fs::remove_file(folder.join(CLUSTER_FILE));
+        let start = |member| Process::start(member, &layout, &folder, &self.limits);
+        let mut nodes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
+        tokio::select! {
+            Err(failure) = supervise(&mut nodes, &layout, &folder) => {
+                process::stop(&mut nodes, |_| None).await;
+                Err(failure)
+            }
+            () = stop => {
+                // Those that were started again by hand belong to this cluster too.
+                process::stop(&mut nodes, |node| Folder::holder(&node.dir)).await;
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Announces the cluster once it serves, and then each node that dies. Returns only a failure to start.
+async fn supervise(nodes: &mut [Process], layout: &Layout, folder: &Folder) -> Result<()> {
+    tokio::select! {
+        outcome = serving(layout) => outcome?,
+        (node, status) = next_exit(nodes) => {
+            bail!("{} could not start ({status}):\n{}", node.member.name, node.last_words())
+        }
+    }
+    let listing = json!({ "nodes": nodes.iter().map(Process::to_json).collect::<Vec<_>>() });
+    folder.write(CLUSTER_FILE, format!("{listing:#}\n").as_bytes())?;
+    let first = layout.members().find(|member| member.is_worker).expect("there is a worker");
+    let (port, http) = (first.sql.port(), first.http);
+    println!("ready: psql -h 127.0.0.1 -p {port} -U weir weir   (status at http://{http}/)");
+    loop {
+        let (node, status) = next_exit(nodes).await;
+        eprintln!("{} has exited ({status}); see {}", node.member.name, node.log.display());
+    }
+}
+
+async fn serving(layout: &Layout) -> Result<()> {
+    let voters = Voters { log: layout.voters(), insecure: false };
+    voters.client()?.init(layout.workers.into()).await?;
+    for member in layout.members() {
+        let url = format!("http://{}/ready", member.http);
+        let ask = move || {
+            let request = ureq::get(&url).config().proxy(None);
+            request.timeout_global(Some(Duration::from_secs(1))).build().call().is_ok()
+        };
+        while !tokio::task::spawn_blocking(ask.clone()).await? {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+    Ok(())
+}
+
+async fn next_exit(nodes: &mut [Process]) -> (&Process, std::process::ExitStatus) {
+    loop {
+        let exited = nodes.iter_mut().enumerate().find_map(|(at, node)| Some((at, node.reap()?)));
+        if let Some((at, status)) = exited {
+            return (&nodes[at], status);
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

@@ -1,0 +1,189 @@
+//! The command line, as scripts rely on it.
+
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use weir_harness::{Cluster, Options, Ports, connect, http_get, text_rows, wait_for};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+const NOTE: &str = "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (7)";
+
+/// A `weir up` that has said that it is ready, and the nodes in its `cluster.json`.
+struct Up {
+    process: Child,
+    nodes: Vec<Value>,
+}
+
+impl Up {
+    fn start(dir: &Path, flags: &[&str]) -> Up {
+        let mut command = Command::new(WEIR);
+        command.args(["up", "--memory", "128MiB", "--dir"]).arg(dir).args(flags);
+        let mut up = Up { process: command.stdout(Stdio::piped()).spawn().unwrap(), nodes: vec![] };
+        let output = BufReader::new(up.process.stdout.take().unwrap());
+        let line = std::thread::spawn(|| output.lines().next());
+        wait_for("weir up", || line.is_finished().then_some(()).context("it is silent")).unwrap();
+        assert!(line.join().unwrap().expect("weir up failed").unwrap().starts_with("ready"));
+        let listing = std::fs::read(dir.join("cluster.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        up.nodes = listing["nodes"].as_array().unwrap().clone();
+        up
+    }
+
+    fn with_role(&self, role: &str) -> Vec<&Value> {
+        self.nodes.iter().filter(|node| node["role"] == role).collect()
+    }
+
+    fn any_node_listens(&self) -> bool {
+        self.nodes.iter().any(|node| TcpStream::connect(address(&node["listen"])).is_ok())
+    }
+
+    fn end(&mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.process), signal).unwrap();
+        self.process.wait().unwrap().success()
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn address(text: &Value) -> SocketAddr {
+    text.as_str().unwrap().parse().unwrap()
+}
+
+fn assert_has_note(sql: SocketAddr) {
+    let mut client = connect(sql).unwrap();
+    client.batch_execute("SET weir.consistency = 'strict'").unwrap();
+    assert_eq!(text_rows(&mut client, "SELECT id FROM notes").unwrap(), [[Some("7".to_owned())]]);
+}
+
+/// What a command that has to fail prints.
+fn refusal(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn up_serves_stops_everything_and_resumes() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    let sql = ports.address(0);
+    let mut up = Up::start(dir.path(), &["--port", &sql.port().to_string()]);
+    assert_eq!((up.with_role("log").len(), up.with_role("worker").len()), (3, 3));
+    assert_eq!(address(&up.with_role("worker")[0]["sql"]), sql);
+    connect(sql).unwrap().batch_execute(NOTE).unwrap();
+    assert!(refusal(Command::new(WEIR).args(["up", "--dir"]).arg(dir.path())).contains("in use"));
+
+    // A node that dies stays down until somebody runs its command.
+    let worker = up.with_role("worker")[1];
+    let pid = Pid::from_raw(worker["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    let argv: Vec<String> = serde_json::from_value(worker["command"].clone()).unwrap();
+    let restarted = Command::new(&argv[0]).args(&argv[1..]).spawn().unwrap();
+    let mut restarted = Up { process: restarted, nodes: Vec::new() };
+    let lock = Path::new(worker["dir"].as_str().unwrap()).join("lock");
+    wait_for("the restarted worker", || {
+        ensure!(std::fs::read_to_string(&lock)? == restarted.process.id().to_string());
+        http_get(address(&worker["http"]), "/ready")
+    })
+    .unwrap();
+    assert_has_note(address(&worker["sql"]));
+
+    assert!(up.end(Signal::TERM));
+    assert!(restarted.process.wait().unwrap().success());
+    assert!(!up.any_node_listens());
+
+    let fewer = refusal(Command::new(WEIR).args(["up", "--workers", "2", "--dir"]).arg(dir.path()));
+    assert!(fewer.contains("--workers 3"), "{fewer}");
+    let mut up = Up::start(dir.path(), &["--workers", "4"]);
+    assert_has_note(sql);
+    assert_has_note(address(&up.with_role("worker")[3]["sql"]));
+
+    up.end(Signal::KILL);
+    wait_for("the orphans to exit", || {
+        (!up.any_node_listens()).then_some(()).context("one is left")
+    })
+    .unwrap();
+}
+
+#[test]
+fn only_init_creates_a_cluster_and_only_once() {
+    let mut cluster = Cluster::launch(Options::new(WEIR)).unwrap();
+    let worker = cluster.workers[0].http();
+    wait_for("the worker's port", || http_get(worker, "/metrics")).unwrap();
+    assert!(http_get(worker, "/ready").is_err());
+    assert_eq!(cluster.status().unwrap()["healthy"], false);
+
+    cluster.init().unwrap();
+    cluster.wait_healthy().unwrap();
+    assert!(http_get(worker, "/").unwrap().contains(&cluster.workers[2].listen().to_string()));
+    cluster.workers[0].connect().unwrap().batch_execute(NOTE).unwrap();
+    let id = |cluster: &Cluster| {
+        wait_for("an id", || cluster.status()?["cluster"]["cluster"].as_u64().context("none"))
+            .unwrap()
+    };
+    let first = id(&cluster);
+    cluster.init().unwrap();
+    assert_eq!(id(&cluster), first);
+    assert_has_note(cluster.workers[1].sql());
+}
+
+#[test]
+fn status_is_unhealthy_while_any_node_is_down() {
+    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    let leader = cluster.leader().unwrap();
+    for voter in [true, false] {
+        let node = if voter { &mut cluster.voters[leader] } else { &mut cluster.workers[1] };
+        let listen = node.listen().to_string();
+        assert!(node.stop().unwrap().success());
+        wait_for("status to name the node", || {
+            let status = cluster.status()?;
+            ensure!(status["healthy"] == false && status["problems"].to_string().contains(&listen));
+            Ok(())
+        })
+        .unwrap();
+        (if voter { &mut cluster.voters[leader] } else { &mut cluster.workers[1] })
+            .start()
+            .unwrap();
+        cluster.wait_healthy().unwrap();
+    }
+}
+
+#[test]
+fn a_worker_joins_by_being_started_and_another_drains() {
+    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(NOTE).unwrap();
+    cluster.add_worker().unwrap().wait_ready().unwrap();
+    assert_has_note(cluster.workers[3].sql());
+
+    let leaving = cluster.workers[0].listen().to_string();
+    assert!(cluster.command("drain").arg(leaving).status().unwrap().success());
+    // With the three first workers gone, the row can only come from the one that joined.
+    cluster.workers[..3].iter_mut().for_each(|worker| worker.kill().unwrap());
+    let mut client = cluster.workers[3].connect().unwrap();
+    let rows = wait_for("a read", || text_rows(&mut client, "SELECT id FROM notes")).unwrap();
+    assert_eq!(rows, [[Some("7".to_owned())]]);
+}
+
+#[test]
+fn a_node_refuses_what_it_cannot_do_safely() {
+    let dir = tempfile::tempdir().unwrap();
+    let refusal = |flags: &str| {
+        let mut node = Command::new(WEIR);
+        node.args(["node", "--http", "127.0.0.1:3", "--log", "127.0.0.1:4", "--dir"])
+            .arg(dir.path());
+        refusal(node.args(flags.split(' ')))
+    };
+    assert!(refusal("--listen 127.0.0.1:1 --sql 0.0.0.0:2").contains("--insecure"));
+    assert!(refusal("--listen 0.0.0.0:1 --sql 0.0.0.0:2 --insecure").contains("--advertise"));
+    assert!(refusal("--listen 127.0.0.1:1 --sql 127.0.0.1:2 --memory 1MiB").contains("128MiB"));
+    assert!(refusal("--listen nowhere --sql 127.0.0.1:2").contains("HOST:PORT"));
+}

@@ -1,0 +1,102 @@
+//! Views hold only some of their keys, and the work for a miss or a write is as small as promised.
+
+use postgres::Client;
+use weir_harness::{Cluster, Options};
+
+const TABLES: &str = "
+    CREATE TABLE stories (id bigint PRIMARY KEY, title text NOT NULL);
+    CREATE TABLE votes (account_id bigint, story_id bigint, PRIMARY KEY (account_id, story_id))";
+const VIEW: &str = "
+    CREATE MATERIALIZED VIEW story_votes WITH (key = 'id') AS
+    SELECT s.id, s.title, count(v.account_id) AS votes
+    FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id, s.title";
+const LOOKUPS: &str = "weir_store_shards_asked_total";
+const ROWS_READ: &str = "weir_store_rows_scanned_total";
+
+fn start(options: Options) -> (Cluster, Client) {
+    let cluster = Cluster::start(options).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(TABLES).unwrap();
+    client.batch_execute(VIEW).unwrap();
+    (cluster, client)
+}
+
+fn options() -> Options {
+    Options::new(env!("CARGO_BIN_EXE_weir"))
+}
+
+/// Adds a story with votes from accounts 0 to `votes`, excluded.
+fn add_story(client: &mut Client, id: i64, title: &str, votes: i64) {
+    client.execute("INSERT INTO stories VALUES ($1, $2)", &[&id, &title]).unwrap();
+    let sql = format!("INSERT INTO votes SELECT n, {id} FROM generate_series(0, {votes} - 1) n");
+    client.batch_execute(&sql).unwrap();
+}
+
+fn read(client: &mut Client, id: i64) -> (String, i64) {
+    let row =
+        client.query_one("SELECT title, votes FROM story_votes WHERE id = $1", &[&id]).unwrap();
+    (row.get(0), row.get(1))
+}
+
+fn total(cluster: &Cluster, metric: &str) -> u64 {
+    cluster.metrics().unwrap().get(metric).unwrap() as u64
+}
+
+#[test]
+fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
+    const VIEW_MEMORY: usize = 64 << 10;
+    const TITLE_BYTES: usize = 4096;
+    let view_memory = Some(VIEW_MEMORY.to_string());
+    let (cluster, mut client) = start(Options { view_memory, ..options() });
+    let all_view_memory = VIEW_MEMORY * cluster.workers.len();
+    let stories = (20 * all_view_memory / TITLE_BYTES) as i64;
+    let title = |id: i64| format!("{id:->TITLE_BYTES$}");
+    for id in 0..stories {
+        add_story(&mut client, id, &title(id), id % 7);
+    }
+
+    for round in 0..2 {
+        let misses = total(&cluster, "weir_view_misses_total");
+        for id in 0..stories {
+            assert_eq!(read(&mut client, id), (title(id), id % 7 + round));
+            let vote = "INSERT INTO votes VALUES ($1, $2)";
+            client.execute(vote, &[&(100 + round), &id]).unwrap();
+            assert_eq!(read(&mut client, id), (title(id), id % 7 + round + 1));
+        }
+        // At most a twentieth of the keys can be left from the round before.
+        let missed = total(&cluster, "weir_view_misses_total") - misses;
+        assert!(missed >= stories as u64 * 19 / 20, "only {missed} of {stories} keys missed");
+    }
+    assert!(total(&cluster, "weir_view_hits_total") > 0);
+    assert!(total(&cluster, "weir_view_evictions_total") >= stories as u64);
+    weir_harness::wait_for("views to fit their memory", || {
+        let bytes = total(&cluster, "weir_view_bytes");
+        anyhow::ensure!((1..=all_view_memory as u64).contains(&bytes), "{bytes} bytes are held");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_miss_asks_one_shard_and_a_vote_on_a_held_story_reads_no_other_votes() {
+    // More workers than replicas, so that no one worker could stand in for all shards.
+    let (cluster, mut client) = start(Options { workers: 5, ..options() });
+    add_story(&mut client, 1, "popular", 5000);
+    (2..20).for_each(|id| add_story(&mut client, id, "other", 10));
+    let counts = || ["weir_upqueries_total", LOOKUPS, ROWS_READ].map(|name| total(&cluster, name));
+    let since = |before: [u64; 3]| {
+        let now = counts();
+        [0, 1, 2].map(|metric| now[metric] - before[metric])
+    };
+
+    let before = counts();
+    assert_eq!(read(&mut client, 1).1, 5000);
+    // One lookup for the story and one for its votes. A lookup goes to one shard.
+    assert_eq!(since(before), [2, 2, 1 + 5000]);
+
+    let before = counts();
+    client.batch_execute("INSERT INTO votes VALUES (5000, 1)").unwrap();
+    assert_eq!(read(&mut client, 1).1, 5001);
+    let [upqueries, _, rows_read] = since(before);
+    assert_eq!((upqueries, rows_read), (0, 0));
+}
