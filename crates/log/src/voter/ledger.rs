@@ -75,6 +75,11 @@ impl Ledger {
         self.0.applied.borrow().clone()
     }
 
+    /// The last position that has been dropped.
+    pub fn truncated(&self) -> Position {
+        Position(self.0.storage.contents().purged.map_or(0, |purged| purged.index))
+    }
+
     /// While this is held, nothing more is applied.
     pub async fn history(&self) -> OwnedMutexGuard<History> {
         self.0.history.clone().lock_owned().await
@@ -138,10 +143,10 @@ impl Ledger {
     async fn save_base(&self, base: &Checkpoint) {
         self.0.storage.save_base(base);
         self.0.storage.flush().await;
-        let purged = self.0.storage.contents().purged.map_or(0, |purged| purged.index);
+        let truncated = self.truncated();
         let mut notes = self.0.notes.lock();
         notes.checkpoints.retain(|(_, checkpoint)| checkpoint.id > base.id);
-        notes.blanks.retain(|position, _| position.0 > purged);
+        notes.blanks.retain(|position, _| *position > truncated);
     }
 }
 

@@ -75,6 +75,7 @@ struct Member {
 #[derive(Clone)]
 struct Metrics {
     position: Gauge,
+    truncated: Gauge,
     term: Gauge,
     leading: Gauge,
     slowing_writers: Gauge,
@@ -87,6 +88,7 @@ impl Metrics {
     fn register(host: &Host) -> Self {
         Self {
             position: host.metric("log_position", "The last position known to be committed"),
+            truncated: host.metric("log_truncated_position", "The last position dropped"),
             term: host.metric("log_term", "The Raft term, which grows with each election"),
             leading: host.metric("log_leading", "1 while this voter leads"),
             slowing_writers: host.metric("log_slowing_writers", "1 while writes wait for workers"),
@@ -280,6 +282,7 @@ impl Member {
             alive.unwrap_or_else(|error| panic!("the log has stopped: {error}"));
             let applied = self.ledger.applied().id;
             self.metrics.position.set(applied.index as i64);
+            self.metrics.truncated.set(self.ledger.truncated().0 as i64);
             self.metrics.term.set(applied.leader_id.term as i64);
         }
     }
