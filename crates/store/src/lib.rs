@@ -13,6 +13,8 @@ mod fetch;
 mod history;
 mod holdings;
 mod keys;
+#[cfg(test)]
+mod measurements;
 mod messages;
 mod read;
 mod records;

@@ -1,0 +1,192 @@
+//! The figures in `journal/reading-at-a-position.md`, from one thread on real RocksDB:
+//! `cargo test --release -p weir-store --lib -- --ignored --nocapture --test-threads 1`.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Instant;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use weir_cluster::{Adjustment, ClusterState, Command, Entry, Replica, WorkerId};
+use weir_plan::{Column, Index, Lookup, Table, Target};
+use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
+
+use crate::history::History;
+use crate::read::Budget;
+use crate::writer::Writer;
+use crate::{Engine, RocksEngine, keys};
+
+const VOTES: TableId = TableId(20_000);
+const BY_ID: IndexId = IndexId(20_001);
+const BY_STORY: IndexId = IndexId(20_002);
+const ROWS: i64 = 2_000_000;
+const STORIES: i64 = ROWS / 10;
+
+/// A worker with some of the 32 shards of a table of votes, which has two indexes.
+struct Bench {
+    writer: Writer,
+    engine: Arc<RocksEngine>,
+    history: Arc<History>,
+    state: Arc<ClusterState>,
+    position: Position,
+    _directory: tempfile::TempDir,
+}
+
+impl Bench {
+    fn new(memory_mib: u64, shards_held: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let engine = Arc::new(RocksEngine::open(directory.path(), memory_mib << 20).unwrap());
+        let history = Arc::<History>::default();
+        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
+        let (state, position) = Default::default();
+        let mut bench = Self { writer, engine, history, state, position, _directory: directory };
+
+        let me = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
+        let shards = (0..32).map(|shard| Vec::from_iter((shard < shards_held).then_some(me)));
+        let adjustments =
+            vec![Adjustment::Join("me".into(), "".into()), Adjustment::Place(shards.collect())];
+        let columns = [("id", Type::Int8), ("story", Type::Int8), ("note", Type::Text)];
+        let columns = columns.map(|(name, ty)| Column::new(name, ty)).into();
+        let table = Table {
+            id: VOTES,
+            name: "votes".into(),
+            columns,
+            primary: BY_ID,
+            checks: vec![],
+            foreign_keys: vec![],
+        };
+        let index = |id: IndexId, column| {
+            let (name, columns) = (id.to_string(), vec![column]);
+            Index { id, name, table: VOTES, columns, unique: false, ready: true, implicit: false }
+                .into()
+        };
+        let edits = vec![table.into(), index(BY_ID, 0), index(BY_STORY, 1)];
+        for command in [
+            Command::Adjust { base: 0, adjustments },
+            Command::Declare { base: 0, edits, migration: None },
+        ] {
+            Arc::make_mut(&mut bench.state).apply_command(&command);
+            bench.apply(&Entry::default());
+        }
+        bench
+    }
+
+    fn apply(&mut self, entry: &Entry) {
+        self.position = self.position.next();
+        self.writer.apply(self.position, entry, &self.state);
+    }
+
+    /// Rows a second, counting only the time in the writer.
+    fn write(
+        &mut self,
+        entries: i64,
+        rows_each: i64,
+        retain: bool,
+        mut id: impl FnMut() -> i64,
+    ) -> f64 {
+        let mut seconds = 0.0;
+        for _ in 0..entries {
+            let changes = (0..rows_each).map(|_| vote(id(), self.position)).collect();
+            let entry = Entry { changes, ..Entry::default() };
+            let start = Instant::now();
+            self.apply(&entry);
+            if !retain {
+                self.history.forget();
+            }
+            seconds += start.elapsed().as_secs_f64();
+        }
+        (entries * rows_each) as f64 / seconds
+    }
+
+    fn load(&mut self, retain: bool) -> f64 {
+        let mut ids = (0..).map(|n| n * 1_000_003 % ROWS);
+        self.write(ROWS / 50, 50, retain, || ids.next().unwrap())
+    }
+
+    fn lookups(&self, at: Position, index: IndexId, mut value: impl FnMut() -> i64) -> f64 {
+        let selection = Arc::default();
+        rate(|| {
+            let target = Target::Key(Key::of([Value::Int(value())]));
+            let lookup = Lookup { index, target, selection: Arc::clone(&selection) };
+            self.history
+                .at(at)
+                .unwrap()
+                .page(&lookup, None, &mut Budget::new(1024, 1 << 20))
+                .unwrap();
+        })
+    }
+}
+
+fn vote(id: i64, position: Position) -> Change {
+    let note = format!(
+        "{:032x}{:08}",
+        (id as u128).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835),
+        position.0
+    );
+    let row = [Value::Int(id), Value::Int(id % STORIES), Value::text(note)];
+    Change { table: VOTES, before: None, after: Some(PackedRow::pack(&row)) }
+}
+
+fn rate(mut work: impl FnMut()) -> f64 {
+    const TIMES: u32 = 200_000;
+    let start = Instant::now();
+    (0..TIMES).for_each(|_| work());
+    f64::from(TIMES) / start.elapsed().as_secs_f64()
+}
+
+fn report(what: &str, per_second: f64) {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or("?");
+    println!("{what:<58} {:>6.0}k/s  resident {}", per_second / 1e3, resident.trim());
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn applying() {
+    for (memory_mib, shards, retain) in
+        [(42, 32, false), (42, 32, true), (512, 32, false), (512, 32, true), (512, 0, true)]
+    {
+        let rate = Bench::new(memory_mib, shards).load(retain);
+        report(&format!("{memory_mib} MiB, {shards} shards, retaining snapshots: {retain}"), rate);
+    }
+    for retain in [false, true] {
+        let mut ids = 0..;
+        let rate = Bench::new(512, 32).write(60_000, 1, retain, || ids.next().unwrap());
+        report(&format!("one row an entry, retaining snapshots: {retain}"), rate);
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn looking_up() {
+    for memory_mib in [42, 512] {
+        let mut bench = Bench::new(memory_mib, 32);
+        let mut random = StdRng::seed_from_u64(1);
+        bench.load(false);
+        let old = bench.position;
+        // Thirty seconds of a thousand entries a second, each of which updates row 0.
+        let mut ids = (0..).map(|n| if n % 5 == 0 { 0 } else { n * 7919 % ROWS });
+        bench.write(30_000, 5, true, || ids.next().unwrap());
+        for (age, at) in [("newest", bench.position), ("oldest", old)] {
+            let cases = [
+                ("one row", BY_ID, 0..ROWS),
+                ("no row", BY_ID, ROWS..2 * ROWS),
+                ("ten rows", BY_STORY, 0..STORIES),
+                ("no rows", BY_STORY, STORIES..ROWS),
+                ("the hot row", BY_ID, 0..1),
+                ("ten rows, one of them hot", BY_STORY, 0..1),
+            ];
+            for (what, index, values) in cases {
+                let rate = bench.lookups(at, index, || random.random_range(values.clone()));
+                report(&format!("{memory_mib} MiB, {age} snapshot, {what}"), rate);
+            }
+        }
+        let snapshot = bench.engine.snapshot();
+        let seeks = rate(|| {
+            let key = Key::of([Value::Int(random.random_range(0..ROWS))]);
+            let key = keys::key_prefix(BY_ID, key.shard(32), &key);
+            snapshot.scan(&key, &key, &mut |_, _| ControlFlow::Break(())).unwrap();
+        });
+        report(&format!("{memory_mib} MiB, one row by a seek, as versioned keys would"), seeks);
+    }
+}
