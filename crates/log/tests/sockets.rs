@@ -104,9 +104,10 @@ async fn a_transaction_may_come_close_to_the_size_limit_but_not_pass_it() {
 #[ignore = "a measurement: run it with --release --ignored --nocapture"]
 async fn measure_commits() {
     const RUN: Duration = Duration::from_secs(3);
+    tracing_subscriber::fmt().with_env_filter("weir_log=info").init();
     let directory = tempfile::tempdir().unwrap();
     let stream = cluster(directory.path()).await;
-    let loads = [(1, 1), (16, 1), (256, 1), (2048, 1), (4, 10_000), (1, 700_000)];
+    let loads = [(1, 1), (16, 1), (256, 1), (2048, 1), (4, 10_000), (1, 600_000)];
     for (run, (clients, rows)) in (0..).zip(loads) {
         let (began, first) = (Instant::now(), stream.head().position);
         let clients = (0..clients).map(|client: i64| {

@@ -49,9 +49,10 @@ impl Route {
         self.voters.sort_by_key(|other| other == voter);
     }
 
-    /// Tries this voter before the others.
+    /// Tries this voter before the others, even if the worker was not told of it at the start.
     pub fn prefer(&mut self, voter: &Address) {
         self.shunned_until.remove(voter);
-        self.voters.sort_by_key(|other| other != voter);
+        self.voters.retain(|other| other != voter);
+        self.voters.insert(0, voter.clone());
     }
 }

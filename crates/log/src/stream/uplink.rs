@@ -41,7 +41,6 @@ impl Shared {
             let resume = match reply {
                 Ok(Confirmed::Proof { waited, .. }) => {
                     slack = (sent.elapsed().saturating_sub(waited) * 2).clamp(MIN_SLACK, MAX_SLACK);
-                    self.route.lock().prefer(&peer);
                     self.adopt(peer);
                     sent + MIN_INTERVAL
                 }

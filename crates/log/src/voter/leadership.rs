@@ -12,6 +12,7 @@ use weir_net::{Address, Host};
 use weir_types::Position;
 
 use super::Member;
+use super::admission::Admission;
 use super::sequencer::{Queues, Sequencer};
 use super::types::LeaderId;
 use crate::freshness::{Proof, Proofs};
@@ -24,6 +25,16 @@ const QUEUED_SUBMISSIONS: usize = 16_384;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
+
+/// A worker silent for this long no longer sets the pace of writes.
+const REPORTING: Duration = Duration::from_millis(500);
+
+/// A worker's last word.
+struct Heard {
+    at: Instant,
+    received: Position,
+    applied: Position,
+}
 
 /// What the controller asks of the sequencer.
 #[derive(Clone, Copy, Default)]
@@ -44,8 +55,8 @@ pub struct Leadership {
     elected: Instant,
     controller: Mutex<Controller>,
     policy: Mutex<Policy>,
-    /// How far each worker has received the stream.
-    received: Mutex<BTreeMap<Address, Position>>,
+    heard: Mutex<BTreeMap<Address, Heard>>,
+    pub admission: Mutex<Admission>,
 }
 
 impl Leadership {
@@ -62,7 +73,8 @@ impl Leadership {
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
-            received: Mutex::default(),
+            heard: Mutex::default(),
+            admission: Mutex::default(),
         };
         (leadership, Queues { commands: queued_commands, writes: queued_writes })
     }
@@ -84,9 +96,9 @@ impl Leadership {
 
     pub async fn confirm(&self, request: Confirm) -> Confirmed {
         for beat in request.beats {
-            let mut received = self.received.lock();
-            let known = received.entry(beat.report.address.clone()).or_default();
-            *known = beat.received.max(*known);
+            let (received, applied) = (beat.received, beat.report.progress.applied);
+            let heard = Heard { at: Instant::now(), received, applied };
+            self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }
         self.proofs.answer(request.urgent).await
@@ -134,16 +146,25 @@ impl Leadership {
             // The placement may be out of date.
             return Position(0);
         }
-        let received = self.received.lock();
+        let heard = self.heard.lock();
         let members = applied.state.placement.workers.values();
-        let positions =
-            members.map(|member| received.get(&member.address).copied().unwrap_or_default());
-        positions.min().unwrap_or_default()
+        let received = members.map(|member| heard.get(&member.address).map(|heard| heard.received));
+        received.min().flatten().unwrap_or_default()
+    }
+
+    /// Tells admission how far the workers have come.
+    pub fn take_pace(&self) {
+        let (state, heard) = (self.member.ledger.applied().state, self.heard.lock());
+        let up = state.placement.workers.values().filter(|member| member.up);
+        let reporting = up.filter_map(|member| heard.get(&member.address));
+        let positions = reporting.filter(|h| h.at.elapsed() < REPORTING).map(|h| h.applied);
+        self.admission.lock().observe(positions.collect(), Instant::now());
     }
 
     async fn control(&self) {
         loop {
             sleep(CONTROL_INTERVAL).await;
+            self.take_pace();
             // The verdict is of no interest: a command is given again until it shows in the state.
             if let Some(submission) = self.tick()
                 && self.proofs.any_within(IN_TOUCH)

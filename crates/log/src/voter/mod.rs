@@ -3,6 +3,7 @@
 //! Nothing is acknowledged, or shown to a worker, before a majority of the voters have synced it.
 //! A voter first [recovers](recovery), then runs Raft, and [leads](leadership) when elected.
 
+mod admission;
 mod contents;
 mod leadership;
 mod ledger;

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_types::Position;
 
 use super::leadership::Leadership;
@@ -21,6 +21,9 @@ use crate::encoded::{Encoded, process};
 use crate::protocol::{Refusal, Ticket, Verdict};
 
 const ENTRIES_IN_FLIGHT: usize = 8;
+
+/// While writes wait for the workers, this is how often to look whether they still must.
+const PACE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Keeps time moving for views, and shows the workers that the stream is alive.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,15 +74,20 @@ impl<'a> Sequencer<'a> {
             let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
             let is_due = is_idle || Instant::now() >= next_due;
             let has_room = self.in_flight.len() < ENTRIES_IN_FLIGHT;
+            let is_admitted = !policy.slow_writers && self.leadership.admission.lock().has_room();
             let tickets = tokio::select! {
                 biased;
                 Some(settled) = self.in_flight.next() => { settled?; continue }
                 ticket = queues.commands.recv(), if has_room => vec![ticket?],
-                ticket = queues.writes.recv(), if has_room && is_due && !policy.slow_writers => {
+                ticket = queues.writes.recv(), if has_room && is_due && is_admitted => {
                     ticket?.gather(&mut queues.writes)
                 }
                 () = sleep_until(next_due), if has_room && !is_due => continue,
                 () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
+                () = sleep(PACE_INTERVAL), if !is_admitted => {
+                    self.leadership.take_pace();
+                    continue;
+                }
             };
             self.propose(tickets, policy.floor).await?;
         }
@@ -104,6 +112,7 @@ impl<'a> Sequencer<'a> {
         metrics.entries.inc();
 
         let position = proposal.position;
+        self.leadership.admission.lock().propose(position, proposal.entry.size());
         let committed = send(self.leadership, proposal).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;

@@ -16,10 +16,15 @@ use tokio::sync::{Notify, oneshot};
 use super::contents::{Contents, Place, Slot};
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
-use crate::{LogDisk, protocol::BATCH_BYTES};
+use crate::LogDisk;
+use crate::protocol::{BATCH_BYTES, MAX_SUBMISSION_BYTES};
 
 const CACHE_BYTES: usize = 8 << 20;
 const CACHE_ENTRIES: usize = 8192;
+
+/// A leader can commit without its own disk. Once this much waits for it, Raft stalls instead,
+/// and another voter takes over.
+const MAX_UNWRITTEN_BYTES: usize = 3 * MAX_SUBMISSION_BYTES;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
 
 /// Clones are the same log.
@@ -326,6 +331,9 @@ impl RaftLogStorage<Types> for Storage {
         I: IntoIterator<Item = RaftEntry> + Send,
         I::IntoIter: Send,
     {
+        if self.0.state.lock().cache_bytes > MAX_UNWRITTEN_BYTES {
+            self.flush().await;
+        }
         entries.into_iter().for_each(|entry| self.write(Record::Entry(entry)));
         self.when_durable(move || callback.io_completed(Ok(())));
         Ok(())
