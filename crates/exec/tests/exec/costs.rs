@@ -1,0 +1,105 @@
+//! What statements ask of the store, and how much memory they take.
+
+use std::sync::Arc;
+
+use weir_exec::{Budget, Transaction};
+use weir_types::SqlState;
+
+use crate::database::Database;
+
+fn stories() -> Database {
+    Database::after(
+        "CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE);
+         CREATE TABLE stories (id int PRIMARY KEY, author int REFERENCES users, score int);
+         CREATE TABLE votes (voter int, story int, PRIMARY KEY (voter, story));
+         INSERT INTO users SELECT g, 'u' || g FROM generate_series(1, 100) g;
+         INSERT INTO stories SELECT g, g % 100 + 1, g FROM generate_series(1, 300) g;
+         INSERT INTO votes SELECT g % 100, g / 5 FROM generate_series(1, 1500) g;
+         CREATE MATERIALIZED VIEW tally WITH (key = 'id') AS
+           SELECT s.id, s.author, count(v.voter) AS votes
+           FROM stories s LEFT JOIN votes v ON v.story = s.id GROUP BY s.id, s.author",
+    )
+}
+
+/// The requests that `sql` makes, and the rows that the store reads for them.
+fn cost(database: &mut Database, sql: &str) -> (usize, usize) {
+    database.snapshot.take_cost();
+    database.run(sql).unwrap();
+    database.snapshot.take_cost()
+}
+
+#[test]
+fn a_write_by_primary_key_makes_one_request() {
+    let mut database = stories();
+    for sql in [
+        "INSERT INTO users VALUES (101, 'new')",
+        "INSERT INTO stories VALUES (301, 1, 0), (302, 2, 0)",
+        "UPDATE stories SET score = score + 1 WHERE id = 7",
+        "INSERT INTO stories VALUES (7, 8, 0) ON CONFLICT (id) DO UPDATE SET score = 0",
+        "DELETE FROM votes WHERE voter = 5 AND story = 1",
+    ] {
+        assert_eq!(cost(&mut database, sql).0, 1, "{sql}");
+    }
+}
+
+#[test]
+fn a_key_reaches_the_tables_through_every_operator() {
+    let mut database = stories();
+    for (sql, rows) in [
+        ("SELECT * FROM tally WHERE id = 7", 6),
+        ("SELECT * FROM tally WHERE id IN (7, 8)", 12),
+        ("SELECT * FROM tally JOIN users u ON u.id = author WHERE u.name = 'u9'", 19),
+        ("SELECT * FROM stories WHERE id IN (SELECT story FROM votes WHERE voter = 3)", 30),
+        (
+            "SELECT k, count(*) FROM users u JOIN
+               (SELECT author AS k FROM stories UNION ALL SELECT story FROM votes) b ON k = u.id
+             WHERE u.name = 'u9' GROUP BY k",
+            9,
+        ),
+        (
+            "SELECT * FROM users u, LATERAL
+               (SELECT * FROM stories WHERE author = u.id ORDER BY score LIMIT 1) s
+             WHERE u.name = 'u9'",
+            4,
+        ),
+    ] {
+        assert_eq!(cost(&mut database, sql).1, rows, "{sql}");
+    }
+}
+
+#[test]
+fn an_index_join_asks_for_a_batch_of_keys_at_once() {
+    let sql = "SELECT * FROM votes JOIN stories s ON s.id = story WHERE voter = 3";
+    assert_eq!(cost(&mut stories(), sql), (2, 30));
+}
+
+#[test]
+fn a_limit_stops_a_scan() {
+    assert_eq!(cost(&mut stories(), "SELECT * FROM votes LIMIT 3").1, 100);
+}
+
+#[test]
+fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
+    let (database, budget) = (stories(), Budget::new(256 << 10));
+    let run = |sql: &str| {
+        let mut open = database.begin();
+        let snapshot = Arc::new(database.snapshot.clone());
+        open.transaction = Transaction::new(snapshot, open.catalog.clone(), budget.clone());
+        open.run(sql).map(drop).map_err(|error| error.code)
+    };
+    for sql in [
+        "SELECT g FROM generate_series(1, 50000) g ORDER BY -g",
+        "SELECT DISTINCT g FROM generate_series(1, 50000) g",
+        "SELECT * FROM users JOIN generate_series(1, 50000) g ON g = id + 1",
+        "INSERT INTO votes SELECT g, -1 FROM generate_series(1, 50000) g",
+    ] {
+        assert_eq!(run(sql), Err(SqlState::OUT_OF_MEMORY), "{sql}");
+    }
+    for sql in [
+        "SELECT g FROM generate_series(1, 50000) g ORDER BY -g LIMIT 10",
+        "SELECT g % 10, max(g) FROM generate_series(1, 50000) g GROUP BY 1",
+        "SELECT * FROM votes ORDER BY story",
+    ] {
+        assert_eq!(run(sql), Ok(()), "{sql}");
+    }
+}

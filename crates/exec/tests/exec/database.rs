@@ -1,0 +1,140 @@
+//! Just enough of a session to run SQL.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use itertools::Itertools;
+use weir_exec::{Constraint, MemorySnapshot, Savepoint, Transaction};
+use weir_expr::Context;
+use weir_plan::{Catalog, Edit, ObjectId, Query};
+use weir_sql::ddl::{Compile, unused_indexes};
+use weir_sql::{Environment, Statement};
+use weir_types::{Result, Row};
+
+const COMPILE: Compile = |plan, key, catalog, index_for| {
+    weir_dataflow::compile(plan, key, catalog, index_for).map(|made| (made.flow, made.notices))
+};
+
+struct NoSettings;
+
+impl Environment for NoSettings {
+    fn setting(&self, _: &str) -> Option<String> {
+        None
+    }
+}
+
+pub fn bind(sql: &str, catalog: &Catalog) -> Result<Statement> {
+    Ok(weir_sql::bind(&weir_sql::parse(sql)?[0], catalog, &[], &NoSettings)?.statement)
+}
+
+/// An open transaction.
+pub struct Open {
+    pub transaction: Transaction,
+    pub catalog: Arc<Catalog>,
+    savepoints: Vec<(String, Savepoint, Arc<Catalog>)>,
+}
+
+impl Open {
+    /// A line for each row, and then the count of a write.
+    pub fn run(&mut self, sql: &str) -> Result<Vec<String>> {
+        let statement = bind(sql, &self.catalog)?;
+        let (transaction, context) = (&mut self.transaction, Context::default());
+        let written = match &statement {
+            Statement::Query { query, .. } => {
+                let plan = weir_sql::inline_views(&query.plan, &self.catalog)?;
+                let rows = transaction.query(&Query { plan, ..query.clone() }, &context)?;
+                return Ok(show(&statement, &block_on(rows.try_concat())?));
+            }
+            Statement::Insert(insert) => block_on(transaction.insert(insert, &context))?,
+            Statement::Update(update) => block_on(transaction.update(update, &context))?,
+            Statement::Delete(delete) => block_on(transaction.delete(delete, &context))?,
+            Statement::Truncate(tables) => block_on(transaction.truncate(tables))?,
+            other => return self.control(other).map(|()| Vec::new()),
+        };
+        let mut lines = show(&statement, &written.rows);
+        lines.extend((written.count > 0).then(|| format!("({})", written.count)));
+        Ok(lines)
+    }
+
+    fn control(&mut self, statement: &Statement) -> Result<()> {
+        match statement {
+            Statement::Ddl(ddl) => {
+                let before = self.catalog.clone();
+                self.catalog = Arc::new(ddl.apply(&before, 0, COMPILE)?.0);
+                self.transaction.set_catalog(self.catalog.clone());
+                for constraint in Constraint::added(&before, &self.catalog) {
+                    block_on(self.transaction.verify(&constraint, 0))?;
+                }
+            }
+            Statement::Savepoint(name) => {
+                self.savepoints.push((name.clone(), self.transaction.savepoint(), self.catalog.clone()));
+            }
+            Statement::RollbackTo(name) => {
+                let (_, savepoint, catalog) = self.savepoints.iter().rfind(|s| s.0 == *name).unwrap();
+                self.transaction.roll_back(savepoint);
+                self.catalog = catalog.clone();
+            }
+            other => panic!("the tests do not run {other:?}"),
+        }
+        Ok(())
+    }
+}
+
+fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
+    let columns = statement.columns().unwrap_or_default();
+    let line = |row: &Row| row.iter().zip(columns).map(|(v, column)| v.to_text(&column.ty)).join("|");
+    rows.iter().map(line).collect()
+}
+
+#[derive(Default)]
+pub struct Database {
+    pub snapshot: MemorySnapshot,
+    open: Option<Open>,
+}
+
+impl Database {
+    /// A database that has run these statements.
+    pub fn after(script: &str) -> Database {
+        let mut database = Database::default();
+        for statement in weir_sql::parse(script).unwrap() {
+            let sql = statement.text();
+            database.run(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+        }
+        database
+    }
+
+    pub fn begin(&self) -> Open {
+        let catalog = self.snapshot.catalog().clone();
+        Open { transaction: self.snapshot.begin(), catalog, savepoints: Vec::new() }
+    }
+
+    pub fn run(&mut self, sql: &str) -> Result<Vec<String>> {
+        match (sql, &mut self.open) {
+            ("BEGIN", _) => self.open = Some(self.begin()),
+            ("ROLLBACK", _) => self.open = None,
+            ("COMMIT", open) => {
+                let open = open.take().unwrap();
+                self.commit(open);
+            }
+            (_, Some(open)) => return open.run(sql),
+            (_, None) => {
+                let mut open = self.begin();
+                let lines = open.run(sql)?;
+                self.commit(open);
+                return Ok(lines);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn commit(&mut self, Open { transaction, mut catalog, .. }: Open) {
+        let unused = unused_indexes(&catalog).into_iter().map(ObjectId::Index);
+        Arc::make_mut(&mut catalog).apply(&unused.map(Edit::Remove).collect_vec());
+        self.snapshot.set_catalog(catalog);
+        for (sequence, count) in transaction.private_draws() {
+            block_on(weir_exec::Snapshot::draw(&self.snapshot, sequence, count as usize)).unwrap();
+        }
+        self.snapshot.apply(&transaction.finish().1);
+    }
+}

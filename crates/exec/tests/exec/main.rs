@@ -1,0 +1,7 @@
+//! The executor and the DDL under it, driven by SQL over a database in memory.
+
+mod costs;
+mod database;
+mod isolation;
+mod oracle;
+mod views;
