@@ -14,7 +14,7 @@ fn stories() -> Database {
          CREATE TABLE votes (voter int, story int, PRIMARY KEY (voter, story));
          INSERT INTO users SELECT g, 'u' || g FROM generate_series(1, 100) g;
          INSERT INTO stories SELECT g, g % 100 + 1, g FROM generate_series(1, 300) g;
-         INSERT INTO votes SELECT g % 100, g / 5 FROM generate_series(1, 1500) g;
+         INSERT INTO votes SELECT g % 100, g / 5 + 1 FROM generate_series(0, 1499) g;
          CREATE MATERIALIZED VIEW tally WITH (key = 'id') AS
            SELECT s.id, s.author, count(v.voter) AS votes
            FROM stories s LEFT JOIN votes v ON v.story = s.id GROUP BY s.id, s.author",

@@ -36,7 +36,8 @@ fn agree(statements: impl IntoIterator<Item = String>) {
     for sql in statements {
         let ours = database.run(&sql).map_err(|e| wording(e.code.as_str(), &e.message, e.detail.as_deref()));
         let mut both = [ours, expected(&mut client, &sql)];
-        if !sql.contains("ORDER BY") {
+        let outermost = sql.rsplit(')').next().unwrap();
+        if !outermost.contains("ORDER BY") {
             both.iter_mut().flatten().for_each(|lines| lines.sort());
         }
         let [ours, theirs] = both;

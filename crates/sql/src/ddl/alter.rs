@@ -140,7 +140,10 @@ impl Editor {
         let name = &command.name;
         if let Some(index) = self.key_constraint(table, name) {
             refuse(index.id == table.primary, "dropping a primary key")?;
-            return self.drop_objects(&[Object::Index(index)], command.behavior());
+            let what = format!("constraint {name} on table {}", table.name);
+            self.cascade(&what, self.foreign_keys_to(&index), command.behavior())?;
+            self.disown(&index);
+            return Ok(());
         }
         if let Err(missing) = self.check_has_constraint(table, name) {
             return self.skip(command.missing_ok, missing);

@@ -50,7 +50,7 @@ impl Editor {
         self.drop_objects(&doomed, drop.behavior())
     }
 
-    pub(super) fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
+    fn drop_objects(&mut self, doomed: &[Object], behavior: DropBehavior) -> Result<()> {
         let goes_anyway = |dependent: &Dependent| {
             let holder = match *dependent {
                 Dependent::View(view) => ObjectId::View(view),
@@ -128,7 +128,7 @@ impl Editor {
         Ok(dependents)
     }
 
-    fn foreign_keys_to(&self, index: &Index) -> Vec<Dependent> {
+    pub(super) fn foreign_keys_to(&self, index: &Index) -> Vec<Dependent> {
         let keys = self.catalog.foreign_keys().filter(|(_, key)| key.references == index.id);
         keys.map(|(table, key)| Dependent::ForeignKey(table.id, key.name.clone())).collect()
     }

@@ -19,7 +19,7 @@ UPDATE t SET email = 'a@x' WHERE id = 4;
 UPDATE t SET email = email, n = 7 WHERE id > 2 RETURNING id, n;
 UPDATE t SET id = 1 WHERE id = 2;
 UPDATE t SET id = id + 10;
-UPDATE t SET n = 1 / (id - 14);
+UPDATE t SET n = 1 / (14 - id);
 UPDATE t SET n = 1 WHERE id = 99;
 SELECT * FROM t;
 
