@@ -68,10 +68,15 @@ impl Open {
                 }
             }
             Statement::Savepoint(name) => {
-                self.savepoints.push((name.clone(), self.transaction.savepoint(), self.catalog.clone()));
+                self.savepoints.push((
+                    name.clone(),
+                    self.transaction.savepoint(),
+                    self.catalog.clone(),
+                ));
             }
             Statement::RollbackTo(name) => {
-                let (_, savepoint, catalog) = self.savepoints.iter().rfind(|s| s.0 == *name).unwrap();
+                let (_, savepoint, catalog) =
+                    self.savepoints.iter().rfind(|s| s.0 == *name).unwrap();
                 self.transaction.roll_back(savepoint);
                 self.catalog = catalog.clone();
             }
@@ -83,7 +88,8 @@ impl Open {
 
 fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
     let columns = statement.columns().unwrap_or_default();
-    let line = |row: &Row| row.iter().zip(columns).map(|(v, column)| v.to_text(&column.ty)).join("|");
+    let line =
+        |row: &Row| row.iter().zip(columns).map(|(v, column)| v.to_text(&column.ty)).join("|");
     rows.iter().map(line).collect()
 }
 

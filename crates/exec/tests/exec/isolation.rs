@@ -75,7 +75,9 @@ fn a_statement_that_the_log_accepts_would_have_done_the_same_later() {
 fn a_failed_statement_leaves_no_write_and_changes_are_net() {
     let database = Database::after(SCHEMA);
     let mut open = database.begin();
-    for sql in ["INSERT INTO parent VALUES (7)", "UPDATE parent SET n = n + 1", "UPDATE parent SET n = 0"] {
+    for sql in
+        ["INSERT INTO parent VALUES (7)", "UPDATE parent SET n = n + 1", "UPDATE parent SET n = 0"]
+    {
         open.run(sql).unwrap();
     }
     open.run("INSERT INTO child VALUES (8, 7), (9, 99)").unwrap_err();

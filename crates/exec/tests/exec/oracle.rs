@@ -22,7 +22,9 @@ fn expected(client: &mut Client, sql: &str) -> Result<Vec<String>, String> {
     })?;
     let writes = ["INSERT", "UPDATE", "DELETE"].iter().any(|verb| sql.starts_with(verb));
     let line = |message: &SimpleQueryMessage| match message {
-        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|c| row.get(c).unwrap_or("")).join("|")),
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|c| row.get(c).unwrap_or("")).join("|"))
+        }
         SimpleQueryMessage::CommandComplete(count @ 1..) if writes => Some(format!("({count})")),
         _ => None,
     };
@@ -34,7 +36,9 @@ fn agree(statements: impl IntoIterator<Item = String>) {
     let (mut client, mut database) = (postgres.connect().unwrap(), Database::default());
     let mut differences = Vec::new();
     for sql in statements {
-        let ours = database.run(&sql).map_err(|e| wording(e.code.as_str(), &e.message, e.detail.as_deref()));
+        let ours = database
+            .run(&sql)
+            .map_err(|e| wording(e.code.as_str(), &e.message, e.detail.as_deref()));
         let mut both = [ours, expected(&mut client, &sql)];
         let outermost = sql.rsplit(')').next().unwrap();
         if !outermost.contains("ORDER BY") {
