@@ -20,6 +20,8 @@ use crate::wire::Wire;
 
 /// How long a client may take to say who it is.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often the catalog may change between the binding of a simple query and its start.
+const MAX_REBINDS: u32 = 3;
 
 pub(crate) struct Connection {
     pub wire: Wire,
@@ -162,26 +164,32 @@ impl Connection {
         let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
         let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
         for source in script.iter() {
-            // Nothing has been promised about the columns yet, so they are free to change.
-            while let Err(error) = self.query_one(source, company).await {
-                if error != Prepared::outdated() {
-                    return Err(error);
-                }
-            }
+            self.query_one(source, company).await?;
         }
         self.sync().await
     }
 
     async fn query_one(&mut self, source: &Arc<Source>, company: Company) -> Result<()> {
-        let statement = &self.wire.meanwhile(self.session.bind(source)).await?;
-        if !statement.params().is_empty() {
-            return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
-        }
-        let request = Request { statement, params: &[], formats: &Formats::TEXT };
-        let outcome = match self.session.try_execute(statement, &[], company) {
-            Some(rows) => Outcome::Rows(rows),
-            None => self.run(request, company).await?,
+        let formats = &Formats::TEXT;
+        let mut rebinds = 0..MAX_REBINDS;
+        let (statement, outcome) = loop {
+            let statement = self.wire.meanwhile(self.session.bind(source)).await?;
+            if !statement.params().is_empty() {
+                return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
+            }
+            if let Some(rows) = self.session.try_execute(&statement, &[], company) {
+                break (statement, Outcome::Rows(rows));
+            }
+            match self.run(Request { statement: &statement, params: &[], formats }, company).await {
+                // The client has not been told the columns yet, so they are free to change.
+                Err(error)
+                    if error == Prepared::outdated()
+                        && statement.columns().is_some()
+                        && rebinds.next().is_some() => {}
+                outcome => break (statement, outcome?),
+            }
         };
+        let request = Request { statement: &statement, params: &[], formats };
         if let Outcome::Rows(_) = outcome {
             self.wire.output.describe_rows(statement.columns(), request.formats);
         }
