@@ -1,0 +1,143 @@
+//! What Weir promises when clients meet: serializability, one's own writes, and no needless 40001.
+
+use std::collections::BTreeSet;
+use std::thread;
+
+use weir_harness::{Cluster, wait_for};
+
+use crate::client::*;
+
+/// A cluster with three counters at zero, and a client on each worker.
+fn counters() -> (Cluster, Client, Client) {
+    let cluster = crate::cluster();
+    let [mut a, b] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
+    a.must("CREATE TABLE counters (id int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0))");
+    a.must("INSERT INTO counters VALUES (1, 0), (2, 0), (3, 0)");
+    a.must("CREATE MATERIALIZED VIEW counter WITH (key = 'id') AS SELECT id, n FROM counters");
+    a.must("CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM counters");
+    (cluster, a, b)
+}
+
+/// What `work` returns on each of `count` connections, which are spread over the workers.
+fn crowd(
+    cluster: &Cluster,
+    count: usize,
+    work: impl Fn(&mut Client) -> Vec<String> + Sync,
+) -> Vec<String> {
+    let addresses: Vec<_> = cluster.workers.iter().map(|worker| worker.sql()).collect();
+    thread::scope(|scope| {
+        let start = |&address| {
+            let work = &work;
+            scope.spawn(move || work(&mut Client::connect(address)))
+        };
+        let threads: Vec<_> = addresses.iter().cycle().take(count).map(start).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn every_increment_of_a_hot_row_takes_effect_once() {
+    let (cluster, mut a, _) = counters();
+    let increment = "UPDATE counters SET n = n + 1 WHERE id = 1 RETURNING n";
+    let replies = crowd(&cluster, 100, |client| (0..10).map(|_| client.ask(increment)).collect());
+    let expected: BTreeSet<_> = (1..=1000).map(|n| format!("({n}); UPDATE 1; ready I")).collect();
+    assert_eq!(replies.into_iter().collect::<BTreeSet<_>>(), expected);
+    assert!(cluster.metrics().unwrap().get("weir_combined_writes_total").unwrap() > 0.0);
+
+    // Statements that share a commit still fail one by one.
+    let take = "UPDATE counters SET n = n - 7 WHERE id = 1";
+    let replies = crowd(&cluster, 50, |client| (0..4).map(|_| client.ask(take)).collect());
+    let count = |reply: &str| replies.iter().filter(|got| *got == reply).count();
+    assert_eq!((count("UPDATE 1; ready I"), count("ERROR 23514; ready I")), (142, 58));
+    a.must("SET weir.consistency = strict");
+    assert_eq!(a.ask("SELECT n FROM counter WHERE id = 1"), "(6); SELECT 1; ready I");
+}
+
+#[test]
+fn a_batch_that_conflicts_is_run_again_unseen() {
+    let (cluster, ..) = counters();
+    let step = |id| run(&format!("UPDATE counters SET n = n + 1 WHERE id = {id} RETURNING n"));
+    let batch = [step(1), step(2), sync()];
+    let replies =
+        crowd(&cluster, 4, |client| (0..10).map(|_| client.exchange(&batch, 1)).collect());
+    let expected =
+        (1..=40).map(|n| format!("1; 2; ({n}); UPDATE 1; 1; 2; ({n}); UPDATE 1; ready I"));
+    assert_eq!(replies.into_iter().collect::<BTreeSet<_>>(), expected.collect());
+}
+
+#[test]
+fn write_skew_is_refused_even_through_a_view() {
+    let (_cluster, mut a, mut b) = counters();
+    for read in
+        ["SELECT n FROM total", "SELECT n FROM counter WHERE id IN (1, 2)", "TABLE counters"]
+    {
+        for (client, id) in [(&mut a, 1), (&mut b, 2)] {
+            client.must(&format!("BEGIN; {read}; UPDATE counters SET n = n + 1 WHERE id = {id}"));
+        }
+        assert_eq!(a.ask("COMMIT"), "COMMIT; ready I");
+        assert_eq!(b.ask("SELECT 1; COMMIT"), "(1); SELECT 1; ERROR 40001; ready I", "{read}");
+    }
+}
+
+#[test]
+fn a_transaction_reads_one_snapshot_and_reports_no_stale_error() {
+    let (_cluster, mut a, mut b) = counters();
+    assert_eq!(a.ask("BEGIN; SELECT n FROM counter WHERE id = 1"), "BEGIN; (0); SELECT 1; ready T");
+    b.must("UPDATE counters SET n = 5");
+    b.must("DELETE FROM counters WHERE id = 3");
+    for read in ["counter WHERE id = 1", "counter WHERE id = 3", "total", "counters WHERE id = 2"] {
+        assert_eq!(a.ask(&format!("SELECT n FROM {read}")), "(0); SELECT 1; ready T");
+    }
+    assert_eq!(a.ask("INSERT INTO counters VALUES (3, 0)"), "ERROR 40001; ready E");
+}
+
+#[test]
+fn reads_and_writes_act_on_what_came_before_them() {
+    let (_cluster, mut a, mut b) = counters();
+    b.must("SET weir.consistency = strict");
+    a.exchange(&[parse("one", "SELECT n FROM counter WHERE id = 1"), sync()], 1);
+    for n in 1..=30 {
+        let write = run("UPDATE counters SET n = n + 1 WHERE id = 1");
+        let pipeline =
+            [call("one", &[]), sync(), write, sync(), call("one", &[]), run("TABLE total"), sync()];
+        let reply = a.exchange(&pipeline, 3);
+        let rows: Vec<_> = reply.split("; ").filter(|line| line.starts_with('(')).collect();
+        assert_eq!(rows, [n - 1, n, n].map(|n| format!("({n})")));
+        assert_eq!(b.ask("SELECT n FROM total"), format!("({n}); SELECT 1; ready I"));
+
+        a.must("INSERT INTO counters VALUES (9, 0)");
+        assert_eq!(b.ask("DELETE FROM counters WHERE id = 9"), "DELETE 1; ready I");
+    }
+}
+
+#[test]
+fn a_worker_that_cannot_prove_freshness_refuses() {
+    let (cluster, mut a, mut b) = counters();
+    let read = "SELECT n FROM counter WHERE id = 1";
+    b.must("SET weir.max_staleness = '1h'");
+    b.must(read);
+    cluster.voters[0].pause().unwrap();
+    wait_for("a refusal", || {
+        anyhow::ensure!(a.ask(read) == "ERROR 57P03; ready I");
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(a.ask("UPDATE counters SET n = 1"), "ERROR 57P03; ready I");
+    assert_eq!(b.ask(read), "(0); SELECT 1; ready I");
+    cluster.voters[0].resume().unwrap();
+    cluster.wait_healthy().unwrap();
+    assert_eq!(a.ask(read), "(0); SELECT 1; ready I");
+}
+
+#[test]
+fn a_stock_driver_gets_distinct_serials_and_a_large_result() {
+    let cluster = crate::cluster();
+    let mut driver = cluster.workers[0].connect().unwrap();
+    driver.batch_execute("CREATE TABLE t (id bigserial PRIMARY KEY, body text)").unwrap();
+    let insert = "INSERT INTO t (body) SELECT repeat('x', 200) FROM generate_series(1, 2500)";
+    let replies = crowd(&cluster, 4, |client| vec![client.ask(insert)]);
+    assert_eq!(replies, ["INSERT 0 2500; ready I"; 4]);
+    let mut transaction = driver.transaction().unwrap();
+    let rows = transaction.query("SELECT id, body FROM t WHERE id > $1", &[&0i64]).unwrap();
+    assert_eq!(rows.iter().map(|row| row.get(0)).collect::<BTreeSet<i64>>().len(), 10_000);
+}

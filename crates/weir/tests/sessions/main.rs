@@ -1,0 +1,14 @@
+//! What one connection can observe of a real cluster: the protocol, transactions and their promises.
+
+mod client;
+mod guarantees;
+mod malformed;
+mod transcripts;
+
+use weir_harness::{Cluster, Options};
+
+/// The least cluster in which a client can meet another worker's writes.
+fn cluster() -> Cluster {
+    let options = Options { voters: 1, workers: 2, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    Cluster::start(options).unwrap()
+}

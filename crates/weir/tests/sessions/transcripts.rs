@@ -1,0 +1,257 @@
+//! The same messages go to Weir and to a real PostgreSQL, and the same must come back.
+
+use weir_harness::{Cluster, Postgres};
+
+use crate::client::*;
+
+struct Pair {
+    weir: Client,
+    oracle: Client,
+    differences: Vec<String>,
+    _servers: (Cluster, Postgres),
+}
+
+impl Pair {
+    /// Both servers, with a table `t` of six rows and a view `v` of it, keyed by `grp`.
+    fn start() -> Pair {
+        let servers = (crate::cluster(), Postgres::start().unwrap());
+        let (weir, oracle) =
+            (Client::connect(servers.0.workers[0].sql()), Client::connect(servers.1.sql()));
+        let mut pair = Pair { weir, oracle, differences: Vec::new(), _servers: servers };
+        pair.script(
+            "CREATE TABLE t (id bigint PRIMARY KEY, grp int, name text NOT NULL)
+             INSERT INTO t VALUES (1, 1, 'a'), (2, 1, 'c'), (3, 1, 'b'), (4, 2, 'd'), (5, 2, 'e'), (6, NULL, 'f')",
+        );
+        let definition = "AS SELECT grp, id, name FROM t ORDER BY name DESC";
+        pair.weir.must(&format!("CREATE MATERIALIZED VIEW v WITH (key = 'grp') {definition}"));
+        pair.oracle.must(&format!("CREATE VIEW v {definition}"));
+        pair
+    }
+
+    fn both(&mut self, frames: &[Frame], readies: usize) {
+        let (ours, theirs) =
+            (self.weir.exchange(frames, readies), self.oracle.exchange(frames, readies));
+        if ours != theirs {
+            let sent = frames.concat();
+            self.differences
+                .push(format!("{}\n  weir: {ours}\n  pg:   {theirs}", sent.escape_ascii()));
+        }
+    }
+
+    /// One simple query for each line.
+    fn script(&mut self, lines: &str) {
+        lines.lines().for_each(|line| self.both(&[query(line.trim())], 1));
+    }
+
+    fn finish(mut self) {
+        self.script("SELECT * FROM t ORDER BY id");
+        assert!(self.differences.is_empty(), "{}", self.differences.join("\n"));
+    }
+}
+
+#[test]
+fn errors_have_postgresqls_codes_and_change_nothing() {
+    let mut pair = Pair::start();
+    pair.script(
+        "SELEC 1
+         SELECT * FROM nowhere
+         SELECT nothing FROM t
+         SELECT $1
+         INSERT INTO t VALUES (7, 1, 'x'), ('seven', 1, 'y')
+         INSERT INTO t VALUES (7, true, 'x')
+         INSERT INTO t VALUES (7, 1, 'x'), (1, 1, 'y')
+         INSERT INTO t VALUES (7, 1, NULL)
+         UPDATE t SET grp = 6 / (id - 4)
+         INSERT INTO t VALUES (7, 1, 'x'); SELECT 1 / 0; INSERT INTO t VALUES (8, 1, 'y')
+         INSERT INTO t VALUES (7, 1, 'x'); SELEC
+         DELETE FROM t WHERE id = 99
+         ;
+         UPDATE t SET name = name || '!' WHERE id = 1 RETURNING name, id",
+    );
+    assert_eq!(pair.weir.ask("LISTEN anything"), "ERROR 0A000; ready I");
+    pair.finish();
+}
+
+#[test]
+fn reads_of_a_view_by_its_key() {
+    let mut pair = Pair::start();
+    let reads = "SELECT * FROM v WHERE grp = 1 ORDER BY name DESC
+         SELECT name, id FROM v WHERE 1 = grp ORDER BY name DESC LIMIT 1 OFFSET 1
+         SELECT name FROM v WHERE grp = 1 ORDER BY id DESC LIMIT 2
+         SELECT id + 1, upper(name) FROM v WHERE grp = 1 AND id > 1 ORDER BY name
+         SELECT id FROM v WHERE grp = 1 ORDER BY -id
+         SELECT id FROM v WHERE grp IN (2, 1, 2, NULL) ORDER BY name DESC LIMIT 4
+         SELECT id FROM v WHERE grp = ANY ('{2,3}') AND grp = 2 ORDER BY id
+         SELECT id FROM v WHERE grp = NULL
+         SELECT id FROM v WHERE grp IS NULL
+         SELECT id FROM v WHERE grp = 2.0 ORDER BY id
+         SELECT id FROM v WHERE grp = 1.5 OR grp = 10000000000
+         SELECT grp, count(*), max(name) FROM v WHERE grp IN (1, 2, 3) GROUP BY grp ORDER BY 1
+         SELECT count(*) FROM v WHERE grp = 3
+         SELECT count(*) FROM v
+         SELECT id FROM v WHERE grp = 1 LIMIT -1";
+    pair.script(reads);
+    pair.script("UPDATE t SET grp = 3 - grp WHERE id IN (1, 4)");
+    pair.script(reads);
+    pair.finish();
+}
+
+#[test]
+fn transactions_and_savepoints() {
+    let mut pair = Pair::start();
+    pair.script(
+        "COMMIT
+         SAVEPOINT a
+         BEGIN
+         BEGIN
+         SELECT id FROM v WHERE grp = 2 ORDER BY id
+         SAVEPOINT a
+         INSERT INTO t VALUES (7, 2, 'g')
+         SELECT id FROM v WHERE grp = 2 ORDER BY id
+         SAVEPOINT b
+         INSERT INTO t VALUES (8, 2, 'h'), (7, 2, 'again')
+         SELECT 1
+         ROLLBACK TO b
+         SELECT id FROM v WHERE grp = 2 ORDER BY id
+         ROLLBACK TO a
+         RELEASE b
+         ROLLBACK TO a
+         DELETE FROM t WHERE id = 4
+         COMMIT AND CHAIN
+         DELETE FROM t
+         SELECT 1 / 0
+         COMMIT
+         START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY
+         SHOW transaction_isolation
+         DELETE FROM t
+         ROLLBACK
+         INSERT INTO t VALUES (9, 9, 'i'); BEGIN; INSERT INTO t VALUES (10, 9, 'j')
+         ROLLBACK
+         INSERT INTO t VALUES (11, 9, 'k'); COMMIT; INSERT INTO t VALUES (12, 9, 'l'); SELECT 1 / 0
+         BEGIN; CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1); SELECT * FROM u; ROLLBACK
+         SELECT * FROM u
+         CREATE TABLE u (id serial PRIMARY KEY, n int); INSERT INTO u (n) VALUES (1), (2)
+         INSERT INTO u (n) VALUES (3) RETURNING id
+         SELECT * FROM u ORDER BY id",
+    );
+    pair.finish();
+}
+
+#[test]
+fn settings_and_sql_level_statements() {
+    let mut pair = Pair::start();
+    pair.script(
+        "SET application_name = 'one'
+         BEGIN; SET application_name = 'two'; SET LOCAL statement_timeout = '90s'; SHOW statement_timeout
+         ROLLBACK
+         SHOW statement_timeout
+         SET LOCAL statement_timeout = 5
+         SET statement_timeout = 'soon'
+         SET no_such_thing = 1
+         SET datestyle = 'ISO'; SHOW datestyle
+         SET app.user_id = '7'; SELECT current_setting('app.user_id')
+         RESET ALL
+         PREPARE p (int) AS SELECT id FROM v WHERE grp = $1 ORDER BY id
+         PREPARE p AS SELECT 1
+         EXECUTE p (1 + 1)
+         DEALLOCATE p
+         EXECUTE p (1)
+         DISCARD ALL",
+    );
+    pair.finish();
+}
+
+#[test]
+fn the_extended_protocol() {
+    let mut pair = Pair::start();
+    let read = parse("read", "SELECT id, name FROM v WHERE grp = $1 ORDER BY id");
+    let write = parse("write", "INSERT INTO t VALUES ($1, 3, $2)");
+    pair.both(&[read.clone(), write, describe(b'S', "read"), describe(b'S', "write"), sync()], 1);
+    pair.both(&[read, sync()], 1);
+    pair.both(
+        &[bind("", "read", &["1"], 1), describe(b'P', ""), execute("", 0), execute("", 0), sync()],
+        1,
+    );
+    pair.both(
+        &[
+            bind("p", "read", &["1"], 0),
+            execute("p", 2),
+            call("read", &["2"]),
+            execute("p", 2),
+            sync(),
+        ],
+        1,
+    );
+    pair.both(&[execute("p", 0), sync(), call("nothing", &[]), sync()], 2);
+    pair.both(
+        &[call("read", &[]), sync(), call("read", &["one"]), call("read", &["1"]), sync()],
+        2,
+    );
+    pair.both(&[run(""), sync(), run("SELECT 1; SELECT 2"), sync()], 2);
+    // The writes before a Sync stand or fall together, and reads among them see them.
+    let (seven, eight) = (call("write", &["7", "g"]), call("write", &["8", "h"]));
+    pair.both(&[seven.clone(), call("read", &["3"]), seven.clone(), eight.clone(), sync()], 1);
+    pair.both(
+        &[
+            call("read", &["3"]),
+            seven,
+            frame(b'H', &[]),
+            eight,
+            sync(),
+            call("read", &["3"]),
+            sync(),
+        ],
+        2,
+    );
+    let pipeline: Vec<Frame> =
+        (0..300).flat_map(|key| [call("read", &[&(key % 40).to_string()]), sync()]).collect();
+    pair.both(&pipeline, 300);
+    // A portal outlives a Sync inside a block.
+    pair.both(
+        &[
+            run("BEGIN"),
+            parse("", "SELECT * FROM t ORDER BY id"),
+            bind("p", "", &[], 0),
+            execute("p", 3),
+            sync(),
+        ],
+        1,
+    );
+    pair.both(
+        &[
+            execute("p", 3),
+            sync(),
+            frame(b'C', &[b"Pp\0"]),
+            execute("p", 3),
+            sync(),
+            run("END"),
+            sync(),
+        ],
+        3,
+    );
+    // Prepared statements follow the catalog for as long as their description holds.
+    pair.both(&[parse("all", "SELECT * FROM t WHERE id = 1"), sync()], 1);
+    pair.script("ALTER TABLE t ADD COLUMN extra int");
+    pair.both(&[call("write", &["9", "i"]), sync(), call("read", &["3"]), sync()], 2);
+    assert!(pair.weir.exchange(&[call("all", &[]), sync()], 1).contains("ERROR 0A000"));
+    pair.finish();
+}
+
+#[test]
+fn copy_in_and_out() {
+    let mut pair = Pair::start();
+    let (data, done) = (|text: &str| frame(b'd', &[text.as_bytes()]), frame(b'c', &[]));
+    let copy = query("COPY t FROM STDIN");
+    pair.both(&[copy.clone(), data("7\t\\N\ta\\tb\n8\t"), data("3\tx\\\\\n"), done.clone()], 1);
+    pair.both(&[copy.clone(), data("9\t1\tfine\n1\t1\tduplicate\n"), done.clone()], 1);
+    pair.both(&[copy.clone(), data("9\t1\n"), data("10\t1\tlate\n"), done.clone()], 1);
+    pair.both(&[copy, data("9\t1\tfine\n"), frame(b'f', &[b"changed my mind\0"])], 1);
+    let csv = run("COPY t (name, id) FROM STDIN (FORMAT csv, HEADER)");
+    pair.both(&[csv, sync(), data("name,id\n\"a,\"\"b\"\"\nc\",11\n\"\",12\n"), done, sync()], 1);
+    pair.script(
+        "COPY (SELECT * FROM t ORDER BY id) TO STDOUT
+         COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT csv, HEADER)
+         COPY (SELECT * FROM v WHERE grp = 2 ORDER BY id) TO STDOUT (FORMAT binary)",
+    );
+    pair.finish();
+}
