@@ -4,7 +4,7 @@
 //! other processes alike, and the kernel releases the claim however its holder ends. The ports lie
 //! below the ephemeral range, so an outgoing connection cannot land on one either.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 
 use anyhow::{Context, Result};
 
@@ -32,7 +32,8 @@ impl Ports {
         let claim = |offset| {
             let address = (Ipv4Addr::LOCALHOST, first + offset);
             let claim = UdpSocket::bind(address).ok()?;
-            TcpListener::bind(address).ok().map(|_| claim)
+            // A trial listener would live on in any child that another thread is forking just then.
+            TcpStream::connect(address).is_err().then_some(claim)
         };
         Some(Ports { first, claims: (0..count).map(claim).collect::<Option<_>>()? })
     }
