@@ -1,6 +1,10 @@
 //! The graph against recomputation: in named cases, and in seeded random runs.
 
+mod cache;
+mod cases;
+mod flows;
 mod generate;
 mod oracle;
 mod random;
+mod site;
 mod store;

@@ -110,9 +110,14 @@ impl Store {
 
     /// Makes what has been written the next position, and moves `graph` there.
     pub fn commit(&mut self, graph: &mut Graph) {
-        self.history.push(self.next.clone());
-        let changes = std::mem::take(&mut self.changes);
+        let changes = self.commit_unseen();
         graph.advance(self.position(), self.next.time, &changes, &self.catalog);
+    }
+
+    /// Makes what has been written the next position, and gives its changes.
+    pub fn commit_unseen(&mut self) -> Vec<Change> {
+        self.history.push(self.next.clone());
+        std::mem::take(&mut self.changes)
     }
 
     pub fn answer(&self, upquery: &Upquery) -> Found {
