@@ -2,6 +2,7 @@
 
 mod cache;
 mod cases;
+mod costs;
 mod flows;
 mod generate;
 mod oracle;

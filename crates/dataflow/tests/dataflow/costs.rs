@@ -1,0 +1,94 @@
+//! What a held key costs. The times are measured only on request:
+//! `cargo test --release -p weir-dataflow costs -- --include-ignored --nocapture`.
+
+use std::time::Instant;
+
+use weir_dataflow::OutputId;
+use weir_plan::Target;
+use weir_types::{Change, PackedRow, Position};
+
+use crate::site::{STORY_VOTES, Site, key, row};
+
+const VIEWS: [(&str, &str, &str); 3] = [
+    ("count", "story_id", "SELECT story_id, count(*) FROM votes GROUP BY story_id"),
+    ("row", "id", "SELECT * FROM stories"),
+    ("row with count", "id", STORY_VOTES),
+];
+
+/// Fills keys from a made-up store in which every story exists and has one vote.
+fn fill(site: &mut Site, view: OutputId, keys: i64) {
+    let stories = site.store.catalog.table_named("stories").unwrap().primary;
+    for id in 0..keys {
+        site.graph.pin(view, &key(&[id]));
+        for upquery in site.graph.take_upqueries() {
+            assert_eq!(upquery.lookup.target, Target::Key(key(&[id])));
+            let mut collector = upquery.lookup.selection.collector();
+            collector.push(&row(&if upquery.lookup.index == stories { [id, 7, 0] } else { [0, id, 0] }));
+            site.graph.reply(upquery.id, collector.finish());
+        }
+        assert_eq!(site.graph.take_completed().len(), 1);
+        site.graph.unpin(view, &key(&[id]));
+    }
+}
+
+#[test]
+fn the_bytes_reported_are_close_to_the_bytes_allocated_and_are_given_back() {
+    // What a typical allocator adds to each block.
+    const OVERHEAD: i64 = 16;
+    for (name, key, query) in VIEWS {
+        // Hash tables are nearly full at the first size, and have just doubled at the second.
+        for keys in [7000, 7500] {
+            let mut site = Site::new();
+            let view = site.view(key, query);
+            let filled = allocation_counter::measure(|| fill(&mut site, view, keys));
+            let allocated = filled.bytes_current + OVERHEAD * filled.count_current;
+            let reported = site.graph.stats().bytes as i64;
+            println!("{name}: {} bytes a key allocated, {} reported", allocated / keys, reported / keys);
+            assert!(allocated < reported * 5 / 4 && reported < allocated * 7 / 4);
+
+            let evicted = allocation_counter::measure(|| site.graph.evict_to(0));
+            assert!(filled.bytes_current + evicted.bytes_current < 4096);
+        }
+    }
+}
+
+#[test]
+fn a_hit_allocates_nothing() {
+    let mut site = Site::new();
+    let view = site.view("id", STORY_VOTES);
+    fill(&mut site, view, 10);
+    let key = key(&[3]);
+    let hit = allocation_counter::measure(|| assert!(site.graph.read(view, &key).is_some()));
+    assert_eq!(hit.count_total, 0);
+}
+
+#[test]
+#[ignore = "measures, and asserts nothing about speed"]
+fn times() {
+    const KEYS: i64 = 100_000;
+    let (name, key_columns, query) = VIEWS[2];
+    let mut site = Site::new();
+    let view = site.view(key_columns, query);
+    let timed = |what: &str, work: &mut dyn FnMut()| {
+        let start = Instant::now();
+        work();
+        println!("{name}: {what}: {:?}", start.elapsed() / KEYS as u32);
+    };
+    let scattered = |n: i64| n * 7919 % KEYS;
+
+    timed("a fill", &mut || fill(&mut site, view, KEYS));
+    let keys: Vec<_> = (0..KEYS).map(|n| key(&[scattered(n)])).collect();
+    timed("a hit", &mut || assert!(keys.iter().all(|key| site.graph.read(view, key).is_some())));
+    let table = site.store.catalog.table_named("votes").unwrap().id;
+    for (what, first) in [("a vote on a held story", 0), ("a vote on a hole", KEYS)] {
+        let vote = |n| Some(PackedRow::pack(&row(&[1, first + scattered(n)])));
+        let votes: Vec<_> = (0..KEYS).map(|n| Change { table, before: None, after: vote(n) }).collect();
+        timed(what, &mut || {
+            for entry in votes.chunks(100) {
+                let next = Position::next(site.graph.position());
+                site.graph.advance(next, 0, entry, &site.store.catalog);
+            }
+        });
+    }
+    timed("an eviction", &mut || site.graph.evict_to(0));
+}
