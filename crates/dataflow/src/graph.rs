@@ -179,10 +179,17 @@ impl Graph {
     /// Answers an upquery with what was true at exactly its position, however long ago that was.
     /// A second answer, or one for a key that has since been evicted, is ignored.
     pub fn reply(&mut self, id: UpqueryId, found: Found) {
-        let Some((leaf, key)) = self.asker(id) else { return };
-        let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, found, network);
-        let update = self.network.with(leaf, fill);
-        self.network.send(leaf, &key, update, &mut self.outputs);
+        self.reply_all([(id, found)]);
+    }
+
+    /// Answers several upqueries in one round, so that a key waiting for many changes only once.
+    pub fn reply_all(&mut self, replies: impl IntoIterator<Item = (UpqueryId, Found)>) {
+        for (id, found) in replies {
+            let Some((leaf, key)) = self.asker(id) else { continue };
+            let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, found, network);
+            let update = self.network.with(leaf, fill);
+            self.network.send(leaf, &key, update, &mut self.outputs);
+        }
         self.network.settle(&mut self.outputs);
     }
 

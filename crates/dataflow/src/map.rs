@@ -4,10 +4,10 @@
 //! case needs no allocation. A value can be changed only through [`Map::update`], which weighs it
 //! before and after: the byte count of a tree of maps is right by construction, and costs O(1) to read.
 
-use std::collections::hash_map::Entry;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
-use weir_types::{Error, HashMap, Key, Row};
+use hashbrown::HashTable;
+use weir_types::{Error, FixedState, Key, Row};
 
 /// Something that can say at once how much memory it owns.
 pub(crate) trait Weigh {
@@ -35,11 +35,17 @@ pub(crate) enum Map<K, V> {
     Many(Box<Table<K, V>>),
 }
 
+/// Entries are large, so they lie side by side and the half-empty hash table has only their places.
 #[derive(Debug)]
 pub(crate) struct Table<K, V> {
-    entries: HashMap<K, V>,
+    entries: Vec<(K, V)>,
+    places: HashTable<u32>,
     /// The weight of the keys and values.
     contents: usize,
+}
+
+fn hash(key: &impl Hash) -> u64 {
+    FixedState::default().hash_one(key)
 }
 
 impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
@@ -47,7 +53,7 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
         match self {
             Map::Empty => None,
             Map::One(only, value) => (only == key).then_some(value),
-            Map::Many(table) => table.entries.get(key),
+            Map::Many(table) => Some(&table.entries[table.find(key)?].1),
         }
     }
 
@@ -56,7 +62,7 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
         match self {
             Map::Empty => None,
             Map::One(only, value) => (only == key).then_some(value),
-            Map::Many(table) => table.entries.get_mut(key),
+            Map::Many(table) => table.find(key).map(|at| &mut table.entries[at].1),
         }
     }
 
@@ -74,7 +80,7 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
             Map::One(key, value) => (Some((key, value)), None),
             Map::Many(table) => (None, Some(&table.entries)),
         };
-        one.into_iter().chain(many.into_iter().flatten())
+        one.into_iter().chain(many.into_iter().flatten().map(|(key, value)| (key, value)))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> {
@@ -88,19 +94,19 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
             Map::One(key, value) => (Some((&*key, value)), None),
             Map::Many(table) => (None, Some(&mut table.entries)),
         };
-        one.into_iter().chain(many.into_iter().flatten())
+        one.into_iter().chain(many.into_iter().flatten().map(|(key, value)| (&*key, value)))
     }
 
     /// Changes the value of `key`, which starts as the default if it is absent.
     pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> T {
         let result = match self {
             Map::One(only, value) if only == key => change(value),
-            Map::Many(table) => table.update(key, change),
+            Map::Many(table) if let Some(at) = table.find(key) => table.update(at, change),
             _ => {
                 let mut value = V::default();
                 let result = change(&mut value);
                 if !value.is_vacant() {
-                    self.add_to_small(key.clone(), value);
+                    self.insert(key.clone(), value);
                 }
                 return result;
             }
@@ -108,7 +114,7 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
         match self {
             Map::One(_, value) if value.is_vacant() => *self = Map::Empty,
             Map::Many(table) if table.entries.len() == 1 => {
-                let (key, value) = table.entries.drain().next().expect("one entry");
+                let (key, value) = table.entries.pop().expect("one entry");
                 *self = Map::One(key, value);
             }
             _ => {}
@@ -116,37 +122,67 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
         result
     }
 
-    fn add_to_small(&mut self, key: K, value: V) {
-        *self = match std::mem::take(self) {
+    fn insert(&mut self, key: K, value: V) {
+        let mut table = match std::mem::take(self) {
+            Map::Empty => return *self = Map::One(key, value),
             Map::One(first_key, first) => {
-                let entries = HashMap::from_iter([(first_key, first), (key, value)]);
-                let contents = entries.iter().map(|(k, v)| k.weight() + v.weight()).sum();
-                Map::Many(Box::new(Table { entries, contents }))
+                let entries = Vec::new();
+                let mut table = Box::new(Table { entries, places: HashTable::new(), contents: 0 });
+                table.insert(first_key, first);
+                table
             }
-            _ => Map::One(key, value),
+            Map::Many(table) => table,
         };
+        table.insert(key, value);
+        *self = Map::Many(table);
     }
 }
 
 impl<K: Eq + Hash + Clone + Weigh, V: Slot> Table<K, V> {
-    fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> T {
-        let mut entry = match self.entries.entry(key.clone()) {
-            Entry::Occupied(entry) => {
-                self.contents -= entry.key().weight() + entry.get().weight();
-                entry
-            }
-            Entry::Vacant(entry) => entry.insert_entry(V::default()),
-        };
-        let result = change(entry.get_mut());
-        if entry.get().is_vacant() {
-            entry.remove();
-            if self.entries.len() * 4 <= self.entries.capacity() {
-                self.entries.shrink_to(self.entries.len() * 3 / 2);
-            }
-        } else {
-            self.contents += entry.key().weight() + entry.get().weight();
+    fn find(&self, key: &K) -> Option<usize> {
+        let place = self.places.find(hash(key), |&at| self.entries[at as usize].0 == *key)?;
+        Some(*place as usize)
+    }
+
+    fn update<T>(&mut self, at: usize, change: impl FnOnce(&mut V) -> T) -> T {
+        let value = &mut self.entries[at].1;
+        self.contents -= value.weight();
+        let result = change(value);
+        self.contents += value.weight();
+        if value.is_vacant() {
+            self.remove(at);
         }
         result
+    }
+
+    fn insert(&mut self, key: K, value: V) {
+        let len = self.entries.len();
+        if len == self.entries.capacity() {
+            self.entries.reserve_exact(len / 8 + 2);
+        }
+        self.contents += key.weight() + value.weight();
+        let place = len.try_into().expect("fewer than 2^32 entries");
+        self.places.insert_unique(hash(&key), place, |&at| hash(&self.entries[at as usize].0));
+        self.entries.push((key, value));
+    }
+
+    fn remove(&mut self, at: usize) {
+        let (key, value) = self.entries.swap_remove(at);
+        self.contents -= key.weight() + value.weight();
+        let place = self.places.find_entry(hash(&key), |&place| place as usize == at);
+        place.expect("an entry has a place").remove();
+
+        let len = self.entries.len();
+        if let Some((moved, _)) = self.entries.get(at) {
+            let place = self.places.find_mut(hash(moved), |&place| place as usize == len);
+            *place.expect("an entry has a place") = at as u32;
+        }
+        if len + len / 4 + 4 < self.entries.capacity() {
+            self.entries.shrink_to(len + len / 8);
+        }
+        if len * 4 < self.places.capacity() {
+            self.places.shrink_to(len * 2, |&at| hash(&self.entries[at as usize].0));
+        }
     }
 }
 
@@ -155,11 +191,10 @@ impl<K: Weigh, V: Weigh> Weigh for Map<K, V> {
         match self {
             Map::Empty => 0,
             Map::One(key, value) => key.weight() + value.weight(),
-            // Tables are taken to be half full. Charging for their true capacity would make a table
-            // that has just doubled evict most of its keys before it gave any memory back.
             Map::Many(table) => {
-                let slots = 2 * table.entries.len() * (size_of::<(K, V)>() + 1);
-                size_of::<Table<K, V>>() + 2 * BLOCK_OVERHEAD + slots + table.contents
+                let entries = table.entries.capacity() * size_of::<(K, V)>();
+                let blocks = size_of::<Table<K, V>>() + entries + table.places.allocation_size();
+                blocks + 3 * BLOCK_OVERHEAD + table.contents
             }
         }
     }

@@ -144,7 +144,9 @@ pub struct Join {
     pub not_null: Vec<usize>,
     /// What else must be true of `left ++ right` for two rows to match.
     pub residual: Option<Expr>,
-    /// How many NULLs pad an unmatched row of a left join.
+    /// How many columns a left row has.
+    pub left_width: usize,
+    /// How many a right row has.
     pub right_width: usize,
 }
 

@@ -113,7 +113,7 @@ impl Replies {
     pub fn deliver(self, graph: &mut Graph) -> Result<(), Error> {
         match self.found {
             Ok(found) => {
-                self.ids.into_iter().zip(found).for_each(|(id, found)| graph.reply(id, found));
+                graph.reply_all(self.ids.into_iter().zip(found));
                 Ok(())
             }
             Err(error) => {

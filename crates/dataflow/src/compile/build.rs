@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{
-    Cut, Join, Leaf, Narrow, Operator, Plan, Reduce, Selection, Shortcut, Top, Window,
+    Catalog, Cut, Join, JoinKind, Leaf, LeafKey, Narrow, Operator, Plan, Reduce, Selection,
+    Shortcut, Top, Window,
 };
 use weir_types::{Row, Value};
 
@@ -112,7 +113,12 @@ pub(super) fn aggregate(
 }
 
 /// Top-k within each key. `partition` need not name columns that all rows of a key share.
-pub(super) fn top_k(mut input: Arc<Operator>, partition: Vec<usize>, cut: Cut) -> Arc<Operator> {
+pub(super) fn top_k(
+    mut input: Arc<Operator>,
+    partition: Vec<usize>,
+    cut: Cut,
+    catalog: &Catalog,
+) -> Arc<Operator> {
     let mut is_limited = cut.limit.is_none();
     if let Some(limit) = cut.limit
         && partition.is_empty()
@@ -120,7 +126,7 @@ pub(super) fn top_k(mut input: Arc<Operator>, partition: Vec<usize>, cut: Cut) -
         let needed = limit.saturating_add(cut.offset);
         if let Some((leaf, _)) = unreduced(&input).filter(|_| !cut.with_ties) {
             (input, is_limited) = (first(leaf, cut.order.clone(), needed), true);
-        } else {
+        } else if limit_partners(&mut input, cut.order.clone(), needed, catalog).is_none() {
             input = shortcuts(input, &cut.order, needed);
         }
     }
@@ -133,6 +139,51 @@ pub(super) fn top_k(mut input: Arc<Operator>, partition: Vec<usize>, cut: Cut) -
 fn first(leaf: &Leaf, order: Vec<SortKey>, limit: usize) -> Arc<Operator> {
     let reduce = Reduce::First { order, limit };
     reselect(leaf, Selection { reduce, ..Selection::clone(&leaf.selection) })
+}
+
+/// If rows are ordered by a join's right side, none past a partner's first `needed` can be among the
+/// first `needed` of all. A timeline then holds a few stories of each account followed, and not all.
+fn limit_partners(
+    operator: &mut Arc<Operator>,
+    mut order: Vec<SortKey>,
+    needed: usize,
+    catalog: &Catalog,
+) -> Option<()> {
+    match Arc::make_mut(operator) {
+        Operator::Map { input, filter: None, project } => {
+            order_below(&mut order, project)?;
+            limit_partners(input, order, needed, catalog)
+        }
+        Operator::Join(join) if order.iter().all(|key| key.column < join.left_width) => {
+            // Only a left join is sure to keep every row that is given to it.
+            (join.kind == JoinKind::Left).then_some(())?;
+            limit_partners(&mut join.left, order, needed, catalog)
+        }
+        Operator::Join(Join { right, residual: None, left_width, .. }) => {
+            for key in &mut order {
+                key.column = key.column.checked_sub(*left_width)?;
+            }
+            let (leaf, columns) = unreduced(right)?;
+            let LeafKey::Columns(key) = &leaf.by else { return None };
+            // With ties, the leaf and the top-k would each break them by a row of their own.
+            let sorted = order.iter().filter_map(|key| columns[key.column].as_column());
+            let known: Vec<_> = sorted.chain(key.iter().copied()).collect();
+            let primary = &catalog.primary_key(catalog.table(leaf.table)?).columns;
+            let identifies = |columns: &[usize]| primary.iter().all(|c| columns.contains(c));
+            *right =
+                (identifies(&known) && !identifies(key)).then(|| first(leaf, order, needed))?;
+            Some(())
+        }
+        _ => None,
+    }
+}
+
+/// Restates `order` for the input of a projection, if it sorts by nothing that is computed.
+fn order_below(order: &mut [SortKey], project: &[Expr]) -> Option<()> {
+    for key in order {
+        key.column = project.get(key.column)?.as_column()?;
+    }
+    Some(())
 }
 
 /// `rows`, tried first on a short prefix of the leaf that orders them and then on a long one. "The
@@ -167,9 +218,7 @@ fn shorten(
     }
     match Arc::make_mut(operator) {
         Operator::Map { input, project, .. } => {
-            for key in &mut *order {
-                key.column = project.get(key.column)?.as_column()?;
-            }
+            order_below(order, project)?;
             shorten(input, order, length)
         }
         Operator::Join(Join { left: input, .. })

@@ -156,7 +156,8 @@ impl<'a> Chain<'a> {
     fn partner(&self, known: &[usize], input: &Input, by: &By) -> Partner {
         let keyed = self.key_pairs(input, by);
         let parts = keyed.iter().map(|&(position, column)| (column, KeyPart::Key(position)));
-        let mut partner = Partner { parts: parts.collect(), not_null: Vec::new() };
+        let mut partner =
+            Partner { left_width: known.len(), parts: parts.collect(), not_null: Vec::new() };
         for key in self.equalities_between(known, input) {
             let (left, right) = (place(known, key.left), key.right - input.columns.start);
             // Two columns that both equal a column of the key are equal already.

@@ -136,7 +136,12 @@ impl<'a> Tracer<'a> {
                     by.through(|column| source(plan, column))?,
                 )?;
                 let partition = top.partition.iter().filter(|column| !by.key().contains(column));
-                Some(build::top_k(input, partition.copied().collect(), build::cut(top)))
+                Some(build::top_k(
+                    input,
+                    partition.copied().collect(),
+                    build::cut(top),
+                    self.catalog,
+                ))
             }
             Plan::Join { kind: JoinKind::Inner, .. } => chain::trace(self, plan, by),
             Plan::Join { kind, left, right, on, residual } => {
@@ -146,6 +151,7 @@ impl<'a> Tracer<'a> {
                     None => KeyPart::Column(column),
                 };
                 let lookup = Partner {
+                    left_width: left.width(),
                     parts: on.iter().map(|key| (key.right, part(key.left))).collect(),
                     not_null: on.iter().filter(|key| !key.null_safe).map(|key| key.left).collect(),
                 };
@@ -184,6 +190,7 @@ impl<'a> Tracer<'a> {
             partner: parts,
             not_null: partner.not_null,
             residual,
+            left_width: partner.left_width,
             right_width: right.width(),
         })))
     }
@@ -220,8 +227,9 @@ impl<'a> Tracer<'a> {
 }
 
 /// How a join finds the right rows for a left one.
-#[derive(Default)]
 pub(super) struct Partner {
+    /// How many columns the left side has.
+    pub left_width: usize,
     /// Columns of the right side, and what each must equal.
     pub parts: Vec<(usize, KeyPart)>,
     /// Columns of the left side that must not be NULL.

@@ -43,14 +43,16 @@ impl Cutter<'_, '_> {
                 .or_else(|| self.exchange_by_new_index(plan))
                 .unwrap_or_else(|| build::aggregate(self.all(input), group, aggregates)),
             Plan::TopK { input, top } => {
-                let cut = build::cut(top);
+                let (cut, catalog) = (build::cut(top), self.tracer.catalog);
                 let limit = cut.limit.map(|limit| limit.saturating_add(cut.offset));
                 let first = Cut { offset: 0, limit, numbering: None, ..cut.clone() };
                 let candidates = match self.partitioned(input, true) {
-                    Some(rows) => self.exchange(build::top_k(rows, top.partition.clone(), first)),
+                    Some(rows) => {
+                        self.exchange(build::top_k(rows, top.partition.clone(), first, catalog))
+                    }
                     None => self.all(input),
                 };
-                build::top_k(candidates, top.partition.clone(), cut)
+                build::top_k(candidates, top.partition.clone(), cut, catalog)
             }
             Plan::Join { kind, left, right, on, residual } => {
                 self.exchange_by_new_index(plan).unwrap_or_else(|| {
@@ -66,6 +68,7 @@ impl Cutter<'_, '_> {
                             .map(|key| key.left)
                             .collect(),
                         residual: residual.clone(),
+                        left_width: left.width(),
                         right_width: right.width(),
                     }))
                 })

@@ -23,7 +23,11 @@ fn fill(site: &mut Site, view: OutputId, keys: i64) {
         for upquery in site.graph.take_upqueries() {
             assert_eq!(upquery.lookup.target, Target::Key(key(&[id])));
             let mut collector = upquery.lookup.selection.collector();
-            collector.push(&row(&if upquery.lookup.index == stories { [id, 7, 0] } else { [0, id, 0] }));
+            collector.push(&row(&if upquery.lookup.index == stories {
+                [id, 7, 0]
+            } else {
+                [0, id, 0]
+            }));
             site.graph.reply(upquery.id, collector.finish());
         }
         assert_eq!(site.graph.take_completed().len(), 1);
@@ -43,8 +47,12 @@ fn the_bytes_reported_are_close_to_the_bytes_allocated_and_are_given_back() {
             let filled = allocation_counter::measure(|| fill(&mut site, view, keys));
             let allocated = filled.bytes_current + OVERHEAD * filled.count_current;
             let reported = site.graph.stats().bytes as i64;
-            println!("{name}: {} bytes a key allocated, {} reported", allocated / keys, reported / keys);
-            assert!(allocated < reported * 5 / 4 && reported < allocated * 7 / 4);
+            println!(
+                "{name}: {} bytes a key allocated, {} reported",
+                allocated / keys,
+                reported / keys
+            );
+            assert!(allocated < reported * 11 / 10 && reported < allocated * 3 / 2);
 
             let evicted = allocation_counter::measure(|| site.graph.evict_to(0));
             assert!(filled.bytes_current + evicted.bytes_current < 4096);
@@ -82,7 +90,8 @@ fn times() {
     let table = site.store.catalog.table_named("votes").unwrap().id;
     for (what, first) in [("a vote on a held story", 0), ("a vote on a hole", KEYS)] {
         let vote = |n| Some(PackedRow::pack(&row(&[1, first + scattered(n)])));
-        let votes: Vec<_> = (0..KEYS).map(|n| Change { table, before: None, after: vote(n) }).collect();
+        let votes: Vec<_> =
+            (0..KEYS).map(|n| Change { table, before: None, after: vote(n) }).collect();
         timed(what, &mut || {
             for entry in votes.chunks(100) {
                 let next = Position::next(site.graph.position());

@@ -149,7 +149,7 @@ impl Generator {
     fn operator(&mut self, depth: usize) -> Plan {
         let input = self.plan(depth - 1);
         let width = input.width();
-        match self.below(17) {
+        match self.below(19) {
             0 | 1 => input.filter(self.test(width)),
             2 | 3 => {
                 let width = 1 + self.below(WIDTH);
@@ -169,7 +169,17 @@ impl Generator {
                 let other = if other.width() == width { other } else { self.resize(other, width) };
                 Plan::Union(vec![input, other])
             }
-            15 => {
+            15 | 16 => {
+                // The first rows of a join, ordered by one side alone.
+                let joined = self.join(input, 1);
+                let start = if joined.width() > width && self.one_in(2) { width } else { 0 };
+                let mut order = self.order(2);
+                order.iter_mut().for_each(|key| key.column = (key.column + start) % joined.width());
+                let partition = if self.one_in(3) { Vec::new() } else { vec![0] };
+                let top = Top { partition, order, ..self.top(joined.width()) };
+                joined.top_k(top)
+            }
+            17 => {
                 let start = self.column(width);
                 let args = vec![start.clone(), start.plus(Expr::literal(1)), Expr::literal(1)];
                 let function =

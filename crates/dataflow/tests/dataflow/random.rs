@@ -229,17 +229,19 @@ impl Run<'_> {
     }
 
     fn reply(&mut self) {
+        let mut replies = Vec::new();
         for _ in 0..self.generator.below(self.in_flight.len() + 1) {
             let upquery = self.in_flight.swap_remove(self.generator.below(self.in_flight.len()));
-            if self.generator.one_in(8) {
-                self.graph.retry(upquery.id);
-            } else {
-                self.graph.reply(upquery.id, self.store.answer(&upquery));
+            match self.generator.below(8) {
+                0 => self.graph.retry(upquery.id),
+                1..4 => self.graph.reply(upquery.id, self.store.answer(&upquery)),
+                _ => replies.push((upquery.id, self.store.answer(&upquery))),
             }
             if self.generator.one_in(8) {
                 self.in_flight.push(upquery);
             }
         }
+        self.graph.reply_all(replies);
     }
 
     /// Serves the reads that were waiting for a fill, and gives up on a few of the others.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_dataflow::{Compiled, Graph, Upquery, compile};
-use weir_plan::{Catalog, Column, Edit, Found, Index, Plan, Table, Target};
+use weir_plan::{Catalog, Collector, Column, Edit, Found, Index, Plan, Table, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, Result, Row, TableId, Type};
 
 pub const SHARDS: u16 = 3;
@@ -123,8 +123,10 @@ impl Store {
     pub fn answer(&self, upquery: &Upquery) -> Found {
         let index = self.catalog.index(upquery.lookup.index).expect("an index that exists");
         let table = self.catalog.table(index.table).unwrap();
-        let mut collector = upquery.lookup.selection.collector();
-        for row in self.at(upquery.at).rows(table.id) {
+        // Two pages, as a real store might send.
+        let selection = &upquery.lookup.selection;
+        let mut pages = [selection.collector(), selection.collector()];
+        for (number, row) in self.at(upquery.at).rows(table.id).enumerate() {
             let missing = table.columns[row.len()..].iter().map(|column| column.missing.clone());
             let row: Row = row.iter().cloned().chain(missing).collect();
             let key = row.key(&index.columns);
@@ -136,10 +138,12 @@ impl Store {
                 Target::Shard(shard) => key.shard(SHARDS) == *shard,
             };
             if is_target {
-                collector.push(&row);
+                pages[number % 2].push(&row);
             }
         }
-        collector.finish()
+        let [mut found, more] = pages.map(Collector::finish);
+        selection.merge(&mut found, more);
+        found
     }
 
     /// Answers upqueries until there are none, and gives them, round by round.
