@@ -138,6 +138,11 @@ impl Function {
         BY_NAME.get(name).into_iter().flatten().map(Self)
     }
 
+    #[cfg(test)]
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        BY_NAME.values().flatten().map(Self)
+    }
+
     /// Its name, or an operator's symbol.
     pub fn name(self) -> &'static str {
         self.signature().name

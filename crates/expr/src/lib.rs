@@ -9,6 +9,8 @@ mod accumulator;
 mod aggregate;
 mod builtins;
 mod cast;
+#[cfg(test)]
+mod conformance;
 mod display;
 mod eval;
 mod expr;

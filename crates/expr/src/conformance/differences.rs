@@ -1,0 +1,1 @@
+pub fn is_known(_sql: &str, _ours: &str, _theirs: &str) -> bool { false }
