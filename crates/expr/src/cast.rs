@@ -129,7 +129,7 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         _ if method == Method::Print => value.to_text(from).into(),
         (Value::Text(_), ..) if to.is_string() => value,
         (Value::Text(text), ..) => Value::parse_text(&to.base(), text)?,
-        (Value::Bool(bool), ..) if to.is_string() => bool.to_string().into(),
+        (Value::Bool(bool), _, Text | Varchar(_) | Bpchar(_)) => bool.to_string().into(),
         _ if to.is_string() || *to == Json => {
             let text = value.to_text(from);
             check_size(text.len()).map(|()| text.into())?

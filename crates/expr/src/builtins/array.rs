@@ -23,7 +23,7 @@ pub(super) static TABLE: &[Builtin] = &[
     lenient("array_prepend(T, T[]) -> T[]", prepend),
     lenient("array_remove(T[], T) -> T[]", |a| rewrite(a, |_| None)),
     lenient("array_replace(T[], T, T) -> T[]", |a| rewrite(a, |a| Some(a.values[2].clone()))),
-    lenient("array_position(T[], T, int4?) -> int4", |a| ok(positions(a).find(|&at| Some(at) >= a.maybe_int(2)))),
+    lenient("array_position(T[], T, int4?) -> int4", position),
     lenient("array_positions(T[], T) -> int4[]", |a| unless_null(a, || collect(positions(a).map(Value::Int)))),
     strict("@>(T[], T[]) -> bool", |a| ok(a.array(1).iter().all(member_of(a.array(0))))),
     strict("<@(T[], T[]) -> bool", |a| ok(a.array(0).iter().all(member_of(a.array(1))))),
@@ -88,6 +88,16 @@ fn positions(a: Args) -> impl Iterator<Item = i64> {
         .zip(1..)
         .filter(move |(element, _)| element.sql_cmp(&a.values[1]).is_eq())
         .map(|(_, at)| at)
+}
+
+fn position(a: Args) -> Result<Value> {
+    if a.values.get(2).is_some_and(Value::is_null) && elements(a, 0).next().is_some() {
+        return Err(Error::new(
+            SqlState::NULL_VALUE_NOT_ALLOWED,
+            "initial position must not be null",
+        ));
+    }
+    ok(positions(a).find(|&at| Some(at) >= a.maybe_int(2)))
 }
 
 /// A test for being in an array, which NULL never passes.

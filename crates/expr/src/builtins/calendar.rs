@@ -1,32 +1,27 @@
 //! Taking dates and intervals apart by their fields: `extract`, `date_trunc` and `age`.
 
 use weir_types::datetime::{self, Civil, DAY, FIRST_DATE, HOUR, MINUTE, Unit, is_finite, split};
-use weir_types::{Error, Interval, Numeric, Result, SqlState, Value};
+use weir_types::{Error, Interval, Numeric, Result, Value};
 
 use super::invalid;
 
-const OTHER_FIELDS: [&str; 9] = [
-    "epoch",
-    "dow",
-    "isodow",
-    "doy",
-    "isoyear",
-    "julian",
-    "timezone",
-    "timezone_hour",
-    "timezone_minute",
-];
+const OTHER_FIELDS: [&str; 6] = ["epoch", "dow", "isodow", "doy", "isoyear", "julian"];
 
 /// The error for a field that a type lacks, or that no type has.
 fn no_field(name: &str, ty: &str) -> Error {
-    if Unit::named(name).is_some() || OTHER_FIELDS.contains(&name) {
-        Error::new(
-            SqlState::FEATURE_NOT_SUPPORTED,
-            format!("unit \"{name}\" not supported for type {ty}"),
-        )
-    } else {
-        invalid(format!("unit \"{name}\" not recognized for type {ty}"))
+    if OTHER_FIELDS.contains(&name) { unsupported(name, ty) } else { no_unit(name, ty) }
+}
+
+/// The same, where only units of time make sense.
+fn no_unit(name: &str, ty: &str) -> Error {
+    if Unit::named(name).is_some() || name.starts_with("timezone") {
+        return unsupported(name, ty);
     }
+    invalid(format!("unit \"{name}\" not recognized for type {ty}"))
+}
+
+fn unsupported(name: &str, ty: &str) -> Error {
+    Error::unsupported(format_args!("unit \"{name}\" of type {ty}"))
 }
 
 /// A field of a date, time, timestamp or interval. The infinities have only the fields that grow.
@@ -122,10 +117,10 @@ fn of_interval(name: &str, interval: Interval) -> Option<Numeric> {
 /// The start of the unit of time that a timestamp is in.
 pub(super) fn truncate(name: &str, micros: i64) -> Result<i64> {
     let name = &name.to_ascii_lowercase();
-    let unit = Unit::named(name).ok_or_else(|| no_field(name, "timestamp"))?;
     if !is_finite(micros) {
         return Ok(micros);
     }
+    let unit = Unit::named(name).ok_or_else(|| no_unit(name, "timestamp"))?;
     let (civil, time) = split(micros);
     let new_year = |year| Civil { year, month: 1, day: 1 }.days();
     let days = match unit {
@@ -147,7 +142,7 @@ pub(super) fn truncate_interval(name: &str, interval: Interval) -> Result<Interv
         Some(Unit::Micros(size)) => Interval { micros: interval.micros / size * size, ..interval },
         Some(Unit::Days(1)) => Interval { micros: 0, ..interval },
         Some(Unit::Months(size)) => Interval::new(i64::from(interval.months) / size * size, 0, 0)?,
-        _ => return Err(no_field(name, "interval")),
+        _ => return Err(no_unit(name, "interval")),
     })
 }
 

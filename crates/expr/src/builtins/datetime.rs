@@ -22,6 +22,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("-(date, interval) -> timestamp", |a| moment(a.interval(1).negated()?.after(midnight(a.date(0))?))),
     strict("+(date, time) -> timestamp", |a| moment(Interval::new(0, 0, a.int(1))?.after(midnight(a.date(0))?))),
     strict("+(time, interval) -> time", |a| ok((a.int(0) + a.interval(1).micros % DAY).rem_euclid(DAY))),
+    strict("+(interval, time) -> time", |a| ok((a.int(1) + a.interval(0).micros % DAY).rem_euclid(DAY))),
     strict("-(time, interval) -> time", |a| ok((a.int(0) - a.interval(1).micros % DAY).rem_euclid(DAY))),
     strict("-(time, time) -> interval", |a| ok(Interval::new(0, 0, a.int(0) - a.int(1))?)),
     strict("+(timestamp, interval) -> timestamp", |a| moment(a.interval(1).after(a.timestamp(0)))),

@@ -38,10 +38,10 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("rows of jsonb_array_elements_text(jsonb) -> text[]", |a| collect(elements(a.json(0), "extract elements from")?.iter().map(Json::unquoted))),
     strict("rows of jsonb_object_keys(jsonb) -> text[]", object_keys),
 
-    strict("->(json, text) -> json", |a| ok(child(&a.text(0).parse()?, a).map(Json::to_string))),
-    strict("->(json, int4) -> json", |a| ok(child(&a.text(0).parse()?, a).map(Json::to_string))),
-    strict("->>(json, text) -> text", |a| ok(child(&a.text(0).parse()?, a).map(Json::unquoted))),
-    strict("->>(json, int4) -> text", |a| ok(child(&a.text(0).parse()?, a).map(Json::unquoted))),
+    strict("->(json, text) -> json", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::to_string))),
+    strict("->(json, int4) -> json", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::to_string))),
+    strict("->>(json, text) -> text", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::unquoted))),
+    strict("->>(json, int4) -> text", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::unquoted))),
     strict("#>(json, text[]) -> json", |a| ok(descend(&a.text(0).parse()?, a.array(1)).map(Json::to_string))),
     strict("#>>(json, text[]) -> text", |a| ok(descend(&a.text(0).parse()?, a.array(1)).map(Json::unquoted))),
     strict("json_typeof(json) -> text", |a| ok(a.text(0).parse::<Json>()?.kind())),
@@ -61,8 +61,15 @@ fn position(elements: &[Json], index: i64) -> Option<usize> {
 fn child<'a>(json: &'a Json, a: Args) -> Option<&'a Json> {
     match (json, &a.values[1]) {
         (Json::Array(elements), Value::Int(index)) => Some(&elements[position(elements, *index)?]),
+        // PostgreSQL holds a lone scalar as an array of one.
+        (_, Value::Int(0 | -1)) if is_scalar(json) => Some(json),
         (_, name) => json.member(name.as_str()?),
     }
+}
+
+/// The `json` in the first argument, unless it is a scalar.
+fn container(a: Args) -> Result<Option<Json>> {
+    Ok(Some(a.text(0).parse()?).filter(|json| !is_scalar(json)))
 }
 
 fn descend<'a>(json: &'a Json, path: &[Value]) -> Option<&'a Json> {

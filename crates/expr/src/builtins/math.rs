@@ -5,7 +5,7 @@ use std::f64::consts::PI;
 use weir_types::Type::{Int2, Int4, Int8};
 use weir_types::{Error, Numeric, Result, Rounding, SqlState, Type, Value};
 
-use super::{Args, ok};
+use super::{Args, ok, picture};
 use crate::cast::{Method, convert};
 use crate::function::{Builtin, strict};
 
@@ -134,6 +134,11 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("log(numeric) -> numeric", |a| ok(a.numeric(0).log(&10.into())?)),
     strict("log10(numeric) -> numeric", |a| ok(a.numeric(0).log(&10.into())?)),
     strict("log(numeric, numeric) -> numeric", |a| ok(a.numeric(1).log(a.numeric(0))?)),
+
+    strict("to_char(int4, text) -> text", |a| picture::format(&a.int(0).into(), a.text(1))),
+    strict("to_char(int8, text) -> text", |a| picture::format(&a.int(0).into(), a.text(1))),
+    strict("to_char(numeric, text) -> text", |a| picture::format(a.numeric(0), a.text(1))),
+    strict("to_char(float8, text) -> text", |a| picture::format_float(a.float(0), a.text(1))),
 ];
 
 fn divisor(a: Args) -> Result<i64> {

@@ -9,6 +9,7 @@ mod datetime;
 mod json;
 mod math;
 mod pattern;
+mod picture;
 mod string;
 mod template;
 

@@ -136,9 +136,9 @@ fn trimmed(a: Args) -> impl Fn(char) -> bool {
 /// What is kept of a string, and what pads it.
 fn pad(a: Args<'_>) -> Result<(&str, String)> {
     let length = a.int(1).max(0);
-    check_size(length as usize)?;
-    let text = split_at(a.text(0), length, false).0;
-    let padding = a.maybe_text(2).unwrap_or(" ").chars().cycle();
+    let (text, fill) = (split_at(a.text(0), length, false).0, a.maybe_text(2).unwrap_or(" "));
+    check_size(length as usize * fill.chars().map(char::len_utf8).max().unwrap_or(0))?;
+    let padding = fill.chars().cycle();
     Ok((text, padding.take(length as usize - text.chars().count()).collect()))
 }
 
@@ -187,6 +187,9 @@ fn split_part(a: Args) -> Result<Value> {
 }
 
 fn chr(a: Args) -> Result<Value> {
+    if a.int(0) < 0 {
+        return Err(invalid("character number must be positive"));
+    }
     let c = u32::try_from(a.int(0)).ok().and_then(char::from_u32).filter(|&c| c != '\0');
     let refused = || {
         Error::new(

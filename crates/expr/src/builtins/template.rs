@@ -95,7 +95,7 @@ impl Field<'_> {
             "YYYY" => self.number(civil.year_of_era(), 4),
             "YYY" | "YY" | "Y" => self
                 .number(civil.year_of_era() % 10_i64.pow(self.name.len() as u32), self.name.len()),
-            "IYYY" => self.number(civil.iso_week().0, 4),
+            "IYYY" => self.number(Civil { year: civil.iso_week().0, ..civil }.year_of_era(), 4),
             "IW" => self.number(civil.iso_week().1, 2),
             "ID" => self.number(civil.weekday(), 0),
             "MONTH" => self.word(month, 9),

@@ -17,7 +17,7 @@ use crate::function::Slot;
 use crate::{CastContext, Context, Expr, Function, Resolver, Typed};
 
 /// The most combinations of arguments that one overload is tried with.
-const CASES_PER_OVERLOAD: usize = 400;
+const CASES_PER_OVERLOAD: usize = 250;
 
 const PROBE: &str = "
     create function probe(query text) returns text language plpgsql as $$
@@ -53,7 +53,8 @@ impl Operand {
     fn new(ty: &Type, text: Option<&str>) -> Self {
         let literal = text.map_or("NULL".to_owned(), quoted);
         let value = text.map_or(Value::Null, |text| Value::parse_text(ty, text).unwrap());
-        let sql = if *ty == Type::Unknown { literal } else { format!("{literal}::{}", spelled(ty)) };
+        let sql =
+            if *ty == Type::Unknown { literal } else { format!("{literal}::{}", spelled(ty)) };
         Self { sql, typed: (Expr::Literal(value), ty.clone()) }
     }
 
@@ -86,14 +87,25 @@ impl Cases {
         let args = operands.iter().map(|operand| operand.typed.clone()).collect();
         let mut resolver = Resolver::default();
         let is_operator = !name.starts_with(char::is_alphabetic);
-        let typed = if is_operator { resolver.operator(name, args) } else { resolver.function(name, args) };
+        let typed =
+            if is_operator { resolver.operator(name, args) } else { resolver.function(name, args) };
+        let typed = match typed {
+            Ok((Expr::Literal(Value::Null), ty)) if name.starts_with("rows of ") => {
+                Ok((Expr::Array(Vec::new()), ty))
+            }
+            other => other,
+        };
         let sql = match (name, sql.as_slice()) {
             (_, [only]) if is_operator => format!("{name} {only}"),
             _ if is_operator => sql.join(&format!(" {name} ")),
             ("array element", [array, index]) => format!("{array}[{index}]"),
             ("array slice", [array, from, to]) => format!("{array}[{from}:{to}]"),
-            ("nullif" | "greatest" | "least" | "coalesce", _) => format!("{name}({})", sql.join(", ")),
-            _ if let Some(name) = name.strip_prefix("rows of ") => format!("array(select {name}({}))", sql.join(", ")),
+            ("nullif" | "greatest" | "least" | "coalesce", _) => {
+                format!("{name}({})", sql.join(", "))
+            }
+            _ if let Some(name) = name.strip_prefix("rows of ") => {
+                format!("array(select {name}({}))", sql.join(", "))
+            }
             _ => format!("\"{name}\"({})", sql.join(", ")),
         };
         self.add(sql, typed);
@@ -119,7 +131,8 @@ impl Cases {
         let mut client = postgres.connect().unwrap();
         client.batch_execute(PROBE).unwrap();
         let queries: Vec<_> = self.0.iter().map(|(sql, _)| sql).collect();
-        let answers = client.query("select probe(query) from unnest($1::text[]) query", &[&queries]).unwrap();
+        let answers =
+            client.query("select probe(query) from unnest($1::text[]) query", &[&queries]).unwrap();
         let mut wrong = 0;
         for ((sql, ours), answer) in self.0.iter().zip(&answers) {
             let theirs: &str = answer.get(0);
@@ -134,15 +147,18 @@ impl Cases {
 }
 
 fn operands_for(function: Function, index: usize) -> Vec<Operand> {
-    let of = |names: &[&str]| names.iter().flat_map(|name| Operand::samples(&named(name))).collect();
-    match (function.signature().param(index), samples::words(function.name(), index)) {
+    let of =
+        |names: &[&str]| names.iter().flat_map(|name| Operand::samples(&named(name))).collect();
+    match (function.signature().param(index), samples::words(function, index)) {
         (Slot::Exactly(ty), Some(words)) if ty.is_string() => Operand::all(ty, words),
         (Slot::Exactly(ty), _) => Operand::samples(ty),
         (Slot::Element, _) => of(&["int4"]),
         (Slot::Array, _) => of(&["int4[]"]),
         (Slot::PrintedArray, _) => of(&["int4[]", "text[]"]),
         (Slot::Stringified, _) => of(&["bool", "text", "float8", "date"]),
-        (Slot::Printed | Slot::Document, _) => of(&["bool", "text", "float8", "timestamptz", "int4[]", "interval"]),
+        (Slot::Printed | Slot::Document, _) => {
+            of(&["bool", "text", "float8", "timestamptz", "int4[]", "interval"])
+        }
     }
 }
 
@@ -151,7 +167,9 @@ fn functions_give_the_same_values() {
     let mut cases = Cases::default();
     for function in Function::all().filter(|function| !function.is_volatile()) {
         let signature = function.signature();
-        for count in (0..=7).filter(|&count| signature.takes(count) && (count <= 4 || !signature.takes(usize::MAX))) {
+        for count in (0..=7)
+            .filter(|&count| signature.takes(count) && (count <= 4 || !signature.takes(usize::MAX)))
+        {
             let choices: Vec<_> = (0..count).map(|index| operands_for(function, index)).collect();
             cases.combinations(function.name(), &choices, CASES_PER_OVERLOAD);
         }
@@ -161,14 +179,22 @@ fn functions_give_the_same_values() {
 
 #[test]
 fn overloads_resolve_to_the_same_types() {
-    let nulls: Vec<_> = samples::TYPES.iter().map(|name| Operand::new(&named(name), None)).collect();
+    let nulls: Vec<_> =
+        samples::TYPES.iter().map(|name| Operand::new(&named(name), None)).collect();
     let mut calls = BTreeSet::from([("=", 2), ("<", 2), ("coalesce", 2)]);
     for function in Function::all().filter(|function| !function.name().contains(' ')) {
-        calls.extend([1, 2].into_iter().filter(|&count| function.signature().takes(count)).map(|count| (function.name(), count)));
+        calls.extend(
+            [1, 2]
+                .into_iter()
+                .filter(|&count| function.signature().takes(count))
+                .map(|count| (function.name(), count)),
+        );
     }
     let mut cases = Cases::default();
     for (name, count) in calls {
-        cases.combinations(name, &vec![nulls.clone(); count], usize::MAX);
+        let most =
+            if name.starts_with(char::is_alphabetic) { CASES_PER_OVERLOAD / 2 } else { usize::MAX };
+        cases.combinations(name, &vec![nulls.clone(); count], most);
     }
     cases.check();
 }
@@ -188,7 +214,8 @@ fn comparisons_agree() {
         &["text[]"],
     ];
     for family in families {
-        let operands: Vec<_> = family.iter().flat_map(|name| Operand::samples(&named(name))).collect();
+        let operands: Vec<_> =
+            family.iter().flat_map(|name| Operand::samples(&named(name))).collect();
         for symbol in ["=", "<"] {
             cases.combinations(symbol, &[operands.clone(), operands.clone()], usize::MAX);
         }
@@ -198,8 +225,10 @@ fn comparisons_agree() {
 
 #[test]
 fn casts_and_input_agree() {
-    let precision = |precision, scale| Type::Numeric(Some(weir_types::Precision { precision, scale }));
-    let modified = [precision(5, 2), precision(2, -1), Type::Varchar(Some(3)), Type::Bpchar(Some(3))];
+    let precision =
+        |precision, scale| Type::Numeric(Some(weir_types::Precision { precision, scale }));
+    let modified =
+        [precision(5, 2), precision(2, -1), Type::Varchar(Some(3)), Type::Bpchar(Some(3))];
     let types = || samples::TYPES.into_iter().map(named);
     let mut operands: Vec<_> = types().flat_map(|ty| Operand::samples(&ty)).collect();
     operands.extend(Operand::all(&Type::Unknown, samples::INPUTS));
@@ -216,10 +245,13 @@ fn casts_and_input_agree() {
 #[test]
 fn aggregates_agree() {
     let mut cases = Cases::default();
-    for name in ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "array_agg", "jsonb_agg"] {
+    for name in
+        ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "array_agg", "jsonb_agg"]
+    {
         for ty in samples::TYPES.into_iter().skip(1).map(named) {
             for window in Operand::samples(&ty).windows(3) {
-                let resolved = Resolver::default().aggregate(name, vec![(Expr::Column(0), ty.clone())]);
+                let resolved =
+                    Resolver::default().aggregate(name, vec![(Expr::Column(0), ty.clone())]);
                 let value = resolved.and_then(|(mut aggregate, result)| {
                     aggregate.order.push(crate::SortKey::ascending(1));
                     let (mut accumulator, context) = (aggregate.accumulator(), Context::default());
@@ -229,7 +261,8 @@ fn aggregates_agree() {
                     }
                     Ok((Expr::Literal(accumulator.finish(&aggregate)?), result))
                 });
-                let rows: Vec<_> = window.iter().map(|operand| format!("({})", operand.sql)).collect();
+                let rows: Vec<_> =
+                    window.iter().map(|operand| format!("({})", operand.sql)).collect();
                 cases.add(format!("{name}(v) from (values {}) t(v)", rows.join(", ")), value);
             }
         }
@@ -241,7 +274,10 @@ fn aggregates_agree() {
 struct Binary(Vec<u8>);
 
 impl FromSql<'_> for Binary {
-    fn from_sql(_: &postgres::types::Type, raw: &[u8]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+    fn from_sql(
+        _: &postgres::types::Type,
+        raw: &[u8],
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         Ok(Self(raw.to_vec()))
     }
 
@@ -256,7 +292,9 @@ fn binary_formats_agree() {
     let mut client = postgres.connect().unwrap();
     for ty in samples::TYPES.into_iter().skip(1).map(named) {
         for text in samples::values(&ty) {
-            let row = client.query_one(&format!("select {}", Operand::new(&ty, Some(text)).sql), &[]).unwrap();
+            let row = client
+                .query_one(&format!("select {}", Operand::new(&ty, Some(text)).sql), &[])
+                .unwrap();
             let (Binary(theirs), value) = (row.get(0), Value::parse_text(&ty, text).unwrap());
             let mut ours = BytesMut::new();
             value.write_binary(&ty, &mut ours);

@@ -2,6 +2,10 @@
 
 use weir_types::Type;
 
+use crate::Function;
+use crate::cast::number_rank;
+use crate::function::Slot;
+
 /// The types under test.
 #[rustfmt::skip]
 pub const TYPES: [&str; 24] = [
@@ -50,7 +54,9 @@ pub fn values(ty: &Type) -> &'static [&'static str] {
 
 /// Strings for a parameter that is written in a little language of its own.
 #[rustfmt::skip]
-pub fn words(function: &str, index: usize) -> Option<&'static [&'static str]> {
+pub fn words(function: Function, index: usize) -> Option<&'static [&'static str]> {
+    let is_number = matches!(function.signature().param(0), Slot::Exactly(ty) if number_rank(ty).is_some());
+    let function = function.name();
     let is_regex = function.contains("regexp") || matches!(function, "~" | "!~" | "~*" | "!~*" | "substring");
     Some(match (function, index) {
         ("extract" | "date_part" | "date_trunc", 0) => &[
@@ -58,6 +64,7 @@ pub fn words(function: &str, index: usize) -> Option<&'static [&'static str]> {
             "century", "millennium", "epoch", "dow", "isodow", "doy", "isoyear", "julian", "timezone", "nonsense",
         ],
         ("timezone", 0) | ("date_trunc", 2) | ("make_timestamptz", 6) => &["UTC", "America/New_York", "asia/kolkata", "PST", "utc+3", "Mars"],
+        ("to_char", 1) if is_number => &["999", "000", "FM9,999,990.00", "9G999D99", "FM999.99", "$990.0%", "FM09"],
         ("to_char", 1) => &[
             "YYYY-MM-DD HH24:MI:SS.US", "FMDay, FMDDth FMMonth YYYY", "Day Month DY mon HH12:MI am", "IYYY-IW-ID DDD D WW W Q J",
             "YYYY-MM-DD\"T\"HH24:MI:SS.MS\"Z\" BC", "YY TZ OF SSSS", "",
@@ -82,7 +89,7 @@ pub fn words(function: &str, index: usize) -> Option<&'static [&'static str]> {
 #[rustfmt::skip]
 pub const INPUTS: &[&str] = &[
     "", " ", "t", "YES", "of", "o", " 42 ", "+7", "-0", "1.", ".5", "1e3", "1e-400", "1e400", "1.5e", "--1", "32768", "2147483648",
-    "9223372036854775808", "0.000012345", "123456.7", "1234567", "123456789012345678", "1e200000", "nan", "-inf", "infinity", "epoch",
+    "9223372036854775808", "0.000012345", "0.0001", "-1.5e-5", "100000", "1e6", "1e14", "123456.7", "1234567", "123456789012345678", "1e200000", "nan", "-inf", "infinity", "epoch",
     "2020-01-02", "2020-1-2 3:04", "20200102", "1/2/2020", "2020/01/02", "Jan 2, 2020", "2 January 2020 3:04 pm", "2021-02-29",
     "2020-13-01", "2020-01-02T03:04:05Z", "2020-01-02 03:04:05.1234567+05:30", "2020-01-02 03:04:05-0800", "2020-01-02 +00",
     "2020-07-02 03:04:05 America/Los_Angeles", "2020-01-02 03:04:05 PST", "2020-01-02 24:00:00", "2020-01-02 25:00", "0001-01-01 BC",

@@ -95,6 +95,11 @@ impl Resolver {
                     return self.cast((expr, self.params[index].clone()), to, context);
                 }
             }
+            (Expr::Literal(Value::Text(text)), Type::Unknown)
+                if let Some(moment) = relative_moment(text, to) =>
+            {
+                return self.cast(moment, to, CastContext::Assignment);
+            }
             (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
                 let value = Value::parse_text(&to.base(), text)?;
                 return self.cast((Expr::Literal(value), to.base()), to, context);
@@ -288,8 +293,7 @@ impl Resolver {
                 return Ok((Expr::literal(i64::from(ty.oid())), Type::RegType));
             }
             ("age", [_]) => {
-                let today = convert((Expr::Now, Type::TimestampTz), Type::Date, Method::Assign);
-                args.insert(0, (today, Type::Date));
+                args.insert(0, (today(), Type::Date));
             }
             (_, [_]) if let Some(ty) = Type::from_name(name) => {
                 return Ok((self.cast(args.remove(0), &ty, CastContext::Explicit)?, ty));
@@ -323,7 +327,7 @@ impl Resolver {
             }
             (
                 AggregateFunction::Min | AggregateFunction::Max,
-                Type::Bool | Type::Json | Type::Jsonb,
+                Type::Bool | Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb,
             ) => {
                 return Err(Miss::None.of_function(name, &types));
             }
@@ -334,7 +338,12 @@ impl Resolver {
 
     fn null_if(&mut self, value: Typed, other: Typed) -> Result<Typed> {
         let (compared, _) = compared_as("=", &value.1, &other.1)?;
-        let ty = if value.1 == Type::Float4 { Type::Float4 } else { compared };
+        // A value that is compared as it is keeps its type.
+        let ty = if matches!(value.1, Type::Float4 | Type::Name | Type::Timestamp) {
+            value.1.clone()
+        } else {
+            compared
+        };
         let ty = if ty == value.1.base() { value.1.clone() } else { ty };
         let (value, other) = self.comparable("=", value, other)?;
         Ok((folded(Expr::Call(Function::known("nullif(T, T)"), vec![value, other])), ty))
@@ -380,6 +389,28 @@ fn convert((expr, from): Typed, to: Type, method: Method) -> Expr {
     }
 }
 
+fn today() -> Expr {
+    convert((Expr::Now, Type::TimestampTz), Type::Date, Method::Assign)
+}
+
+/// What a literal such as `'today'` means, if it is wanted as a date or a timestamp.
+fn relative_moment(text: &str, wanted: &Type) -> Option<Typed> {
+    if !matches!(wanted, Type::Date | Type::Timestamp | Type::TimestampTz) {
+        return None;
+    }
+    let days = match text.trim_ascii().to_ascii_lowercase().as_str() {
+        "now" => return Some((Expr::Now, Type::TimestampTz)),
+        "yesterday" => -1,
+        "today" => 0,
+        "tomorrow" => 1,
+        _ => return None,
+    };
+    Some((
+        Expr::Call(Function::known("+(date, int4)"), vec![today(), Expr::literal(days)]),
+        Type::Date,
+    ))
+}
+
 fn array_of(element: Type) -> Result<Type> {
     match element {
         Type::Array(_) => Err(Error::unsupported("an array of more than one dimension")),
@@ -393,6 +424,7 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
     let both = |ty: Type| Some((ty.clone(), ty));
     let types = match (&left, &right) {
         (Type::Json, _) | (_, Type::Json) => None,
+        (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => both(Type::Interval),
         _ if left.is_integer() && right.is_integer() => Some((left.clone(), right.clone())),
         (Type::Float4, other) | (other, Type::Float4)
             if *other != Type::Float4 && number_rank(other).is_some() =>

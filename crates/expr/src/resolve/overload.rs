@@ -68,6 +68,12 @@ pub(super) fn common_type<'a>(
     Ok(if types.iter().all(|ty| *ty == common) { common.clone() } else { common.base() })
 }
 
+/// Whether PostgreSQL has a function or operator of this name and we have none, so that a user is
+/// told "not supported" rather than sent looking for a typing mistake.
+fn is_absent(name: &str) -> bool {
+    include_str!("absent.txt").split_whitespace().any(|absent| absent == name)
+}
+
 /// Why no overload was chosen.
 pub(super) enum Miss {
     None,
@@ -76,12 +82,18 @@ pub(super) enum Miss {
 
 impl Miss {
     pub fn of_function(self, name: &str, types: &[Type]) -> Error {
+        if is_absent(name) {
+            return Error::unsupported(format_args!("the function {name}"));
+        }
         let types: Vec<_> = types.iter().map(Type::to_string).collect();
         let call = format!("function {name}({})", types.join(", "));
         self.error(format!("{call} does not exist"), format!("{call} is not unique"))
     }
 
     pub fn of_operator(self, symbol: &str, types: &[Type]) -> Error {
+        if is_absent(symbol) {
+            return Error::unsupported(format_args!("the operator {symbol}"));
+        }
         let mut words: Vec<_> = types.iter().map(Type::to_string).collect();
         words.insert(words.len().saturating_sub(1), symbol.to_owned());
         let call = words.join(" ");

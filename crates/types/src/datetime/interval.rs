@@ -139,7 +139,8 @@ impl Interval {
     /// A number, as it is written, of a unit.
     fn of(number: &str, unit: Unit) -> Option<Result<Self>> {
         let (whole, fraction) = number.split_at(number.find('.').unwrap_or(number.len()));
-        let fraction: f64 = if fraction.is_empty() { 0.0 } else { fraction.parse().ok()? };
+        let fraction: f64 =
+            if fraction.len() <= 1 && !whole.is_empty() { 0.0 } else { fraction.parse().ok()? };
         let fraction = if whole.starts_with('-') { -fraction } else { fraction };
         let whole: i64 = if matches!(whole, "" | "-" | "+") && number.contains('.') {
             0
@@ -197,7 +198,7 @@ fn terms(text: &str) -> Option<Vec<Result<Interval>>> {
         let sign = if token.starts_with('-') { -1 } else { 1 };
         let unsigned = token.strip_prefix(['-', '+']).unwrap_or(token);
         terms.push(if token.contains(':') {
-            Interval::new(0, 0, sign * parse_clock(unsigned)?)
+            Interval::new(0, 0, i128::from(sign) * parse_clock(unsigned)?)
         } else if let Some((years, months)) = unsigned.split_once('-') {
             let months = months.parse::<u8>().ok().filter(|&months| months < 12)?;
             Interval::new(

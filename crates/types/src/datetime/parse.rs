@@ -47,11 +47,11 @@ fn number(digits: &str) -> Result<i64, Fault> {
     if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return Err(Fault::Syntax);
     }
-    digits.parse::<i32>().map(i64::from).map_err(|_| Fault::Range)
+    digits.parse::<u32>().map(i64::from).map_err(|_| Fault::Range)
 }
 
 /// The microseconds in `h:m[:s[.f]]`, with any number of hours.
-fn clock(text: &str) -> Result<i64, Fault> {
+fn long_clock(text: &str) -> Result<i128, Fault> {
     let (text, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
     let (hours, minutes, seconds) = match text.splitn(4, ':').collect::<Vec<_>>()[..] {
         [hours, minutes] if fraction.is_empty() => (number(hours)?, number(minutes)?, 0),
@@ -64,14 +64,17 @@ fn clock(text: &str) -> Result<i64, Fault> {
     if minutes > 59 || seconds > 60 || fraction > 1.0 {
         return Err(Fault::Range);
     }
-    Ok(hours * HOUR
-        + minutes * MINUTE
-        + seconds * SECOND
-        + (fraction * 1e6).round_ties_even() as i64)
+    let rest = minutes * MINUTE + seconds * SECOND + (fraction * 1e6).round_ties_even() as i64;
+    Ok(i128::from(hours) * i128::from(HOUR) + i128::from(rest))
 }
 
-pub(super) fn parse_clock(text: &str) -> Option<i64> {
-    clock(text).ok()
+/// A time of day, up to and including `24:00`.
+fn clock(text: &str) -> Result<i64, Fault> {
+    i64::try_from(long_clock(text)?).ok().filter(|&micros| micros <= DAY).ok_or(Fault::Range)
+}
+
+pub(super) fn parse_clock(text: &str) -> Option<i128> {
+    long_clock(text).ok()
 }
 
 fn position_of_name(names: &[&str], word: &str) -> Option<usize> {
@@ -119,7 +122,7 @@ impl Fields {
             (_, 3..) => return Err(Fault::Syntax),
             (digits, _) => self.numbers.push((number(text)?, digits)),
         }
-        if self.time > Some(DAY) { Err(Fault::Range) } else { Ok(()) }
+        Ok(())
     }
 
     fn read_word(&mut self, rest: &mut &str) -> Result<(), Fault> {

@@ -1,6 +1,6 @@
 //! The text format, as under `DateStyle = ISO`, `IntervalStyle = postgres` and `TimeZone = UTC`.
 
-use std::fmt::{self, Display, LowerExp, Write};
+use std::fmt::{self, Display, Write};
 use std::num::IntErrorKind;
 
 use bytes::BytesMut;
@@ -116,22 +116,28 @@ impl Display for Value {
     }
 }
 
-/// Writes the fewest digits that read back as the same float.
-fn write_float(
-    out: &mut impl Write,
-    float: impl Display + LowerExp,
-    plain_digits: u32,
-) -> fmt::Result {
-    let scientific = format!("{float:e}");
-    let parts = scientific
-        .split_once('e')
-        .and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?)));
-    match parts {
-        Some((digits, exponent)) if !(-4..plain_digits as i32).contains(&exponent) => {
-            write!(out, "{digits}e{exponent:+03}")
-        }
-        _ => write!(out, "{float}"),
+/// Writes the fewest digits that read back as the same float. They come from Ryū, as PostgreSQL's
+/// do: the standard library breaks ties the other way.
+fn write_float(out: &mut impl Write, float: impl ryu::Float, plain_digits: u32) -> fmt::Result {
+    let mut buffer = ryu::Buffer::new();
+    let shortest = buffer.format(float);
+    let (mantissa, exponent) = shortest.split_once('e').unwrap_or((shortest, "0"));
+    let unsigned = mantissa.trim_start_matches('-');
+    let (Some(first), Ok(exponent)) =
+        (unsigned.find(|c| matches!(c, '1'..='9')), exponent.parse::<i32>())
+    else {
+        return out.write_str(shortest.trim_end_matches(".0"));
+    };
+    let point = unsigned.find('.').unwrap_or(unsigned.len());
+    let exponent = exponent + point as i32 - first as i32 - i32::from(first < point);
+    if (-4..plain_digits as i32).contains(&exponent) {
+        return out.write_str(shortest.trim_end_matches(".0"));
     }
+    let digits = unsigned[first..].replace('.', "");
+    let (head, tail) = digits.trim_end_matches('0').split_at(1);
+    let (sign, point) =
+        (if mantissa.starts_with('-') { "-" } else { "" }, if tail.is_empty() { "" } else { "." });
+    write!(out, "{sign}{head}{point}{tail}e{exponent:+03}")
 }
 
 fn parse_bool(text: &str) -> Option<bool> {

@@ -111,6 +111,9 @@ impl Numeric {
 
     /// The logarithm to a base.
     pub fn log(&self, base: &Self) -> Result<Self> {
+        if self.is_nan() || base.is_nan() {
+            return Ok(Self::NAN);
+        }
         let (base_size, size) = (base.size_of_ln()?, self.size_of_ln()?);
         if base.sql_cmp(&1.into()).is_eq() {
             return Err(Error::division_by_zero());
