@@ -127,7 +127,6 @@ fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
-#[inline]
 fn take_varint(bytes: &mut &[u8]) -> u64 {
     let mut number = 0;
     for shift in (0..64).step_by(7) {
@@ -148,7 +147,6 @@ struct Column<'a> {
 }
 
 impl Column<'_> {
-    #[inline]
     fn decode(self) -> Value {
         let signed = (self.number >> 1) as i64 ^ -((self.number & 1) as i64);
         match self.tag {
@@ -158,14 +156,8 @@ impl Column<'_> {
             DATE => Value::Date(signed as i32),
             TIMESTAMP => Value::Timestamp(signed),
             TEXT => Value::text(std::str::from_utf8(self.bytes).expect("text was packed as UTF-8")),
-            _ => self.decode_other(),
+            _ => postcard::from_bytes(self.bytes).expect("a value was packed"),
         }
-    }
-
-    /// Kept apart so that the common types decode in a loop that is small enough to inline.
-    #[inline(never)]
-    fn decode_other(self) -> Value {
-        postcard::from_bytes(self.bytes).expect("a value was packed")
     }
 }
 
@@ -187,7 +179,6 @@ impl<'a> Columns<'a> {
 impl<'a> Iterator for Columns<'a> {
     type Item = Column<'a>;
 
-    #[inline]
     fn next(&mut self) -> Option<Column<'a>> {
         self.left = self.left.checked_sub(1)?;
         let tag = *self.rest.split_off_first().expect("a tag for each column");
