@@ -1,6 +1,7 @@
 //! `weir init`, `status` and `drain`: short-lived clients of the voters. Each is safe to run again.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -17,6 +18,7 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 pub struct Voters {
     /// The addresses of all the voters.
     #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
+    #[arg(value_parser = Address::from_str)]
     pub log: Vec<Address>,
     /// Allows addresses beyond loopback, with no certificates or passwords.
     #[arg(long)]
@@ -126,7 +128,7 @@ pub struct Drain {
     #[command(flatten)]
     voters: Voters,
     /// The worker, by the address that `weir status` shows.
-    #[arg(value_name = "HOST:PORT")]
+    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
     worker: Address,
 }
 

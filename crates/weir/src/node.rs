@@ -5,6 +5,7 @@
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -36,18 +37,18 @@ pub struct Node {
     #[arg(long)]
     dir: PathBuf,
     /// Where to listen for other nodes.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     listen: Address,
     /// Where a worker listens for SQL clients.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     sql: Address,
     /// Where to serve the status page, /metrics and /ready.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     http: Address,
     #[command(flatten)]
     voters: Voters,
     /// The address by which other nodes know this one [default: --listen]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     advertise: Option<Address>,
     /// What this node may fail together with. A shard's replicas go to different zones.
     #[arg(long, value_name = "NAME", default_value = "default")]
