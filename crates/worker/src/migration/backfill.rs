@@ -27,10 +27,11 @@ impl Migrations {
             let _turn = pages.acquire().await.expect("the semaphore is never closed");
             let (step, started) = (self.0.stream.head(), Instant::now());
             let Some(page) = self.scan(&step, index, shard).await? else { return Ok(()) };
-            let is_last = page.to == Cursor::Done;
+            let (is_last, rows) = (page.to == Cursor::Done, page.rows.len());
             let empty = Submission::new(self.0.stream.next_id(), step.position);
             let position =
                 self.0.stream.submit(Submission { backfill: Some(page), ..empty }).await?;
+            self.0.backfilled_rows.inc_by(rows as u64);
             self.reach(position).await?;
             if is_last {
                 return Ok(());

@@ -1,0 +1,218 @@
+//! Schema changes on a cluster of real processes, under writes, races and crashes.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use postgres::Client;
+use weir_harness::{Cluster, Options, text_rows, wait_for};
+
+fn cluster() -> Result<Cluster> {
+    Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir")))
+}
+
+fn connect(cluster: &Cluster, worker: usize) -> Result<Client> {
+    let mut client = cluster.workers[worker].connect()?;
+    client.batch_execute("SET weir.consistency = 'strict'")?;
+    Ok(client)
+}
+
+/// Makes the table `t`, in which `b` is unique and `a` is not.
+fn load(client: &mut Client, rows: u64) -> Result<()> {
+    client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, a bigint, b bigint)")?;
+    for from in (0..rows).step_by(10_000) {
+        let to = rows.min(from + 10_000) - 1;
+        let series = format!("generate_series({from}, {to})");
+        client.batch_execute(&format!("INSERT INTO t SELECT g, g % 50, g FROM {series} g"))?;
+    }
+    Ok(())
+}
+
+fn code<T>(result: Result<T, postgres::Error>) -> String {
+    match result {
+        Ok(_) => "ok".to_owned(),
+        Err(error) => error.code().map_or_else(|| error.to_string(), |code| code.code().to_owned()),
+    }
+}
+
+/// The index on `a` and the primary key hold the same rows.
+fn assert_index_is_exact(client: &mut Client) -> Result<()> {
+    let keys = "ARRAY(SELECT generate_series(0, 49))";
+    let summary = "SELECT a, count(*), sum(id), sum(b) FROM t";
+    let scanned = text_rows(client, &format!("{summary} GROUP BY a ORDER BY a"))?;
+    let looked_up = format!("{summary} WHERE a IN (SELECT unnest({keys})) GROUP BY a ORDER BY a");
+    assert_eq!(text_rows(client, &looked_up)?, scanned);
+    Ok(())
+}
+
+/// Runs `change` while another connection inserts, moves and deletes rows, none of which may fail.
+fn under_writes(mut writer: Client, rows: u64, change: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (stop, rounds) = (AtomicBool::new(false), AtomicU64::new(0));
+    thread::scope(|scope| {
+        let writes = scope.spawn(|| {
+            while !stop.load(Ordering::Relaxed) {
+                let n = rounds.fetch_add(1, Ordering::Relaxed);
+                let (new, old) = (rows + n, n * 7919 % rows);
+                writer
+                    .batch_execute(&format!("INSERT INTO t VALUES ({new}, {new} % 50, {new})"))?;
+                writer.batch_execute(&format!("UPDATE t SET a = (a + 1) % 50 WHERE id = {old}"))?;
+                writer.batch_execute(&format!("DELETE FROM t WHERE id = {old} + 1"))?;
+            }
+            anyhow::Ok(())
+        });
+        let started = || {
+            ensure!(rounds.load(Ordering::Relaxed) > 1, "no write yet");
+            Ok(())
+        };
+        let changed = wait_for("writes", started).and_then(|()| change());
+        stop.store(true, Ordering::Relaxed);
+        writes.join().unwrap().and(changed)
+    })
+}
+
+#[test]
+fn changes_under_writes_fail_none_and_miss_none() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    load(&mut client, 30_000)?;
+    under_writes(connect(&cluster, 1)?, 30_000, || {
+        for ddl in [
+            "CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, count(*) AS n FROM t GROUP BY a",
+            "CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM v",
+            "CREATE UNIQUE INDEX ON t (b)",
+            "ALTER TABLE t ADD c int NOT NULL DEFAULT 7 CHECK (c > 0); CREATE INDEX ON t (c, id)",
+            "CREATE OR REPLACE MATERIALIZED VIEW v WITH (key = 'a') AS
+             SELECT a, sum(c) AS n FROM t GROUP BY a",
+        ] {
+            client.batch_execute(ddl)?;
+        }
+        Ok(())
+    })?;
+    let mut other = connect(&cluster, 2)?;
+    assert_index_is_exact(&mut other)?;
+    for (maintained, computed) in [
+        ("SELECT n FROM v WHERE a = 3", "SELECT 7 * count(*) FROM t WHERE a + 0 = 3"),
+        ("SELECT n FROM total", "SELECT 7 * count(*) FROM t"),
+        ("SELECT count(*) FROM t WHERE c = 7", "SELECT count(*) FROM t"),
+    ] {
+        assert_eq!(text_rows(&mut other, maintained)?, text_rows(&mut other, computed)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_that_old_rows_break_leaves_nothing_behind() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 500)?;
+    for (sql, expected) in [
+        ("CREATE UNIQUE INDEX i ON t (a)", "23505"),
+        ("CREATE TABLE u (id int PRIMARY KEY); ALTER TABLE t ADD CHECK (a < 9)", "23514"),
+        ("ALTER TABLE t ADD c int NOT NULL", "23502"),
+        ("UPDATE t SET b = 500 WHERE id = 0", "ok"),
+        ("ALTER TABLE t ADD FOREIGN KEY (b) REFERENCES t", "23503"),
+        ("INSERT INTO t VALUES (-1, 49, 999)", "ok"),
+        ("SELECT c FROM t", "42703"),
+        ("SELECT FROM u", "42P01"),
+        ("CREATE UNIQUE INDEX i ON t (b)", "ok"),
+        ("INSERT INTO t VALUES (-2, 0, 999)", "23505"),
+        ("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t ON DELETE CASCADE", "ok"),
+        ("DELETE FROM t WHERE id = 3", "ok"),
+    ] {
+        assert_eq!(code(client.batch_execute(sql)), expected, "{sql}");
+    }
+    assert_eq!(client.query_one("SELECT count(*) FROM t", &[])?.get::<_, i64>(0), 491);
+    Ok(())
+}
+
+#[test]
+fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    load(&mut client, 500)?;
+    let statements = "
+        BEGIN;
+        CREATE TABLE notes (id serial PRIMARY KEY, t_id bigint REFERENCES t);
+        INSERT INTO notes (t_id) VALUES (1), (2);
+        ALTER TABLE t ADD c bigint;
+        UPDATE t SET c = -id;
+        ALTER TABLE t ALTER c SET NOT NULL, ADD UNIQUE (c);
+        CREATE MATERIALIZED VIEW noted AS SELECT n.id, c FROM notes n JOIN t ON t.id = t_id";
+    client.batch_execute(statements)?;
+    client.batch_execute("INSERT INTO t VALUES (-1, 0, 0, 1); ROLLBACK")?;
+    client.batch_execute(statements)?;
+    assert_eq!(code(other.batch_execute("SELECT FROM notes")), "42P01");
+    client.batch_execute("COMMIT")?;
+
+    other.batch_execute("INSERT INTO notes (t_id) SELECT id FROM t WHERE c = -9")?;
+    let noted = other.query("SELECT c FROM noted ORDER BY id", &[])?;
+    assert_eq!(noted.iter().map(|row| row.get(0)).collect::<Vec<i64>>(), [-1, -2, -9]);
+    assert_eq!(code(other.batch_execute("INSERT INTO t VALUES (-1, 0, 0, -9)")), "23505");
+
+    // The new constraint was checked without this write, so the transaction cannot commit.
+    client.batch_execute("BEGIN; DELETE FROM notes; ALTER TABLE t ADD CHECK (a < 50)")?;
+    other.batch_execute("UPDATE t SET a = 50 WHERE id = 0")?;
+    assert_eq!(code(client.batch_execute("COMMIT")), "40001");
+    Ok(())
+}
+
+#[test]
+fn racing_changes_take_effect_in_some_order() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    load(&mut client, 5_000)?;
+    let race = |statements: &[String]| {
+        thread::scope(|scope| {
+            let start = |(n, sql): (usize, &String)| {
+                let (mut client, sql) = (connect(&cluster, n % 3).unwrap(), sql.clone());
+                scope.spawn(move || code(client.batch_execute(&sql)))
+            };
+            let racers: Vec<_> = statements.iter().enumerate().map(start).collect();
+            let mut codes: Vec<String> = racers.into_iter().map(|r| r.join().unwrap()).collect();
+            codes.sort();
+            codes
+        })
+    };
+    let view = |name: &str, key: &str| {
+        format!("CREATE MATERIALIZED VIEW {name} WITH (key = '{key}') AS SELECT id, {key} FROM t")
+    };
+    assert_eq!(race(&[view("v", "b"), view("v", "b"), view("v", "b")]), ["42P07", "42P07", "ok"]);
+    let column = |n| format!("ALTER TABLE t ADD c{n} int DEFAULT {n} CHECK (c{n} = {n})");
+    let all: Vec<String> = (0..4).flat_map(|n| [column(n), view(&format!("v{n}"), "a")]).collect();
+    assert_eq!(race(&all), ["ok"; 8]);
+    client.batch_execute("SELECT c0, c1, c2, c3 FROM t, v0, v1, v2, v3 WHERE false")?;
+    assert_index_is_exact(&mut client)?;
+
+    let index = "CREATE INDEX i ON t (c0, id)".to_owned();
+    assert_eq!(race(&[index, "DROP TABLE t CASCADE".to_owned()])[1], "ok");
+    client.batch_execute(
+        "CREATE TABLE i (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY)",
+    )?;
+    Ok(())
+}
+
+#[test]
+fn a_migration_outlives_every_node_that_was_running_it() -> Result<()> {
+    let mut cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    load(&mut client, 100_000)?;
+    let ddl = "CREATE INDEX i ON t (a); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t";
+    let statement = thread::spawn(move || client.batch_execute(ddl));
+    wait_for("the backfill to start", || {
+        ensure!(cluster.metrics()?.get("weir_backfilled_rows_total")? > 0.0, "no page yet");
+        Ok(())
+    })?;
+    for node in cluster.workers.iter_mut().chain(&mut cluster.voters) {
+        node.kill()?;
+    }
+    drop(statement.join().unwrap());
+    // The first worker ran the statement, and stays away.
+    for node in cluster.workers[1..].iter_mut().chain(&mut cluster.voters) {
+        node.start()?;
+    }
+    let total = wait_for("the view", || {
+        Ok(connect(&cluster, 1)?.query_one("SELECT * FROM total", &[])?.get::<_, i64>(0))
+    })?;
+    assert_eq!(total, 100_000);
+    assert_index_is_exact(&mut connect(&cluster, 2)?)
+}
