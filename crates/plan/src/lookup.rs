@@ -88,8 +88,11 @@ pub struct Found {
 /// The running aggregates of some rows that share their group columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
-    /// The values of the group columns.
+    /// The values of the group columns, as the first row had them.
     pub columns: Row,
+    /// Other spellings of those, such as `1.00` for `1.0`, and how many rows have each. A group shows
+    /// the least spelling that it has, so that its row does not depend on its history.
+    pub spellings: Box<[(Row, i64)]>,
     /// How many rows there are.
     pub rows: i64,
     /// One for each aggregate.
@@ -101,14 +104,22 @@ impl Group {
     pub fn new(columns: Row, aggregates: &[Aggregate]) -> Group {
         Group {
             columns,
+            spellings: Box::default(),
             rows: 0,
             accumulators: aggregates.iter().map(Aggregate::accumulator).collect(),
         }
     }
 
-    /// Adds `diff` copies of `row`, or takes them away. A row that makes an aggregate fail still
-    /// counts for the others, so that taking it away undoes exactly what adding it did.
-    pub fn update(&mut self, aggregates: &[Aggregate], row: &[Value], diff: i64) -> Result<()> {
+    /// Adds `diff` copies of `row`, whose group columns are `by`, or takes them away. A row that makes
+    /// an aggregate fail counts for the others, so that taking it away undoes what adding it did.
+    pub fn update(
+        &mut self,
+        by: &[usize],
+        aggregates: &[Aggregate],
+        row: &[Value],
+        diff: i64,
+    ) -> Result<()> {
+        self.spell(by.iter().map(|&column| &row[column]), diff);
         self.rows += diff;
         let mut outcome = Ok(());
         for (accumulator, aggregate) in self.accumulators.iter_mut().zip(aggregates) {
@@ -119,6 +130,7 @@ impl Group {
 
     /// Adds the rows of `other`.
     pub fn merge(&mut self, other: Group) {
+        other.spelled().for_each(|(spelling, rows)| self.spell(spelling.iter(), rows));
         self.rows += other.rows;
         for (accumulator, other) in self.accumulators.iter_mut().zip(other.accumulators) {
             accumulator.merge(other);
@@ -128,7 +140,28 @@ impl Group {
     /// The group columns, then the value of each aggregate.
     pub fn finish(&self, aggregates: &[Aggregate]) -> Result<Row> {
         let values = self.accumulators.iter().zip(aggregates).map(|(a, of)| a.finish(of));
-        self.columns.iter().cloned().map(Ok).chain(values).collect()
+        let columns = self.spelled().map(|(spelling, _)| spelling).min().unwrap_or(&self.columns);
+        columns.iter().cloned().map(Ok).chain(values).collect()
+    }
+
+    /// Each spelling of the group columns that some rows have, and how many.
+    fn spelled(&self) -> impl Iterator<Item = (&Row, i64)> {
+        let others = self.spellings.iter().map(|(spelling, rows)| (spelling, *rows));
+        let rest = self.rows - others.clone().map(|(_, rows)| rows).sum::<i64>();
+        others.chain((rest != 0).then_some((&self.columns, rest)))
+    }
+
+    fn spell<'a>(&mut self, spelling: impl Iterator<Item = &'a Value> + Clone, diff: i64) {
+        if spelling.clone().eq(self.columns.iter()) {
+            return;
+        }
+        let spelling: Row = spelling.cloned().collect();
+        let mut spellings = std::mem::take(&mut self.spellings).into_vec();
+        match spellings.iter_mut().find(|(known, _)| *known == spelling) {
+            Some((_, rows)) => *rows += diff,
+            None => spellings.push((spelling, diff)),
+        }
+        self.spellings = spellings.into_iter().filter(|(_, rows)| *rows != 0).collect();
     }
 
     /// The key of the group columns.
@@ -228,7 +261,7 @@ impl Collector<'_> {
                     groups.push(Group::new(columns, aggregates));
                     groups.len() - 1
                 });
-                if let Err(error) = groups[at].update(aggregates, &row, 1) {
+                if let Err(error) = groups[at].update(group, aggregates, &row, 1) {
                     self.fail(error, 1);
                 }
             }

@@ -7,11 +7,28 @@ use weir_types::{Row, Value};
 use super::build::columns;
 use super::unique::is_unique;
 
+/// Each join is tried in two ways, so the search doubles with every one.
+const MAX_JOINS_TO_AGGREGATE_BELOW: usize = 10;
+
 pub(super) fn rewrite(plan: &mut Plan, catalog: &Catalog) {
     plan.children_mut().into_iter().for_each(|input| rewrite(input, catalog));
     match plan {
+        Plan::Project { input, exprs } => {
+            if let Some(place) = trim_window(input, exprs.iter().flat_map(Expr::columns).collect())
+            {
+                exprs.iter_mut().for_each(|expr| *expr = expr.map_columns(&place));
+            }
+        }
         Plan::Aggregate { input, group, aggregates } => {
-            *plan = aggregate_early(input, group, aggregates, catalog);
+            let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+            if let Some(place) = trim_window(input, read.collect()) {
+                group.iter_mut().for_each(|column| *column = place(*column));
+                aggregates.iter_mut().for_each(|a| *a = a.map_columns(&place));
+            }
+            let joins = input.operators().filter(|plan| matches!(plan, Plan::Join { .. }));
+            if joins.count() <= MAX_JOINS_TO_AGGREGATE_BELOW {
+                *plan = aggregate_early(input, group, aggregates, catalog);
+            }
         }
         // Only whether there is a match matters, and for that the store can count.
         Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, right, on, residual: None, .. } => {
@@ -23,6 +40,18 @@ pub(super) fn rewrite(plan: &mut Plan, catalog: &Catalog) {
         }
         _ => {}
     }
+}
+
+/// A filter on the clock holds its input's rows, so they should have only the columns that are read.
+/// If `plan` is one, drops the others, and says where each that is left has gone.
+fn trim_window(plan: &mut Plan, read: Vec<usize>) -> Option<impl Fn(usize) -> usize + use<>> {
+    let Plan::Filter { input, predicate } = plan else { return None };
+    let mut kept = predicate.uses_now().then(|| predicate.columns())?;
+    kept.extend(read);
+    **input = input.clone().select(kept.iter().copied());
+    let place = move |column| kept.range(..column).count();
+    *predicate = predicate.map_columns(&place);
+    Some(place)
 }
 
 /// Aggregates in two stages, over rows that start with their group's columns.
@@ -160,7 +189,7 @@ fn aggregate_side(
 fn or_over_padding(value: Expr, aggregate: &Aggregate, width: usize) -> Option<Expr> {
     let aggregates = std::slice::from_ref(aggregate);
     let mut group = Group::new(Row::default(), aggregates);
-    group.update(aggregates, &vec![Value::Null; width], 1).ok()?;
+    group.update(&[], aggregates, &vec![Value::Null; width], 1).ok()?;
     match (&group.finish(aggregates).ok()?[0], &aggregate.function) {
         (Value::Null, _) => Some(value),
         (count, AggregateFunction::Count) => {

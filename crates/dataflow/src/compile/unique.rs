@@ -38,11 +38,11 @@ pub(super) fn is_unique(plan: &Plan, columns: &[usize], catalog: &Catalog) -> bo
             let joined = |known: &[usize], side: fn(&JoinKey) -> usize| -> Vec<usize> {
                 known.iter().copied().chain(on.iter().map(side)).collect()
             };
-            is_unique(left, &of_left, catalog)
-                && is_unique(right, &joined(&of_right, |key| key.right), catalog)
-                || *kind == JoinKind::Inner
-                    && is_unique(right, &of_right, catalog)
-                    && is_unique(left, &joined(&of_left, |key| key.left), catalog)
+            if *kind == JoinKind::Inner && is_unique(right, &of_right, catalog) {
+                return is_unique(left, &joined(&of_left, |key| key.left), catalog);
+            }
+            is_unique(right, &joined(&of_right, |key| key.right), catalog)
+                && is_unique(left, &of_left, catalog)
         }
         Plan::View { .. } | Plan::Union(_) | Plan::FlatMap { .. } => false,
     }

@@ -43,7 +43,7 @@ impl Fold for Grouping {
                     Group::new(columns.collect(), &self.aggregates)
                 });
                 for (row, diff) in &changes {
-                    if let Err(error) = group.update(&self.aggregates, row, *diff) {
+                    if let Err(error) = group.update(&self.group, &self.aggregates, row, *diff) {
                         out.errors.push((error, *diff));
                     }
                 }
@@ -67,6 +67,7 @@ impl Fold for Grouping {
 impl Weigh for Group {
     fn weight(&self) -> usize {
         let accumulators = self.accumulators.iter().map(|a| size_of_val(a) + a.heap_size());
-        self.columns.weight() + BLOCK_OVERHEAD + accumulators.sum::<usize>()
+        let spellings = self.spellings.iter().map(|entry| size_of_val(entry) + entry.0.weight());
+        self.columns.weight() + BLOCK_OVERHEAD + accumulators.chain(spellings).sum::<usize>()
     }
 }

@@ -281,6 +281,25 @@ fn deleting_a_groups_last_row_deletes_the_group() {
 }
 
 #[test]
+fn a_group_of_equal_values_spelled_differently_does_not_remember_its_first() {
+    let mut site = Site::new();
+    let query = "SELECT author, round(1, score::int) AS one, count(*) FROM stories GROUP BY 1, 2";
+    let view = site.view("author", query);
+    let one = |site: &mut Site| {
+        site.graph.pin(view, &key(&[7]));
+        site.serve();
+        site.graph.unpin(view, &key(&[7]));
+        site.graph.read(view, &key(&[7])).unwrap().rows.unwrap()[0][1].to_string()
+    };
+    site.put("stories", [[1, 7, 3], [2, 7, 1], [3, 7, 2]]);
+    assert_eq!(one(&mut site), "1.0");
+    site.delete("stories", [[2]]);
+    assert_eq!(one(&mut site), "1.00");
+    site.delete("stories", [[3]]);
+    assert_eq!(one(&mut site), "1.000");
+}
+
+#[test]
 fn an_update_moves_a_row_between_keys_whether_or_not_they_are_held() {
     let mut site = Site::new();
     let view = site.view("author", BY_AUTHOR);

@@ -8,7 +8,7 @@ use weir_dataflow::explain;
 use weir_plan::Catalog;
 use weir_sql::parse;
 
-use crate::site::migrate;
+use crate::site::{Site, migrate};
 
 fn transcript(sql: &str) -> String {
     let (mut catalog, mut text) = (Catalog::default(), String::new());
@@ -49,6 +49,16 @@ fn keyed_views() {
 #[test]
 fn whole_views() {
     check("whole");
+}
+
+#[test]
+fn a_long_chain_of_joins_does_not_take_exponential_time() {
+    let joins = (1..30).map(|n| format!("JOIN users u{n} ON u{n}.id = u{}.karma", n - 1));
+    let joins = joins.collect::<Vec<_>>().join(" ");
+    let query =
+        format!("SELECT u0.karma, u29.karma AS k, count(*) FROM users u0 {joins} GROUP BY 1, 2");
+    Site::new().view("karma", &query);
+    Site::new().reader("", &query).unwrap();
 }
 
 #[test]

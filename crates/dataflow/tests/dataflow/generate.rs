@@ -116,7 +116,7 @@ impl Generator {
         aggregate.map_columns(|column| column + columns.start)
     }
 
-    pub fn plan(&mut self, depth: usize) -> Plan {
+    fn plan(&mut self, depth: usize) -> Plan {
         if depth == 0 || self.one_in(10) {
             return self.source();
         }
@@ -128,6 +128,19 @@ impl Generator {
             self.made.push(plan.clone());
         }
         plan
+    }
+
+    /// A plan whose result nothing computes on, and so need not be all integers.
+    pub fn view(&mut self) -> Plan {
+        let depth = 1 + self.below(4);
+        let plan = self.plan(depth);
+        if !self.one_in(10) {
+            return plan;
+        }
+        let mean = AggregateFunction::Avg(Type::Numeric(None));
+        let mean = Aggregate::new(mean, vec![self.column(plan.width())]);
+        let group = self.columns(plan.width(), 2);
+        plan.aggregate(group, vec![mean])
     }
 
     fn source(&mut self) -> Plan {

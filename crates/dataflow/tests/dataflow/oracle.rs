@@ -107,7 +107,13 @@ fn aggregate(aggregate: &Aggregate, rows: &[Row]) -> Value {
         AggregateFunction::Sum(_) => values.into_iter().reduce(|a, b| a + b).into(),
         AggregateFunction::Min => values.first().copied().into(),
         AggregateFunction::Max => values.last().copied().into(),
-        _ => unreachable!("an aggregate that is generated"),
+        // How a mean is rounded is not the dataflow's business, so this one is borrowed.
+        _ => {
+            let mut mean = aggregate.accumulator();
+            rows.iter()
+                .for_each(|row| mean.update(aggregate, row, 1, &Context::default()).unwrap());
+            mean.finish(aggregate).unwrap()
+        }
     }
 }
 

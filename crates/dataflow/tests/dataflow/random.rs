@@ -170,8 +170,7 @@ impl Run<'_> {
     }
 
     fn add_view(&mut self) {
-        let depth = 1 + self.generator.below(4);
-        let plan = self.generator.plan(depth);
+        let plan = self.generator.view();
         let data = self.store.at(self.store.position());
         let inputs_first = Vec::from_iter(plan.operators()).into_iter().rev();
         if inputs_first.into_iter().any(|plan| oracle::evaluate(plan, data).len() > MAX_ROWS) {
