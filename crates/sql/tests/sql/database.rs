@@ -1,0 +1,104 @@
+//! The least database that can run a bound statement: a catalog and rows in memory.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use futures::TryStreamExt;
+use weir_exec::{MemorySnapshot, Written};
+use weir_expr::Context;
+use weir_plan::{Catalog, OutputColumn, Query};
+use weir_sql::{Bound, Environment, Statement};
+use weir_types::{Notice, Result, Row};
+
+/// What a client can see of a statement that succeeded.
+#[derive(Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// The oid of each parameter's type.
+    pub params: Vec<u32>,
+    /// Each column's name and the oid of its type.
+    pub columns: Vec<(String, u32)>,
+    pub rows: Vec<Vec<Option<String>>>,
+    /// The number in the command tag.
+    pub count: u64,
+}
+
+#[derive(Default)]
+pub struct Database {
+    snapshot: MemorySnapshot,
+    pub notices: Vec<Notice>,
+}
+
+impl Environment for Database {
+    fn setting(&self, name: &str) -> Option<String> {
+        (name == "session_authorization").then(|| "weir".to_owned())
+    }
+}
+
+impl Database {
+    pub fn catalog(&self) -> &Catalog {
+        self.snapshot.catalog()
+    }
+
+    pub fn bind(&self, sql: &str) -> Result<Bound> {
+        weir_sql::bind(&weir_sql::parse(sql)?.remove(0), self.catalog(), &[], self)
+    }
+
+    /// Runs a statement, or only describes it if it has parameters. Also says whether the order of
+    /// its rows is meant.
+    pub fn run(&mut self, sql: &str) -> Result<(Outcome, bool)> {
+        let Bound { statement, params, .. } = self.bind(sql)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let Written { count, rows } = match params.is_empty() {
+            true => runtime.block_on(self.execute(&statement))?,
+            false => Written::default(),
+        };
+        let columns = statement.columns().unwrap_or_default();
+        let outcome = Outcome {
+            params: params.iter().map(|ty| ty.oid()).collect(),
+            columns: columns.iter().map(|column| (column.name.clone(), column.ty.oid())).collect(),
+            rows: rows.iter().map(|row| as_text(row, columns)).collect(),
+            count,
+        };
+        let ordered = matches!(&statement, Statement::Query { query, .. } if !query.order.is_empty());
+        Ok((outcome, ordered))
+    }
+
+    async fn execute(&mut self, statement: &Statement) -> Result<Written> {
+        let (mut transaction, context) = (self.snapshot.begin(), Context::default());
+        let written = match statement {
+            Statement::Query { query, .. } => {
+                let plan = weir_sql::inline_views(&query.plan, self.catalog())?;
+                let rows = transaction.query(&Query { plan, ..query.clone() }, &context)?;
+                let rows: Vec<Row> = rows.try_concat().await?;
+                Written { count: rows.len() as u64, rows }
+            }
+            Statement::Insert(insert) => transaction.insert(insert, &context).await?,
+            Statement::Update(update) => transaction.update(update, &context).await?,
+            Statement::Delete(delete) => transaction.delete(delete, &context).await?,
+            Statement::Truncate(tables) => transaction.truncate(tables).await?,
+            Statement::Ddl(ddl) => {
+                let catalog;
+                (catalog, self.notices) = ddl.apply(self.catalog(), 0, |plan, key, catalog, index| {
+                    let compiled = weir_dataflow::compile(plan, key, catalog, index)?;
+                    Ok((compiled.flow, compiled.notices))
+                })?;
+                self.snapshot.set_catalog(Arc::new(catalog));
+                Written::default()
+            }
+            other => panic!("{other:?} needs a session"),
+        };
+        self.snapshot.apply(&transaction.finish().1);
+        Ok(written)
+    }
+}
+
+fn as_text(row: &Row, columns: &[OutputColumn]) -> Vec<Option<String>> {
+    let fields = row.iter().zip(columns).map(|(value, column)| {
+        (!value.is_null()).then(|| {
+            let mut text = BytesMut::new();
+            value.write_text(&column.ty, &mut text);
+            String::from_utf8(text.to_vec()).unwrap()
+        })
+    });
+    fields.collect()
+}

@@ -1,0 +1,72 @@
+//! Statements built to exhaust the stack or the memory. Each is tried at every size up to one that
+//! is refused, so the largest that is accepted also runs, on a stack the size of a tokio worker's.
+
+use weir_types::SqlState;
+
+use crate::database::Database;
+
+const STACK_BYTES: usize = 2 << 20;
+
+fn repeat(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(separator)
+}
+
+fn nest(count: usize, before: &str, core: &str, after: &str) -> String {
+    format!("{}{core}{}", before.repeat(count), after.repeat(count))
+}
+
+/// `count` CTEs, each made from the one before by `body`, in which that one is `@`.
+fn chain(count: usize, body: &str) -> String {
+    let link = |i| format!(", c{} AS ({})", i + 1, body.replace('@', &format!("c{i}")));
+    format!("WITH c0 AS (SELECT a FROM t) {} SELECT a FROM c{count}", repeat(count, "", link))
+}
+
+fn grows_until_refused(statement: fn(usize) -> String) {
+    let test = move || {
+        let mut database = Database::default();
+        database.run("CREATE TABLE t (a int PRIMARY KEY, j jsonb)").unwrap();
+        database.run("INSERT INTO t VALUES (0)").unwrap();
+        let mut size = 1;
+        while database.run(&statement(size)).is_ok() {
+            let view = format!("CREATE MATERIALIZED VIEW v{size} AS {}", statement(size));
+            if let Err(error) = database.run(&view) {
+                assert!(error.code.as_str().starts_with("54"), "{error}");
+            }
+            size += size.div_ceil(4);
+            assert!(size < 10_000, "never refused");
+        }
+        assert!(size > 3, "refused at {size}: {:?}", database.run(&statement(size)));
+        for size in [size, 100_000] {
+            let error = database.run(&statement(size)).unwrap_err();
+            let parser_full = error.message.starts_with("memory exhausted");
+            assert!(error.code == SqlState::STATEMENT_TOO_COMPLEX || parser_full, "{error}");
+        }
+    };
+    std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+macro_rules! cases {
+    ($($name:ident: $statement:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            grows_until_refused($statement);
+        }
+    )*};
+}
+
+cases! {
+    long_sum: |n| format!("SELECT a{} FROM t", " + a".repeat(n)),
+    long_union: |n| repeat(n, " UNION ", |_| "SELECT a FROM t".into()),
+    many_subscripts: |n| format!("SELECT j{} FROM t", "[0]".repeat(n)),
+    many_tables: |n| format!("SELECT 1 FROM {}", repeat(n, ", ", |i| format!("t t{i}"))),
+    many_subqueries: |n| {
+        let test = |i| format!("EXISTS (SELECT FROM t u WHERE u.a = t.a AND u.a < {i} + 1)");
+        format!("SELECT a FROM t WHERE {}", repeat(n, " AND ", test))
+    },
+    nested_subqueries: |n| format!("SELECT {} FROM t", nest(n, "(SELECT ", "t.a", " FROM t u)")),
+    nested_betweens: |n| format!("SELECT {} FROM t", nest(n, "(", "a = 0", ") BETWEEN false AND true")),
+    doubling_ctes: |n| chain(n, "SELECT a FROM @ UNION ALL SELECT a FROM @"),
+    doubling_expressions: |n| chain(n, "SELECT a + a AS a FROM @ WHERE a + a >= 0"),
+    doubling_domains: |n| chain(n, "SELECT (SELECT max(a) FROM t WHERE a <= x.a) AS a FROM @ x"),
+    stacked_groups: |n| chain(n, "SELECT max(a) AS a FROM @ GROUP BY a + 1 LIMIT 9"),
+}

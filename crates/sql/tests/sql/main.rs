@@ -1,0 +1,8 @@
+//! SQL from text to rows, with a real PostgreSQL as the judge wherever it can be.
+
+mod database;
+mod limits;
+mod oracle;
+mod random;
+mod scripts;
+mod transcripts;
