@@ -21,11 +21,13 @@ pub(crate) const SMALL_EXPR_NODES: usize = 128;
 /// How much more a statement may copy.
 pub(crate) struct Budget {
     nodes: usize,
+    /// Whether a top-k has been repeated, so that its copies must be made to break ties alike.
+    repeats_top_k: bool,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { nodes: MAX_COPIED_NODES }
+        Budget { nodes: MAX_COPIED_NODES, repeats_top_k: false }
     }
 }
 
@@ -49,7 +51,12 @@ impl Budget {
         if is_volatile(plan) {
             return Err(volatile_twice());
         }
+        self.repeats_top_k |= plan.operators().any(|plan| matches!(plan, Plan::TopK { .. }));
         self.copy(plan)
+    }
+
+    pub fn repeats_top_k(&self) -> bool {
+        self.repeats_top_k
     }
 
     /// A copy of `plan`, whose volatile expressions will be evaluated afresh.

@@ -16,7 +16,7 @@ use crate::ast::bail;
 use crate::limits;
 use crate::symbol::{Symbol, as_deferred};
 
-const MAX_DEFERRED: usize = 4096;
+const MAX_DEFERRED: usize = 2048;
 
 /// Something set aside. All that it takes from the current row is in `args`.
 #[derive(Clone, PartialEq)]
@@ -62,12 +62,14 @@ impl Kind {
 /// A plan being given the columns that some expressions need. Its existing columns stay put.
 pub(super) struct Stage {
     pub plan: Plan,
+    /// The plan as it was before the first subquery was joined to it.
+    pub base: Option<Plan>,
     realized: HashMap<usize, Expr>,
 }
 
 impl Stage {
     pub fn new(plan: Plan) -> Stage {
-        Stage { plan, realized: HashMap::default() }
+        Stage { plan, base: None, realized: HashMap::default() }
     }
 
     /// Replaces the plan by what `step` makes of it.

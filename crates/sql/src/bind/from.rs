@@ -6,7 +6,7 @@ use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
 use weir_expr::SortKey;
 use weir_plan::{Object, Plan, Table, TableFunction, View};
-use weir_types::{Error, Result, Type};
+use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::deferred::Stage;
@@ -90,16 +90,18 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn object(&self, relation: &RangeVar) -> Result<&'a Object> {
-        let name = relation_name(relation)?;
-        match self.catalog.named(name) {
+        let (schema, name) = (&relation.schemaname, &relation.relname);
+        let found = match relation_name(relation) {
+            Err(error) if error.code == SqlState::INVALID_SCHEMA_NAME => None,
+            name => self.catalog.named(name?),
+        };
+        match found {
             Some(object) => Ok(object),
             None if name.starts_with("pg_") => {
                 Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
             }
-            None if relation.schemaname.is_empty() => {
-                bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
-            }
-            None => bail!(UNDEFINED_TABLE, "relation \"public.{name}\" does not exist"),
+            None if schema.is_empty() => bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
+            None => bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"),
         }
     }
 
@@ -192,6 +194,8 @@ impl<'a> Binder<'a> {
         };
         let columns = [(heading, ty)].into_iter();
         let columns = columns.chain(ordinality.then_some(("ordinality", Type::Int8)));
-        Source::of_rows(Rows::new(plan, columns), name, alias)
+        let columns = columns.map(|(heading, ty)| (heading.to_owned(), ty));
+        let relation = Relation { scalar: !ordinality, ..Relation::new(name, columns) };
+        Ok(Source::new(plan, Scope::of(relation.aliased(alias)?)))
     }
 }

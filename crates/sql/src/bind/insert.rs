@@ -106,7 +106,7 @@ impl Binder<'_> {
         }
         match self.constant(rows, table.columns.len())? {
             plan @ Plan::Constant { .. } => Ok(plan),
-            plan => optimize(plan),
+            plan => optimize(plan, &self.budget),
         }
     }
 
@@ -118,7 +118,7 @@ impl Binder<'_> {
             let value = self.assign(value, &destination.table.columns[column])?;
             destination.set(&mut row, column, value)?;
         }
-        optimize(rows.plan.project(row))
+        optimize(rows.plan.project(row), &self.budget)
     }
 
     fn on_conflict(

@@ -4,7 +4,7 @@ use pg_query::protobuf::{LimitOption, LockWaitPolicy, SelectStmt, SetOperation, 
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
-use weir_types::{Error, Result, SqlState, Type};
+use weir_types::{Result, Type};
 
 use super::Binder;
 use super::deferred::Stage;
@@ -61,7 +61,11 @@ impl Binder<'_> {
         self.with(&select.with_clause, |binder| {
             let rows = if select.op() != SetOperation::SetopNone {
                 let rows = binder.set_operation(select)?;
-                binder.sort_result(rows, &select.sort_clause)?
+                let rows = binder.sort_result(rows, &select.sort_clause)?;
+                if rows.plan.width() > rows.columns.len() {
+                    bail!(FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
+                }
+                rows
             } else if !select.values_lists.is_empty() {
                 let rows = binder.values(&select.values_lists)?;
                 binder.sort_result(rows, &select.sort_clause)?
@@ -94,7 +98,7 @@ impl Binder<'_> {
     pub(super) fn finish(&mut self, rows: Rows) -> Result<Query> {
         let Rows { plan, order, columns } = self.settle(rows)?;
         let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
-        Ok(Query { plan: optimize(plan)?, order, columns: columns.collect() })
+        Ok(Query { plan: optimize(plan, &self.budget)?, order, columns: columns.collect() })
     }
 
     /// Runs `bind` with the queries of a `WITH` clause in reach.
@@ -226,13 +230,9 @@ impl Binder<'_> {
         let scope = Scope::of(Relation::new("", names.clone().zip(types)));
         let mut targets = Targets::new(names.zip(rows.values()).collect());
         let order = self.within(scope, |binder| binder.order_by(clause, &mut targets))?;
-        if targets.values.len() > rows.columns.len() {
-            let message = "invalid UNION/INTERSECT/EXCEPT ORDER BY clause";
-            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_detail(
-                "Only result column names can be used, not expressions or functions.",
-            ));
-        }
-        Ok(Rows { order, ..rows })
+        let exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
+        exprs.iter().try_for_each(|expr| self.require_simple(expr, "ORDER BY"))?;
+        Ok(Rows { plan: rows.plan.project(exprs), order, columns: rows.columns })
     }
 
     fn limit(&mut self, rows: Rows, select: &SelectStmt) -> Result<Rows> {

@@ -28,6 +28,8 @@ pub(super) struct Relation {
     pub fields: Vec<Field>,
     /// Columns that determine all the others, if any are known.
     pub key: Vec<usize>,
+    /// Whether it is a function's result, so that its name alone stands for its only value.
+    pub scalar: bool,
 }
 
 impl Relation {
@@ -35,7 +37,7 @@ impl Relation {
     pub fn new(name: &str, columns: impl IntoIterator<Item = (String, Type)>) -> Relation {
         let field = |(column, (name, ty))| Field { name, ty, column };
         let fields = columns.into_iter().enumerate().map(field).collect();
-        Relation { name: name.to_owned(), fields, key: Vec::new() }
+        Relation { name: name.to_owned(), fields, ..Relation::default() }
     }
 
     pub fn of_table(table: &Table) -> Relation {
@@ -44,7 +46,7 @@ impl Relation {
             ty: definition.ty.clone(),
             column,
         });
-        Relation { name: table.name.clone(), fields: fields.collect(), key: Vec::new() }
+        Relation { name: table.name.clone(), fields: fields.collect(), ..Relation::default() }
     }
 
     pub fn aliased(mut self, alias: Option<&Alias>) -> Result<Relation> {
@@ -161,8 +163,11 @@ impl Binder<'_> {
                 return Ok(self.reference(level, field));
             }
         }
-        ast::refuse(self.qualifier(parts).is_ok(), "a reference to a whole row")?;
-        bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist")
+        match self.qualifier(parts) {
+            Ok((level, relation)) if relation.scalar => Ok(self.reference(level, &relation.fields[0])),
+            Ok(_) => Err(Error::unsupported("a reference to a whole row")),
+            Err(_) => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+        }
     }
 
     /// The columns of `*` or `qualifier.*`.

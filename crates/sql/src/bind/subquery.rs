@@ -260,9 +260,15 @@ impl Binder<'_> {
     }
 
     fn apply(&mut self, site: &mut Site, kind: JoinKind, inner: Plan) -> Result<()> {
-        let mut correlation =
-            Correlation { level: site.level, columns: site.columns, budget: &mut self.budget };
-        site.stage.then(|outer| correlation.apply(kind, outer, inner))
+        let Site { ref mut stage, level, columns } = *site;
+        let base = match stage.base.take() {
+            Some(base) => base,
+            None => self.budget.copy(&stage.plan)?,
+        };
+        let mut correlation = Correlation { level, columns, base: Some(&base), budget: &mut self.budget };
+        stage.then(|outer| correlation.apply(kind, outer, inner))?;
+        stage.base = Some(base);
+        Ok(())
     }
 }
 

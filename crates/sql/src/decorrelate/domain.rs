@@ -15,9 +15,11 @@ use crate::limits::{self, Budget};
 use crate::symbol::Level;
 
 pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -> Result<Detached> {
-    let Correlation { level, columns: outer_columns, ref mut budget } = *correlation;
+    let Correlation { level, columns: outer_columns, base, ref mut budget } = *correlation;
     let values = level.used_by(&inner);
-    let rows = distinct(budget.repeat(outer)?.select(values.iter().map(|&i| outer_columns[i])));
+    let taken: Vec<usize> = values.iter().map(|&index| outer_columns[index]).collect();
+    let base = base.filter(|base| taken.iter().all(|&column| column < base.width()));
+    let rows = distinct(budget.repeat(base.unwrap_or(outer))?.select(taken));
     let plan = Domain { level, values: &values, rows, budget }.push_into(inner)?;
     limits::check(&plan)?;
     let same = |(column, &index)| Expr::Column(column).not_distinct(level.value(index));

@@ -29,6 +29,9 @@ pub(crate) struct Correlation<'a> {
     pub level: Level,
     /// The outer row's column for each of that level's values.
     pub columns: &'a [usize],
+    /// The outer rows before any subquery was joined to them, if one has been. Taking a domain from
+    /// these keeps each subquery from doubling all the earlier ones.
+    pub base: Option<&'a Plan>,
     pub budget: &'a mut Budget,
 }
 

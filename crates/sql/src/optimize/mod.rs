@@ -8,8 +8,9 @@ mod join;
 mod prune;
 mod pushdown;
 
-use weir_plan::{Catalog, Plan};
-use weir_types::{Error, Result, SqlState};
+use weir_expr::SortKey;
+use weir_plan::{Catalog, Numbering, Plan};
+use weir_types::{Error, HashSet, Result, SqlState};
 
 pub(crate) use self::facts::{has_at_most_one_row, is_never_null};
 pub(crate) use self::join::key_condition;
@@ -18,8 +19,25 @@ use crate::algebra::truncate;
 use crate::limits::{self, Budget};
 
 /// A plan fresh from the binder, optimized.
-pub(crate) fn optimize(plan: Plan) -> Result<Plan> {
+pub(crate) fn optimize(mut plan: Plan, budget: &Budget) -> Result<Plan> {
+    limits::check(&plan)?;
+    if budget.repeats_top_k() {
+        spell_out_ties(&mut plan);
+    }
     run(plan, Ties::Open)
+}
+
+/// Sorts each top-k by all of its columns, so that copies keep the same rows however they are pruned.
+fn spell_out_ties(plan: &mut Plan) {
+    if let Plan::TopK { input, top } = plan
+        && !top.with_ties
+        && matches!(top.numbering, None | Some(Numbering::RowNumber))
+    {
+        let decided: HashSet<usize> = top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect();
+        let rest = (0..input.width()).filter(|column| !decided.contains(column));
+        top.order.extend(rest.map(SortKey::ascending));
+    }
+    plan.children_mut().into_iter().for_each(spell_out_ties);
 }
 
 /// `plan` with each materialized view replaced by its definition, optimized as a whole.
@@ -51,7 +69,6 @@ fn expand_layer(plan: &mut Plan, catalog: &Catalog, budget: &mut Budget) -> Resu
 }
 
 fn run(mut plan: Plan, ties: Ties) -> Result<Plan> {
-    limits::check(&plan)?;
     fold(&mut plan);
     let plan = pushdown::push(plan, Vec::new());
     let mut plan = prune::prune(plan, ties);

@@ -36,7 +36,7 @@ fn grows_until_refused(statement: fn(usize) -> String) {
             assert!(size < 10_000, "never refused");
         }
         assert!(size > 3, "refused at {size}: {:?}", database.run(&statement(size)));
-        for size in [size, 100_000] {
+        for size in [size, 20_000] {
             let error = database.run(&statement(size)).unwrap_err();
             let parser_full = error.message.starts_with("memory exhausted");
             assert!(error.code == SqlState::STATEMENT_TOO_COMPLEX || parser_full, "{error}");

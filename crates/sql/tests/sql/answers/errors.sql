@@ -20,7 +20,6 @@ SELECT 1 FROM users JOIN stories USING (id, id);
 SELECT 1 FROM users JOIN (SELECT title AS id FROM stories) s USING (id);
 SELECT 1 FROM users JOIN stories ON 1;
 SELECT 1 FROM users JOIN stories ON count(*) > 0;
-SELECT 1 FROM users u RIGHT JOIN LATERAL (SELECT u.id) s ON true;
 SELECT 1 FROM users WHERE id;
 SELECT 1 FROM users WHERE name = 1;
 SELECT 1 FROM users WHERE id = 'x';

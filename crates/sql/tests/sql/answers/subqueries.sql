@@ -38,3 +38,5 @@ SELECT id, (WITH own AS (SELECT id FROM stories WHERE author = u.id) SELECT coun
 SELECT id, (SELECT count(*) FROM (SELECT id FROM stories WHERE author = u.id EXCEPT SELECT story_id FROM votes WHERE user_id = u.id) x) FROM users u;
 SELECT id, (SELECT count(*) FROM stories s FULL JOIN (SELECT * FROM votes WHERE user_id = u.id) v ON v.story_id = s.id) FROM users u;
 SELECT id, (SELECT string_agg(t, '') FROM unnest(tags) t) FROM users;
+WITH tied AS (SELECT -id AS down, id, karma FROM users ORDER BY karma DESC NULLS LAST LIMIT 1) SELECT (SELECT id FROM tied) + (SELECT down FROM tied);
+SELECT count(n), count(down) FROM (SELECT -id AS down, id FROM users ORDER BY karma DESC NULLS LAST LIMIT 1) u, LATERAL (SELECT max(id) AS n FROM stories WHERE id > u.id) s;
