@@ -9,6 +9,7 @@ mod metrics;
 mod node;
 mod oracle;
 mod ports;
+mod random_sql;
 
 use std::net::SocketAddr;
 use std::process::Command;
@@ -21,6 +22,7 @@ pub use crate::metrics::{Metrics, http_get};
 pub use crate::node::Node;
 pub use crate::oracle::Postgres;
 pub use crate::ports::Ports;
+pub use crate::random_sql::RandomSql;
 
 /// How long [`wait_for`] waits: enough for a busy two-core machine, so that reaching it means "never".
 pub const PATIENCE: Duration = Duration::from_secs(120);

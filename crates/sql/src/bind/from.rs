@@ -100,7 +100,9 @@ impl<'a> Binder<'a> {
             None if name.starts_with("pg_") => {
                 Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
             }
-            None if schema.is_empty() => bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"),
+            None if schema.is_empty() => {
+                bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+            }
             None => bail!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"),
         }
     }

@@ -126,7 +126,8 @@ impl Binder<'_> {
 
     fn lateral(&mut self, kind: JoinKind, level: Level, left: Plan, right: Plan) -> Result<Plan> {
         let columns: Vec<usize> = (0..left.width()).collect();
-        Correlation { level, columns: &columns, base: None, budget: &mut self.budget }.apply(kind, left, right)
+        Correlation { level, columns: &columns, base: None, budget: &mut self.budget }
+            .apply(kind, left, right)
     }
 
     /// The rows of `right` that match the left row, as a subquery correlated with that row.

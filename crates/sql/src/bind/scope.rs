@@ -164,7 +164,9 @@ impl Binder<'_> {
             }
         }
         match self.qualifier(parts) {
-            Ok((level, relation)) if relation.scalar => Ok(self.reference(level, &relation.fields[0])),
+            Ok((level, relation)) if relation.scalar => {
+                Ok(self.reference(level, &relation.fields[0]))
+            }
             Ok(_) => Err(Error::unsupported("a reference to a whole row")),
             Err(_) => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
         }

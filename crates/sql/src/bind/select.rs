@@ -82,7 +82,8 @@ impl Binder<'_> {
         let grouped = !group.is_empty()
             || having.is_some()
             || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_aggregate));
-        if order.is_empty() && !grouped && matches!(distinct, Distinct::No) {
+        let windowed = targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_window));
+        if order.is_empty() && !grouped && !windowed && matches!(distinct, Distinct::No) {
             for key in &given {
                 let column = targets.place((Expr::Column(key.column), Type::Unknown))?;
                 order.push(SortKey { column, ..*key });

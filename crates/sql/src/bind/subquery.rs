@@ -265,7 +265,8 @@ impl Binder<'_> {
             Some(base) => base,
             None => self.budget.copy(&stage.plan)?,
         };
-        let mut correlation = Correlation { level, columns, base: Some(&base), budget: &mut self.budget };
+        let mut correlation =
+            Correlation { level, columns, base: Some(&base), budget: &mut self.budget };
         stage.then(|outer| correlation.apply(kind, outer, inner))?;
         stage.base = Some(base);
         Ok(())

@@ -28,7 +28,8 @@ impl Binder<'_> {
             new.iter().try_for_each(|expr| binder.require_per_row(expr, "UPDATE"))?;
             let new = binder.realize_all(&mut stage, new)?;
             let row = [columns(0..new.len()), new].concat();
-            let source = optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
+            let source =
+                optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
             Ok(Update { table: table.id, source, returning })
         })
     }
@@ -41,7 +42,8 @@ impl Binder<'_> {
             binder.where_clause(&mut stage, delete.where_clause.as_deref())?;
             let mut returning = binder.returning(&delete.returning_clause)?;
             let row = columns(0..table.columns.len());
-            let source = optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
+            let source =
+                optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
             Ok(Delete { table: table.id, source, returning })
         })
     }
@@ -165,7 +167,8 @@ fn source_plan(
     plan: Plan,
     mut row: Vec<Expr>,
     table: &Table,
-    returning: Option<&mut Returning>) -> Plan {
+    returning: Option<&mut Returning>,
+) -> Plan {
     let width = table.columns.len();
     let latest = row.len() - width;
     for expr in returning.into_iter().flat_map(|returning| &mut returning.exprs) {

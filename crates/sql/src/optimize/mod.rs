@@ -33,7 +33,8 @@ fn spell_out_ties(plan: &mut Plan) {
         && !top.with_ties
         && matches!(top.numbering, None | Some(Numbering::RowNumber))
     {
-        let decided: HashSet<usize> = top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect();
+        let decided: HashSet<usize> =
+            top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect();
         let rest = (0..input.width()).filter(|column| !decided.contains(column));
         top.order.extend(rest.map(SortKey::ascending));
     }

@@ -59,7 +59,8 @@ impl Database {
             rows: rows.iter().map(|row| as_text(row, columns)).collect(),
             count,
         };
-        let ordered = matches!(&statement, Statement::Query { query, .. } if !query.order.is_empty());
+        let ordered =
+            matches!(&statement, Statement::Query { query, .. } if !query.order.is_empty());
         Ok((outcome, ordered))
     }
 
@@ -78,10 +79,11 @@ impl Database {
             Statement::Truncate(tables) => transaction.truncate(tables).await?,
             Statement::Ddl(ddl) => {
                 let catalog;
-                (catalog, self.notices) = ddl.apply(self.catalog(), 0, |plan, key, catalog, index| {
-                    let compiled = weir_dataflow::compile(plan, key, catalog, index)?;
-                    Ok((compiled.flow, compiled.notices))
-                })?;
+                (catalog, self.notices) =
+                    ddl.apply(self.catalog(), 0, |plan, key, catalog, index| {
+                        let compiled = weir_dataflow::compile(plan, key, catalog, index)?;
+                        Ok((compiled.flow, compiled.notices))
+                    })?;
                 self.snapshot.set_catalog(Arc::new(catalog));
                 Written::default()
             }

@@ -6,7 +6,7 @@ use weir_harness::Postgres;
 use crate::database::{Database, Outcome};
 
 pub struct Pair {
-    weir: Database,
+    pub weir: Database,
     client: Client,
     _server: Postgres,
     differences: Vec<String>,
@@ -38,7 +38,8 @@ impl Pair {
             }
         }
         if ours != theirs {
-            self.differences.push(format!("{sql}\n  Weir:       {ours:?}\n  PostgreSQL: {theirs:?}"));
+            self.differences
+                .push(format!("{sql}\n  Weir:       {ours:?}\n  PostgreSQL: {theirs:?}"));
         }
         theirs.ok().map(|outcome| outcome.rows.len())
     }
@@ -47,7 +48,11 @@ impl Pair {
         let statement = self.client.prepare(sql)?;
         let mut outcome = Outcome {
             params: statement.params().iter().map(|ty| ty.oid()).collect(),
-            columns: statement.columns().iter().map(|c| (c.name().into(), c.type_().oid())).collect(),
+            columns: statement
+                .columns()
+                .iter()
+                .map(|c| (c.name().into(), c.type_().oid()))
+                .collect(),
             ..Outcome::default()
         };
         if !outcome.params.is_empty() {

@@ -12,7 +12,11 @@ use crate::scripts::{SCHEMA, statements};
 impl goldenscript::Runner for Database {
     type Command = goldenscript::Command;
 
-    fn run(&mut self, command: &goldenscript::Command, _: &goldenscript::Context) -> Result<String, Box<dyn Error>> {
+    fn run(
+        &mut self,
+        command: &goldenscript::Command,
+        _: &goldenscript::Context,
+    ) -> Result<String, Box<dyn Error>> {
         Ok(self.describe(&command.name).unwrap_or_else(|error| error.to_string()))
     }
 }
@@ -26,7 +30,8 @@ impl Database {
             Statement::Delete(delete) => delete.source,
             Statement::Ddl(_) => {
                 self.run(sql)?;
-                let notices = self.notices.iter().map(|notice| format!("NOTICE: {}\n", notice.message));
+                let notices =
+                    self.notices.iter().map(|notice| format!("NOTICE: {}\n", notice.message));
                 return Ok(notices.collect());
             }
             Statement::CopyIn(copy) => return Ok(format!("{:?}", copy.format)),
