@@ -48,8 +48,8 @@ pub struct Report {
     pub read_connections: usize,
     /// The processor time that making the load took, in cores.
     pub load_cores: f64,
-    /// The workers' hits and misses while it was measured, if their metrics were read.
-    pub hits_and_misses: Option<(u64, u64)>,
+    /// The workers' misses while it was measured, if their metrics were read.
+    pub misses: Option<u64>,
     /// The view that was added.
     pub migration: Option<Incident>,
     /// The worker that was killed.
@@ -67,7 +67,7 @@ impl Report {
         self.parts.extend(other.parts);
         self.read_connections += other.read_connections;
         self.load_cores += other.load_cores;
-        self.hits_and_misses = self.hits_and_misses.or(other.hits_and_misses);
+        self.misses = self.misses.or(other.misses);
         self.migration = self.migration.take().or(other.migration);
         self.crash = self.crash.take().or(other.crash);
         self.record += &other.record;
@@ -112,8 +112,10 @@ impl Report {
         starts.map(|from| (from, self.record.span(from..from + WINDOW_S)))
     }
 
+    /// Misses per answer. Hits are left out of it, since a worker may look at a held key twice.
     fn miss_ratio(&self) -> Option<f64> {
-        self.hits_and_misses.map(|(hits, misses)| misses as f64 / (hits + misses).max(1) as f64)
+        let share_of_load = self.parts.len() as f64 / self.of_parts as f64;
+        self.misses.map(|misses| share_of_load * per_answer(misses, &self.total()))
     }
 
     /// The report's fields, which can be read back and merged, and a `summary` of them.

@@ -202,7 +202,7 @@ impl<'a> Stage<'a> {
             let migrates = trial.migrate && load.part.is_first();
             let migration = migrates.then(|| scope.spawn(|| self.migrate()));
             let crash = crash.map(|crash| scope.spawn(|| self.crash(crash)));
-            let count = |&address| scope.spawn(move || self.count_hits(address));
+            let count = |&address| scope.spawn(move || self.count_misses(address));
             let counters: Vec<_> = load.target.http.iter().map(count).collect();
             for seconds in 0..=trial.seconds {
                 if let Some(watch) = &mut watch
@@ -212,8 +212,8 @@ impl<'a> Stage<'a> {
                     watch(Progress { seconds, record: &sum(), incidents: &incidents });
                 }
             }
+            let scraped = !counters.is_empty();
             let cpu_s = drivers.into_iter().map(join).sum::<Result<f64>>()?;
-            let add = |a: (u64, u64), b: (u64, u64)| (a.0 + b.0, a.1 + b.1);
             Ok(Report {
                 system: load.target.label.clone(),
                 accounts: load.site.accounts,
@@ -224,7 +224,7 @@ impl<'a> Stage<'a> {
                 seconds: trial.seconds,
                 read_connections: trial.clients.readers,
                 load_cores: cpu_s / (self.end - self.start).as_secs_f64(),
-                hits_and_misses: counters.into_iter().filter_map(join).reduce(add),
+                misses: counters.into_iter().map(join).sum::<Option<_>>().filter(|_| scraped),
                 migration: migration.and_then(join),
                 crash: crash.and_then(join),
                 record: sum(),
@@ -271,17 +271,14 @@ impl<'a> Stage<'a> {
         incident
     }
 
-    /// One worker's hits and misses, read every second because it may be the one that is killed.
-    fn count_hits(&self, worker: SocketAddr) -> Option<(u64, u64)> {
+    /// One worker's misses, read every second because it may be the one that is killed.
+    fn count_misses(&self, worker: SocketAddr) -> Option<u64> {
         let read = |second: usize| {
             self.sleep_until(Duration::from_secs(second as u64)).then_some(())?;
-            let metrics = Metrics::scrape([worker]).ok()?;
-            let count = |name| metrics.get(name).ok().map(|count| count as u64);
-            count("weir_view_hits_total").zip(count("weir_view_misses_total"))
+            Metrics::scrape([worker]).ok()?.get("weir_view_misses_total").ok()
         };
         let samples: Vec<_> = (0..=self.trial.seconds).map_while(read).collect();
-        let (first, last) = (samples.first()?, samples.last()?);
-        Some((last.0.saturating_sub(first.0), last.1.saturating_sub(first.1)))
+        Some((samples.last()? - samples.first()?) as u64)
     }
 }
 
