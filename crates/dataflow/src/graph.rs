@@ -249,7 +249,8 @@ impl Graph {
 
 /// A row with a value for every column, those added since it was written included.
 fn unpack(table: &Table, row: &PackedRow) -> Vec<Value> {
-    let mut values: Vec<_> = PackedRow::values_of(row.as_bytes()).collect();
+    let mut values = Vec::with_capacity(table.columns.len());
+    PackedRow::unpack_into(row.as_bytes(), &mut values);
     values.extend(table.columns.iter().skip(values.len()).map(|column| column.missing.clone()));
     values
 }

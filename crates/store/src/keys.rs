@@ -65,8 +65,7 @@ impl Layout {
 
     /// Decodes a stored row into `values`, with every column that the table now has.
     pub fn unpack(&self, stored: &[u8], values: &mut Vec<Value>) {
-        values.clear();
-        values.extend(PackedRow::values_of(stored));
+        PackedRow::unpack_into(stored, values);
         let added = values.len()..self.table.columns.len();
         values.extend(added.map(|column| self.missing(column)));
     }

@@ -86,6 +86,13 @@ impl PackedRow {
         (0..columns.len()).map(move |_| columns.next().expect("the width was counted").decode())
     }
 
+    /// Replaces `values` with those of an encoding that is borrowed, as from a storage engine.
+    pub fn unpack_into(bytes: &[u8], values: &mut Vec<Value>) {
+        let columns = Columns::of(bytes);
+        values.resize_with(columns.len(), || Value::Null);
+        columns.zip(values).for_each(|(column, value)| column.decode_into(value));
+    }
+
     /// One column, or `None` if the row is older than it.
     pub fn get(&self, column: usize) -> Option<Value> {
         Columns::of(&self.0).nth(column).map(Column::decode)
@@ -148,15 +155,25 @@ struct Column<'a> {
 
 impl Column<'_> {
     fn decode(self) -> Value {
+        let mut value = Value::Null;
+        self.decode_into(&mut value);
+        value
+    }
+
+    /// Writes in place, because copying a value that has only just been written stalls the processor.
+    fn decode_into(self, value: &mut Value) {
         let signed = (self.number >> 1) as i64 ^ -((self.number & 1) as i64);
         match self.tag {
-            NULL => Value::Null,
-            FALSE | TRUE => Value::Bool(self.tag == TRUE),
-            INT => Value::Int(signed),
-            DATE => Value::Date(signed as i32),
-            TIMESTAMP => Value::Timestamp(signed),
-            TEXT => Value::text(std::str::from_utf8(self.bytes).expect("text was packed as UTF-8")),
-            _ => postcard::from_bytes(self.bytes).expect("a value was packed"),
+            NULL => *value = Value::Null,
+            FALSE | TRUE => *value = Value::Bool(self.tag == TRUE),
+            INT => *value = Value::Int(signed),
+            DATE => *value = Value::Date(signed as i32),
+            TIMESTAMP => *value = Value::Timestamp(signed),
+            TEXT => {
+                *value =
+                    Value::text(std::str::from_utf8(self.bytes).expect("text was packed as UTF-8"))
+            }
+            _ => *value = postcard::from_bytes(self.bytes).expect("a value was packed"),
         }
     }
 }

@@ -155,6 +155,9 @@ proptest! {
     fn packed_rows_unpack((row, _) in rows(), columns in vec(0..5_usize, 0..3)) {
         let packed = PackedRow::pack(&row);
         prop_assert_eq!(&*packed.unpack(), &row[..]);
+        let mut reused = vec![Value::text("stale"); 2];
+        PackedRow::unpack_into(packed.as_bytes(), &mut reused);
+        prop_assert_eq!(&reused, &row);
         prop_assert_eq!(packed.key(&columns), Key::of(columns.iter().map(|&column| row.get(column).unwrap_or(&Value::Null))));
     }
 
