@@ -63,6 +63,11 @@ fn writes_and_constraints() {
 }
 
 #[test]
+fn expressions() {
+    agree(statements(include_str!("scripts/expressions.sql")));
+}
+
+#[test]
 fn foreign_keys() {
     agree(statements(include_str!("scripts/foreign_keys.sql")));
 }
