@@ -177,6 +177,38 @@ fn functions_give_the_same_values() {
     cases.check();
 }
 
+/// PostgreSQL is not asked, since it wraps around on many of these.
+#[test]
+fn extreme_arguments_do_not_panic() {
+    let mut cases = Cases::default();
+    let extremes = |ty: &Type| Operand::all(ty, samples::extremes(ty));
+    for function in Function::all() {
+        let choices =
+            |index| match (function.signature().param(index), samples::words(function, index)) {
+                (Slot::Exactly(ty), Some(_)) => {
+                    [operands_for(function, index), extremes(ty)].concat()
+                }
+                (Slot::Exactly(ty), None) => extremes(ty),
+                _ => operands_for(function, index),
+            };
+        if let Some(count) = (0..=7).rfind(|&count| function.signature().takes(count)) {
+            cases.combinations(
+                function.name(),
+                &(0..count).map(choices).collect::<Vec<_>>(),
+                CASES_PER_OVERLOAD,
+            );
+        }
+    }
+    for from in samples::TYPES.map(named) {
+        for (operand, to) in
+            extremes(&from).iter().flat_map(|operand| samples::TYPES.map(|to| (operand, named(to))))
+        {
+            let cast = Resolver::default().cast(operand.typed.clone(), &to, CastContext::Explicit);
+            cases.add(operand.sql.clone(), cast.map(|expr| (expr, to)));
+        }
+    }
+}
+
 #[test]
 fn overloads_resolve_to_the_same_types() {
     let nulls: Vec<_> =

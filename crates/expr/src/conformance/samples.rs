@@ -99,3 +99,21 @@ pub const INPUTS: &[&str] = &[
     "{}", "{ 1 , 2 }", "{1,}", "{,}", "{1,null,\"NULL\"}", "{a b , \"c,\\\"d\" ,e\\,f}", "{\"a\"b}", "{1", "[1, 2,]", "[ ]", "01",
     "{\"b\":1,\"aa\":2,\"b\":3}", "\"\\ud83d\\ude00\\t\"", "\"\\x\"", "[-1.0e+2, true]", "nul", "[1] 2",
 ];
+
+/// The largest and smallest values of a type, where arithmetic on them is most likely to overflow.
+#[rustfmt::skip]
+pub fn extremes(ty: &Type) -> &'static [&'static str] {
+    match ty {
+        Type::Int4 => &["1", "2147483647", "-2147483648"],
+        Type::Float8 => &["1.7e308", "-1.7e308", "5e-324", "9.3e18", "1", "Infinity", "NaN"],
+        Type::Numeric(_) => &["9e131071", "-9e131071", "1e-16383", "5999", "-5999.5", "1.00000000000000000001", "1e22", "-9223372036854775808"],
+        Type::Date => &["4714-11-24 BC", "5874897-12-31"],
+        Type::Time => &["24:00"],
+        Type::Timestamp | Type::TimestampTz => &["4714-11-24 BC", "294247-01-10 04:00:54.775806"],
+        Type::Interval => &[
+            "2147483647 mons 2147483647 days 9223372036854775807 us", "-2147483648 mons -2147483648 days -9223372036854775808 us", "1 us",
+        ],
+        Type::Text => &["", "é", "\\", "%9é$", "(é", "FM", "\"é", "9é.9"],
+        _ => values(ty),
+    }
+}
