@@ -17,14 +17,15 @@ impl Budget {
         Budget { free: Arc::new(AtomicUsize::new(bytes)) }
     }
 
-    pub(crate) fn lease(&self) -> Lease {
+    /// A share of it, empty at first.
+    pub fn lease(&self) -> Lease {
         Lease { budget: self.clone(), used: 0, taken: 0 }
     }
 }
 
 /// One holder's share of a [`Budget`], which goes back when it is dropped.
 #[derive(Debug)]
-pub(crate) struct Lease {
+pub struct Lease {
     budget: Budget,
     used: usize,
     taken: usize,
@@ -35,6 +36,7 @@ impl Lease {
     /// neither contend for the pool nor fail while a large one has emptied it.
     const STEP: usize = 16 << 10;
 
+    /// Takes `bytes` more, if the pool has them.
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         let wanted = (self.used + bytes) / Self::STEP * Self::STEP;
         if wanted > self.taken {
@@ -52,6 +54,7 @@ impl Lease {
         Ok(())
     }
 
+    /// Takes enough more for `rows`.
     pub fn hold(&mut self, rows: &[Row]) -> Result<()> {
         self.grow(weight(rows))
     }

@@ -19,7 +19,7 @@ mod transaction;
 mod violation;
 mod write;
 
-pub use budget::Budget;
+pub use budget::{Budget, Lease};
 pub use constraint::Constraint;
 pub use memory::MemorySnapshot;
 pub use snapshot::{Page, Snapshot};

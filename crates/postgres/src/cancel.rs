@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_types::HashMap;
+use weir_types::{Error, HashMap, Result, SqlState};
 use weir_worker::Interrupt;
+
+/// How many sessions a listener serves at once.
+const MAX_SESSIONS: usize = 1 << 14;
 
 /// What names a session in a cancel request.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -19,9 +22,13 @@ pub(crate) struct Sessions(Arc<Mutex<HashMap<CancelKey, Interrupt>>>);
 
 impl Sessions {
     /// Makes a session cancellable until the registration is dropped.
-    pub(crate) fn register(&self, key: CancelKey, interrupt: Interrupt) -> Registration {
-        self.0.lock().insert(key, interrupt);
-        Registration { sessions: self.clone(), key }
+    pub(crate) fn register(&self, key: CancelKey, interrupt: Interrupt) -> Result<Registration> {
+        let mut sessions = self.0.lock();
+        if sessions.len() >= MAX_SESSIONS {
+            return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients already"));
+        }
+        sessions.insert(key, interrupt);
+        Ok(Registration { sessions: self.clone(), key })
     }
 
     /// Cancels the session's running statement, if there is such a session.

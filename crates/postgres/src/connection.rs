@@ -3,6 +3,7 @@
 //! Messages are handled one at a time and answered in order. An error aborts the transaction; if
 //! it came from the extended protocol, everything up to the next Sync is then dropped.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(crate) struct Connection {
     pub session: Session,
     pub portals: Portals,
     pub transcript: Transcript,
+    /// The results of the next Executes, whose writes are done already.
+    pub written_ahead: VecDeque<Result<Outcome>>,
     /// Whether messages are being dropped until a Sync.
     skipping: bool,
 }
@@ -50,6 +53,7 @@ impl Connection {
             session: Session::new(worker),
             portals: Portals::default(),
             transcript: Transcript::default(),
+            written_ahead: VecDeque::new(),
             skipping: false,
         };
         if let Err(error) = connection.converse(key, sessions).await {
@@ -66,7 +70,7 @@ impl Connection {
             sessions.cancel(key);
             return Ok(());
         }
-        let _registration = sessions.register(key, self.session.interrupt().clone());
+        let _registration = sessions.register(key, self.session.interrupt().clone())?;
         self.wire.output.message(BackendKeyData::new(key.process, SecretKey::I32(key.secret)));
         self.ready();
         loop {
@@ -161,26 +165,35 @@ impl Connection {
 
     async fn query(&mut self, text: &str) -> Result<()> {
         self.session.close_statement("");
+        if let Some((source, params)) = self.session.parse_read(text).await {
+            self.query_one(&source, &params, Company::Alone).await?;
+            return self.sync().await;
+        }
         let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
         let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
         for source in script.iter() {
-            self.query_one(source, company).await?;
+            self.query_one(source, &[], company).await?;
         }
         self.sync().await
     }
 
-    async fn query_one(&mut self, source: &Arc<Source>, company: Company) -> Result<()> {
+    async fn query_one(
+        &mut self,
+        source: &Arc<Source>,
+        params: &[Value],
+        company: Company,
+    ) -> Result<()> {
         let formats = &Formats::TEXT;
         let mut rebinds = 0..MAX_REBINDS;
         let (statement, outcome) = loop {
             let statement = self.wire.meanwhile(self.session.bind(source)).await?;
-            if !statement.params().is_empty() {
+            if statement.params().len() != params.len() {
                 return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
             }
-            if let Some(rows) = self.session.try_execute(&statement, &[], company) {
+            if let Some(rows) = self.session.try_execute(&statement, params, company) {
                 break (statement, Outcome::Rows(rows));
             }
-            match self.run(Request { statement: &statement, params: &[], formats }, company).await {
+            match self.run(Request { statement: &statement, params, formats }, company).await {
                 // The client has not been told the columns yet, so they are free to change.
                 Err(error)
                     if error == Prepared::outdated()
@@ -189,7 +202,7 @@ impl Connection {
                 outcome => break (statement, outcome?),
             }
         };
-        let request = Request { statement: &statement, params: &[], formats };
+        let request = Request { statement: &statement, params, formats };
         if let Outcome::Rows(_) = outcome {
             self.wire.output.describe_rows(statement.columns(), request.formats);
         }
@@ -198,8 +211,9 @@ impl Connection {
 
     /// Runs a statement that may have to wait.
     pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Outcome> {
+        let mut lease = self.session.lease();
         let input = match request.statement.copy_in() {
-            Some(copy) => Input::Rows(self.copy_in(&copy).await?.into()),
+            Some(copy) => Input::Rows(self.copy_in(&copy, &mut lease).await?.into()),
             None => Input::Params(request.params.into()),
         };
         let outcome = loop {

@@ -1,7 +1,7 @@
 //! The extended query protocol: Parse, Bind, Describe, Execute and Close.
 //!
 //! A read that hits in this worker's memory goes from Bind to CommandComplete without suspending or
-//! allocating. When one has to wait, the reads pipelined behind it are started too.
+//! allocating.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use weir_worker::{Company, Outcome, Prepared, Rows, TransactionStatus};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Request};
-use crate::frontend::{self, Bind, Format, Formats, Message, Target, violation};
+use crate::frontend::{Bind, Format, Formats, Target, violation};
 
 /// How many named portals a transaction may have open.
 const MAX_PORTALS: usize = 1024;
@@ -88,9 +88,6 @@ impl Connection {
     pub(crate) fn bind(&mut self, bind: &Bind) -> Result<()> {
         let statement = self.session.statement(bind.statement)?.clone();
         let params = decode_params(bind, &statement)?;
-        if let Some(columns) = statement.columns() {
-            bind.result_formats.check(columns.len(), "result columns")?;
-        }
         let formats = bind.result_formats.clone();
         let portal = Portal { statement, params, formats, progress: Progress::Unstarted };
         self.portals.put(bind.portal, portal)?;
@@ -144,79 +141,10 @@ impl Connection {
         }
         self.portals.put(name, portal)
     }
-
-    async fn start(&mut self, request: Request<'_>) -> Result<Outcome> {
-        // Reads before a batch's first write stand alone, so that a pipeline of them costs no more
-        // under one Sync than under many.
-        if request.statement.is_query() {
-            self.read_ahead(request);
-            return self.run(request, Company::Alone).await;
-        }
-        let company = self.company(request.statement).await?;
-        self.run(request, company).await
-    }
-
-    /// Finds out whether a statement is the last before a Sync. A client cannot be waiting for a
-    /// reply until it has sent a Sync or a Flush, so it is safe to wait for one of those.
-    async fn company(&mut self, statement: &Prepared) -> Result<Company> {
-        loop {
-            let skipped = |message: &Message| matches!(message, Message::Close(_) | Message::Flush);
-            match frontend::arrived(&self.wire.input).find(|message| !skipped(message)) {
-                Some(Message::Sync) => return Ok(Company::Alone),
-                Some(_) => return Ok(Company::Batch),
-                None => {}
-            }
-            let whole = !matches!(frontend::frame_length(&self.wire.input), Ok(None));
-            if whole || statement.copy_in().is_some() {
-                return Ok(Company::Batch);
-            }
-            self.wire.flush_replies().await?;
-            self.receive().await?;
-        }
-    }
-
-    /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This
-    /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
-    fn read_ahead(&mut self, first: Request) {
-        let is_bind = |message: Message| matches!(message, Message::Bind(_));
-        if self.session.is_reading_ahead()
-            || !frontend::arrived(&self.wire.input).any(is_bind)
-            || !self.session.read_ahead(first.statement, first.params)
-        {
-            return;
-        }
-        // The unnamed statement, if a Parse on the way replaces it.
-        let mut unnamed = None;
-        for message in frontend::arrived(&self.wire.input) {
-            match message {
-                Message::Parse { name: "", text, type_oids } => {
-                    let types = parameter_types(&type_oids).ok();
-                    unnamed = types.and_then(|types| self.session.cached(text, &types));
-                    if unnamed.is_none() {
-                        return;
-                    }
-                }
-                Message::Bind(bind) => {
-                    let statement = match &unnamed {
-                        Some(statement) if bind.statement.is_empty() => Ok(statement),
-                        _ => self.session.statement(bind.statement),
-                    };
-                    let Ok(statement) = statement.cloned() else { return };
-                    let Ok(params) = decode_params(&bind, &statement) else { return };
-                    if !self.session.read_ahead(&statement, &params) {
-                        return;
-                    }
-                }
-                Message::Execute { .. } | Message::Describe(_) | Message::Sync | Message::Flush => {
-                }
-                _ => return,
-            }
-        }
-    }
 }
 
 /// The types that a Parse declares. Zero leaves one to be inferred.
-fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
+pub(crate) fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
     let declared = |&oid: &u32| match oid {
         0 => Ok(Type::Unknown),
         _ => Type::from_oid(oid)
@@ -225,7 +153,8 @@ fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
     oids.iter().map(declared).collect()
 }
 
-fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params> {
+/// A Bind's parameters, once it is found to suit its statement.
+pub(crate) fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params> {
     let types = statement.params();
     if bind.parameter_count != types.len() {
         return Err(violation(format!(
@@ -236,6 +165,9 @@ fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params> {
         )));
     }
     bind.parameter_formats.check(types.len(), "parameters")?;
+    if let Some(columns) = statement.columns() {
+        bind.result_formats.check(columns.len(), "result columns")?;
+    }
     let mut params = Params::new();
     for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
         params.push(match (bytes, bind.parameter_formats.get(index)) {

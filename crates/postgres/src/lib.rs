@@ -10,6 +10,7 @@ mod copy;
 mod extended;
 mod frontend;
 mod implicit;
+mod pipeline;
 mod startup;
 mod wire;
 

@@ -81,6 +81,13 @@ pub enum Statement {
         /// Whether it lasts only until the transaction ends.
         local: bool,
     },
+    /// `ALTER SYSTEM`.
+    AlterSystem {
+        /// The setting of the cluster, in lower case.
+        name: String,
+        /// Its value. None is the default.
+        value: Option<String>,
+    },
     /// `RESET` of one setting, or of all.
     Reset(Option<String>),
     /// `SHOW` of one setting, or of all.

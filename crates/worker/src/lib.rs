@@ -7,6 +7,7 @@
 mod access;
 mod explain;
 mod interrupt;
+mod literals;
 mod metrics;
 mod migration;
 mod outcome;
@@ -22,4 +23,5 @@ pub use interrupt::Interrupt;
 pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
 pub use session::{Company, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Script, Source};
+pub use weir_exec::{Budget, Lease};
 pub use worker::{Config, Worker};

@@ -12,6 +12,7 @@ const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 16 << 10;
 
 pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
+pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
 pub(crate) const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// These two belong to the transaction, which overrides what is held here.
@@ -103,6 +104,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(ISOLATION, "serializable", LEVELS),
     quiet(READ_ONLY, "off", Domain::Bool),
     quiet("weir.consistency", "session", Domain::Choice(&["session", "strict", "bounded"])),
+    quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
 ];
 
@@ -177,7 +179,7 @@ pub(crate) fn on_off(value: bool) -> &'static str {
 const UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-fn parse_duration(text: &str) -> Option<Duration> {
+pub(crate) fn parse_duration(text: &str) -> Option<Duration> {
     let text = text.trim();
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let unit_ms = if unit.is_empty() { 1 } else { UNITS.iter().find(|known| known.0 == unit)?.1 };

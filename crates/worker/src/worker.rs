@@ -59,7 +59,6 @@ struct Parts {
     scripts: ScriptCache,
     claims: Claims,
     metrics: Metrics,
-    memory_bytes: usize,
     /// The newest version of the catalog that a session has used, and where it was first seen.
     catalog_seen: Mutex<(u64, Position)>,
 }
@@ -102,7 +101,6 @@ impl Worker {
             stream,
             shards,
             views,
-            memory_bytes,
         })))
     }
 
@@ -156,11 +154,6 @@ impl Worker {
     /// The memory that running statements share.
     pub(crate) fn budget(&self) -> &Budget {
         &self.0.budget
-    }
-
-    /// The most memory that one statement could get.
-    pub(crate) fn statement_bytes(&self) -> usize {
-        self.0.memory_bytes / STATEMENT_SHARE
     }
 
     /// The time for `now()`.

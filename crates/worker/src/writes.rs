@@ -168,6 +168,22 @@ impl Worker {
         }
     }
 
+    /// Tries once to run jobs in order and commit them together. Returns verdicts for the first
+    /// few, or for none. The others have had no effect.
+    pub(crate) async fn write_together(&self, jobs: &[Job]) -> Vec<Verdict> {
+        let jobs: Vec<&Job> = jobs.iter().collect();
+        let Ok(attempt) = self.attempt(&jobs).await else { return Vec::new() };
+        // A job must not overtake one that is to be bound again, nor fail for another's size.
+        if attempt.results.iter().any(Option::is_none) {
+            return Vec::new();
+        }
+        let too_large = |verdict: &Verdict| {
+            matches!(verdict, Verdict::Settled { result: Err(error), .. }
+                if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED)
+        };
+        self.settle(attempt).await.filter(|all| !all.iter().all(too_large)).unwrap_or_default()
+    }
+
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
     fn pass_on(&self, rows: Vec<RowId>, line: VecDeque<Waiter>, committed: Position) {
         tokio::spawn(self.clone().serve_line(rows, line, committed));
@@ -225,7 +241,7 @@ impl Worker {
     }
 
     async fn try_attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
-        let (started, step, now) = (Instant::now(), self.stream().head(), self.now());
+        let (started, step) = (Instant::now(), self.stream().head());
         let catalog = step.state.catalog.clone();
         let mut workspace = Workspace::new(self, step, Purpose::Writing);
         let mut results = Vec::new();
@@ -235,7 +251,7 @@ impl Worker {
                 continue;
             }
             let before = workspace.transaction.savepoint();
-            let result = job.guard.run(workspace.write(&job.binding, &job.input, now)).await;
+            let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
             match &result {
                 Err(error) if is_transient(error) => return Err(error.clone()),
                 Err(_) => workspace.transaction.roll_back(&before),

@@ -3,6 +3,7 @@
 use bytes::{Buf, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
+use weir_worker::Lease;
 
 use super::SIGNATURE;
 
@@ -21,8 +22,9 @@ pub(super) struct Decoder<'a> {
     /// Whether the end-of-data marker has been seen.
     ended: bool,
     rows: Vec<Row>,
-    rows_bytes: usize,
-    max_bytes: usize,
+    /// Covers the rows, and `pending` at its longest.
+    lease: &'a mut Lease,
+    pending_leased: usize,
 }
 
 /// How far the end of a line has been looked for, so that a long line is gone over only once.
@@ -54,11 +56,10 @@ impl LineSearch {
 }
 
 impl<'a> Decoder<'a> {
-    /// A decoder that refuses to hold more than `max_bytes`.
     pub(super) fn new(
         format: &'a CopyFormat,
         columns: &'a [OutputColumn],
-        max_bytes: usize,
+        lease: &'a mut Lease,
     ) -> Self {
         Decoder {
             format,
@@ -68,8 +69,8 @@ impl<'a> Decoder<'a> {
             records: 0,
             ended: false,
             rows: Vec::new(),
-            rows_bytes: 0,
-            max_bytes,
+            lease,
+            pending_leased: 0,
         }
     }
 
@@ -78,17 +79,14 @@ impl<'a> Decoder<'a> {
             return Ok(());
         }
         self.pending.extend_from_slice(data);
-        loop {
-            if self.rows_bytes + self.pending.len() > self.max_bytes {
-                let message = format!("COPY data exceeds the limit of {} bytes", self.max_bytes);
-                return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                    .with_hint("Load the rows in several COPY statements."));
-            }
-            if self.ended || !self.take_record().map_err(|error| self.locate(error))? {
-                return Ok(());
-            }
+        if let Some(growth) = self.pending.len().checked_sub(self.pending_leased) {
+            self.lease.grow(growth)?;
+            self.pending_leased += growth;
+        }
+        while !self.ended && self.take_record().map_err(|error| self.locate(error))? {
             self.records += 1;
         }
+        Ok(())
     }
 
     pub(super) fn finish(mut self) -> Result<Vec<Row>> {
@@ -159,8 +157,7 @@ impl<'a> Decoder<'a> {
         if rest.is_some() {
             return Err(malformed("extra data after last expected column"));
         }
-        self.keep(values);
-        Ok(())
+        self.keep(values)
     }
 
     /// Decodes a binary tuple, if all of it is there, and returns its length.
@@ -188,14 +185,15 @@ impl<'a> Decoder<'a> {
         let values = fields.into_iter().zip(self.columns).map(|(field, column)| {
             field.map_or(Ok(Value::Null), |bytes| Value::parse_binary(&column.ty, bytes))
         });
-        self.keep(values.collect::<Result<_>>()?);
+        self.keep(values.collect::<Result<_>>()?)?;
         Ok(Some(length))
     }
 
-    fn keep(&mut self, values: Vec<Value>) {
+    fn keep(&mut self, values: Vec<Value>) -> Result<()> {
         let row: Row = values.into_iter().collect();
-        self.rows_bytes += size_of::<Row>() + row.heap_size();
+        self.lease.hold(std::slice::from_ref(&row))?;
         self.rows.push(row);
+        Ok(())
     }
 }
 
@@ -289,7 +287,8 @@ mod tests {
 
     fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {
         let columns = columns();
-        let mut decoder = Decoder::new(format, &columns, 1 << 16);
+        let mut lease = weir_worker::Budget::new(1 << 16).lease();
+        let mut decoder = Decoder::new(format, &columns, &mut lease);
         data.chunks(piece).try_for_each(|piece| decoder.push(piece))?;
         decoder.finish()
     }
@@ -334,7 +333,7 @@ mod tests {
             (CopyEncoding::Text, b"1\ta\tb\n", "22P04"),
             (CopyEncoding::Text, b"x\ta\n", "22P02"),
             (CopyEncoding::Text, b"1\t\\0\n", "22021"),
-            (CopyEncoding::Text, &long, "54000"),
+            (CopyEncoding::Text, &long, "53200"),
             (CSV, b"1,\"open\n", "22P04"),
             (CopyEncoding::Binary, b"not the signature", "22P04"),
             (CopyEncoding::Binary, b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0", "22P04"),

@@ -7,7 +7,7 @@ mod encode;
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
 use weir_types::{Error, Result, Row, SqlState};
-use weir_worker::{CopyOut, Tag};
+use weir_worker::{CopyOut, Lease, Tag};
 
 use self::decode::Decoder;
 use self::encode::Encoder;
@@ -26,11 +26,11 @@ fn formats(format: &CopyFormat, columns: usize) -> (i8, i16, Vec<i16>) {
 
 impl Connection {
     /// Asks the client for rows, and takes all that it has.
-    pub(crate) async fn copy_in(&mut self, copy: &CopyIn) -> Result<Vec<Row>> {
+    pub(crate) async fn copy_in(&mut self, copy: &CopyIn, lease: &mut Lease) -> Result<Vec<Row>> {
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
-        let mut decoder = Decoder::new(&copy.format, &copy.fields, self.session.statement_bytes());
+        let mut decoder = Decoder::new(&copy.format, &copy.fields, lease);
         loop {
             let Some(frame) = self.wire.take_frame()? else {
                 self.receive().await?;

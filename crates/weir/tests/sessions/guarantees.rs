@@ -114,7 +114,8 @@ fn reads_and_writes_act_on_what_came_before_them() {
 fn a_worker_that_cannot_prove_freshness_refuses() {
     let (cluster, mut a, mut b) = counters();
     let read = "SELECT n FROM counter WHERE id = 1";
-    b.must("SET weir.max_staleness = '1h'");
+    a.must("ALTER SYSTEM SET weir.max_staleness = '1h'");
+    a.must("SET weir.max_staleness = '1s'");
     b.must(read);
     cluster.voters[0].pause().unwrap();
     wait_for("a refusal", || {

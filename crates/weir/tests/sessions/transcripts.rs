@@ -82,6 +82,10 @@ fn reads_of_a_view_by_its_key() {
          SELECT id FROM v WHERE grp = 1 ORDER BY -id
          SELECT id FROM v WHERE grp IN (2, 1, 2, NULL) ORDER BY name DESC LIMIT 4
          SELECT id FROM v WHERE grp = ANY ('{2,3}') AND grp = 2 ORDER BY id
+         SELECT id, name = 'b' FROM v WHERE grp = '1' AND name <= 'b' ORDER BY 1
+         SELECT id = 1, count(*) FROM v WHERE grp = 1 GROUP BY id = 1 ORDER BY 1
+         SELECT id FROM v WHERE grp = 'one'
+         SELECT id FROM v WHERE grp = 10000000000
          SELECT id FROM v WHERE grp = NULL
          SELECT id FROM v WHERE grp IS NULL
          SELECT id FROM v WHERE grp = 2.0 ORDER BY id
@@ -206,6 +210,10 @@ fn the_extended_protocol() {
     let pipeline: Vec<Frame> =
         (0..300).flat_map(|key| [call("read", &[&(key % 40).to_string()]), sync()]).collect();
     pair.both(&pipeline, 300);
+    // Writes with a Sync each stand or fall alone, in order.
+    let ids = ["20", "21", "20", "bad", "22", "23", "1", "24"];
+    let pipeline = ids.map(|id| [call("write", &[id, "lone"]), sync()].concat());
+    pair.both(&[pipeline.concat(), call("read", &["3"]), sync()], ids.len() + 1);
     // A portal outlives a Sync inside a block.
     pair.both(
         &[

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use weir_cluster::{Command, Setting, Submission};
 use weir_log::Step;
 use weir_plan::OutputColumn;
 use weir_sql::{Environment, Isolation, TransactionModes};
-use weir_types::{Notice, Result, Row, Severity, SqlState, Type, Value};
+use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 
 use super::Session;
 use crate::outcome::{Rows, Tag};
-use crate::settings::{self, ISOLATION, MAX_STALENESS, READ_ONLY, Values, on_off};
+use crate::settings::{self, GIVE_UP_AFTER, ISOLATION, MAX_STALENESS, READ_ONLY, Values, on_off};
+
+/// With less, one election would refuse reads or give up on healthy workers.
+const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
 
 /// The settings as a statement sees them, with what the transaction and the cluster contribute.
 pub(super) struct VisibleSettings {
@@ -17,6 +21,7 @@ pub(super) struct VisibleSettings {
     isolation: Isolation,
     read_only: bool,
     max_staleness: Duration,
+    give_up_after: Duration,
 }
 
 impl Environment for VisibleSettings {
@@ -25,6 +30,7 @@ impl Environment for VisibleSettings {
             ISOLATION => self.isolation.name().to_owned(),
             READ_ONLY => on_off(self.read_only).to_owned(),
             MAX_STALENESS => settings::show_duration(self.max_staleness),
+            GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
             name => self.values.get(name)?.to_owned(),
         })
     }
@@ -76,12 +82,13 @@ impl Session {
 
     pub(super) fn visible_settings(&self) -> VisibleSettings {
         let values = self.settings.current.clone();
-        let transaction = self.transaction.as_ref();
+        let (transaction, head) = (self.transaction.as_ref(), self.worker.stream().head());
         VisibleSettings {
             isolation: transaction
                 .map_or_else(|| values.default_isolation(), |open| open.isolation),
             read_only: self.is_read_only(),
-            max_staleness: self.max_staleness(&self.worker.stream().head()),
+            max_staleness: self.max_staleness(&head),
+            give_up_after: head.state.settings.give_up_after,
             values,
         }
     }
@@ -105,6 +112,33 @@ impl Session {
             self.warn_outside_block("SET LOCAL");
             self.settings.end_transaction();
         }
+        Ok(())
+    }
+
+    /// Changes a setting of the whole cluster, and returns once every worker follows it.
+    pub(super) async fn alter_system(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        if self.transaction.is_some() {
+            let message = "ALTER SYSTEM cannot run inside a transaction block";
+            return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        let duration = |default| match value.map_or(Some(default), settings::parse_duration) {
+            Some(duration) if duration >= LEAST_FOR_CLUSTER => Ok(duration),
+            _ => {
+                let message = format!("{name} must be a duration of at least one second");
+                Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
+            }
+        };
+        let defaults = weir_cluster::Settings::default();
+        let setting = match name {
+            MAX_STALENESS => Setting::MaxStaleness(duration(defaults.max_staleness)?),
+            GIVE_UP_AFTER => Setting::GiveUpAfter(duration(defaults.give_up_after)?),
+            _ => return Err(Error::unsupported(format_args!("ALTER SYSTEM for {name}"))),
+        };
+        let stream = self.worker.stream();
+        let mut submission = Submission::new(stream.next_id(), stream.head().position);
+        submission.commands.push(Command::Set(setting));
+        stream.everywhere(stream.submit(submission).await?).await;
+        self.horizon = None;
         Ok(())
     }
 

@@ -24,6 +24,9 @@ impl Session {
             Statement::Set { name, value, local } => {
                 ("SET", self.set(name, value.as_deref(), *local))
             }
+            Statement::AlterSystem { name, value } => {
+                ("ALTER SYSTEM", self.alter_system(name, value.as_deref()).await)
+            }
             Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
             Statement::Reset(None) => {
                 self.reset_settings();

@@ -10,10 +10,12 @@ mod control;
 mod prepare;
 mod read;
 mod transaction;
+mod write;
 
 use std::sync::Arc;
 
 use tokio::time::Instant;
+use weir_exec::Lease;
 use weir_expr::Context;
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, Value};
@@ -25,8 +27,7 @@ use crate::interrupt::{Guard, Interrupt};
 use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
-use crate::writes::{self, Job, Verdict};
-use crate::{Worker, explain};
+use crate::{Worker, explain, writes};
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +81,8 @@ pub struct Session {
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
+    /// How many writes are to go alone before pipelined ones are tried together again.
+    writes_apart: u32,
     guard: Guard,
     notices: Vec<Notice>,
 }
@@ -97,6 +100,7 @@ impl Session {
             horizon: None,
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
+            writes_apart: 0,
             guard: Guard::default(),
             notices: Vec::new(),
         }
@@ -122,9 +126,9 @@ impl Session {
         }
     }
 
-    /// The most bytes of rows that one statement may bring.
-    pub fn statement_bytes(&self) -> usize {
-        self.worker.statement_bytes()
+    /// Memory for the rows that a statement brings, out of what all statements share.
+    pub fn lease(&self) -> Lease {
+        self.worker.budget().lease()
     }
 
     /// Runs a statement.
@@ -135,8 +139,7 @@ impl Session {
         company: Company,
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
-        self.guard.deadline =
-            self.settings.current.statement_timeout.map(|limit| Instant::now() + limit);
+        self.start_clock();
         if company == Company::Batch {
             self.open_implicit();
         }
@@ -195,17 +198,6 @@ impl Session {
         }
     }
 
-    async fn write_alone(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
-        loop {
-            let binding = self.current_binding(statement).await?;
-            let job = Job { binding, input: input.clone(), guard: self.guard.clone() };
-            if let Verdict::Settled { at, result } = self.worker.write(job).await {
-                self.floor = self.floor.max(at);
-                return result;
-            }
-        }
-    }
-
     async fn migrate(&mut self, ddl: &weir_sql::ddl::Ddl) -> Result<()> {
         if self.transaction.is_some() {
             return self.stage(ddl).await;
@@ -239,6 +231,11 @@ impl Session {
         let params = arguments.iter().map(|argument| argument.eval(&[], &context));
         let input = Input::Params(params.collect::<Result<_>>()?);
         self.execute(&target, &input, Company::Alone).await
+    }
+
+    fn start_clock(&mut self) {
+        let timeout = self.settings.current.statement_timeout;
+        self.guard.deadline = timeout.map(|timeout| Instant::now() + timeout);
     }
 
     /// The value of `now()`.

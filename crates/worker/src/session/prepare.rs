@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
-use weir_types::{Error, Result, SqlState, Type};
+use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Session;
 use super::configure::show_columns;
-use crate::explain;
 use crate::statement::{Binding, Prepared, Script, Source};
+use crate::{explain, literals};
 
 /// Parsing more than this would hold up the other connections on the thread.
 const INLINE_PARSE_BYTES: usize = 16 << 10;
@@ -37,6 +37,19 @@ impl Session {
         let script = parsed.into_iter().map(|one| Source::new(one, declared.to_vec())).collect();
         self.worker.scripts().insert(text, &script);
         Ok(script)
+    }
+
+    /// If `text` is one read of a view with its keys written in, the same read with parameters,
+    /// and their values. That saves parsing and binding it for every key.
+    pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Source>, Vec<Value>)> {
+        let template = literals::lift(text).filter(|_| text.len() <= INLINE_PARSE_BYTES)?;
+        let script = self.parse(&template.text, &template.types).await.ok()?;
+        let [source] = &*script else { return None };
+        let binding = self.bind_source(source, &self.catalog()).await.ok()?;
+        binding.view_read.as_ref()?;
+        let values = binding.params.iter().zip(template.literals);
+        let values = values.map(|(ty, literal)| Value::parse_text(ty, literal).ok());
+        Some((source.clone(), values.collect::<Option<_>>()?))
     }
 
     /// Resolves a statement's names, and so fixes its parameters and columns.

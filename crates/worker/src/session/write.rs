@@ -1,0 +1,74 @@
+//! Writes outside a transaction.
+//!
+//! Each is a transaction of its own. Several that a client has pipelined may share one commit: they
+//! still run in order and fail one by one, so the client can tell only by the time that it saves.
+
+use std::sync::Arc;
+
+use weir_sql::Statement;
+use weir_types::Result;
+
+use super::{Input, Session};
+use crate::outcome::Outcome;
+use crate::statement::Prepared;
+use crate::writes::{Job, Verdict};
+
+/// After writes have failed to commit together, this many go alone. They may be of hot rows, and
+/// only a write that is alone can wait in a row's line.
+const WRITES_APART: u32 = 16;
+
+impl Session {
+    pub(super) async fn write_alone(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Outcome> {
+        self.writes_apart = self.writes_apart.saturating_sub(1);
+        loop {
+            let binding = self.current_binding(statement).await?;
+            let job = Job { binding, input: input.clone(), guard: self.guard.clone() };
+            let verdict = self.worker.write(job).await;
+            if let Some(result) = self.conclude(verdict) {
+                return result;
+            }
+        }
+    }
+
+    /// Whether a statement could be given to [`write_together`](Self::write_together) now.
+    pub fn can_write_together(&self, statement: &Prepared) -> bool {
+        use Statement::{Delete, Insert, Update};
+        matches!(statement.binding.lock().statement, Insert(_) | Update(_) | Delete(_))
+            && self.transaction.is_none()
+            && self.writes_apart == 0
+            && !self.is_read_only()
+    }
+
+    /// Runs consecutive lone writes, and returns the results of the first few, perhaps of none. The
+    /// rest have not been run.
+    pub async fn write_together(
+        &mut self,
+        writes: Vec<(Arc<Prepared>, Input)>,
+    ) -> Vec<Result<Outcome>> {
+        self.start_clock();
+        let job = |(statement, input): (Arc<Prepared>, Input)| Job {
+            binding: statement.binding.lock().clone(),
+            input,
+            guard: self.guard.clone(),
+        };
+        let jobs: Vec<Job> = writes.into_iter().map(job).collect();
+        // They would be sure to conflict with the session's own last writes of the same rows.
+        self.worker.catch_up(self.floor).await;
+        let verdicts = self.worker.write_together(&jobs).await;
+        if verdicts.is_empty() {
+            self.writes_apart = WRITES_APART;
+        }
+        verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
+    }
+
+    /// The result of a job, unless it is to be bound again.
+    fn conclude(&mut self, verdict: Verdict) -> Option<Result<Outcome>> {
+        let Verdict::Settled { at, result } = verdict else { return None };
+        self.floor = self.floor.max(at);
+        Some(result)
+    }
+}
