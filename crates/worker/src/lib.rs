@@ -4,6 +4,10 @@
 //! write is checked by the log before anything is said about it, and that transactions are
 //! serializable. It knows nothing of any wire protocol.
 
+// LZ4, under the store, and PostgreSQL's parser each bundle xxHash, and the parser's copy has all that
+// both need. Naming the store first puts it last on the link line, so that only that copy is taken.
+extern crate weir_store;
+
 mod access;
 mod explain;
 mod interrupt;
