@@ -142,7 +142,7 @@ impl Transaction {
                 target: Target::Shard(shard),
                 selection: selection.clone(),
             };
-            let (mut answers, mut previous) = (pages(snapshot, vec![lookup]), None);
+            let (mut answers, mut previous) = (pages(snapshot, vec![lookup], 1), None);
             while let Some(found) = answers.try_next().await? {
                 for row in found.rows {
                     let key = Some(Key::of(row.iter()));

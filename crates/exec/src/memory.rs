@@ -109,9 +109,12 @@ impl Snapshot for MemorySnapshot {
         Ok(lookups.iter().map(|lookup| self.answer(lookup, &[], usize::MAX).found).collect())
     }
 
-    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page> {
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        Ok(self.answer(&lookup, &resume.unwrap_or_default(), PAGE_ROWS))
+        let page = |(lookup, resume): (_, Option<_>)| {
+            self.answer(&lookup, resume.as_ref().map_or(&[], Bytes::as_ref), PAGE_ROWS)
+        };
+        Ok(lookups.into_iter().map(page).collect())
     }
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {

@@ -14,8 +14,9 @@ pub trait Snapshot: Send + Sync {
     /// The whole answer to each lookup, in order.
     async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>>;
 
-    /// The answer for a bounded stretch of a lookup's rows, taken in the index's order.
-    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page>;
+    /// For each lookup, the answer for one bounded stretch of its rows in the index's order: the
+    /// first, or the one that begins where an earlier page said.
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>>;
 
     /// `count` draws of a sequence, numbered from zero, that nobody else ever gets.
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>>;

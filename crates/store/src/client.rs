@@ -83,9 +83,18 @@ impl Shards {
         resume: Option<Bytes>,
         priority: Priority,
     ) -> Result<Page> {
+        Ok(self.pages(at, vec![(lookup, resume)], priority).await?.swap_remove(0))
+    }
+
+    /// Like [`page`](Self::page), for several lookups in one batch.
+    pub async fn pages(
+        &self,
+        at: Position,
+        lookups: Vec<(Lookup, Option<Bytes>)>,
+        priority: Priority,
+    ) -> Result<Vec<Page>> {
         self.0.keep_scanning(at);
-        let mut pages = self.0.fetch(at, vec![(lookup, resume)], priority, Extent::OnePage).await?;
-        Ok(pages.swap_remove(0))
+        self.0.fetch(at, lookups, priority, Extent::OnePage).await
     }
 }
 

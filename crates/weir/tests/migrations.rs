@@ -45,6 +45,13 @@ fn assert_index_is_exact(client: &mut Client) -> Result<()> {
     Ok(())
 }
 
+fn wait_for_backfill(cluster: &Cluster) -> Result<()> {
+    wait_for("the backfill to start", || {
+        ensure!(cluster.metrics()?.get("weir_backfilled_rows_total")? > 0.0, "no page yet");
+        Ok(())
+    })
+}
+
 /// Runs `change` while another connection inserts, moves and deletes rows, none of which may fail.
 fn under_writes(mut writer: Client, rows: u64, change: impl FnOnce() -> Result<()>) -> Result<()> {
     let (stop, rounds) = (AtomicBool::new(false), AtomicU64::new(0));
@@ -142,6 +149,8 @@ fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
     client.batch_execute("INSERT INTO t VALUES (-1, 0, 0, 1); ROLLBACK")?;
     client.batch_execute(statements)?;
     assert_eq!(code(other.batch_execute("SELECT FROM notes")), "42P01");
+    // This takes the ids that the open transaction had given its own objects.
+    other.batch_execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")?;
     client.batch_execute("COMMIT")?;
 
     other.batch_execute("INSERT INTO notes (t_id) SELECT id FROM t WHERE c = -9")?;
@@ -192,16 +201,36 @@ fn racing_changes_take_effect_in_some_order() -> Result<()> {
 }
 
 #[test]
+fn a_cancelled_migration_leaves_nothing_and_undoes_no_other_change() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    load(&mut client, 200_000)?;
+    let view = "CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, b FROM t";
+    let scans = |client: &mut Client| -> Result<bool> {
+        let first: String = client.query(&format!("EXPLAIN {view}"), &[])?[0].get(0);
+        Ok(first == "Scan table t to index it by (a)")
+    };
+    assert!(scans(&mut other)?);
+    let statement = thread::spawn(move || code(client.batch_execute(view)));
+    wait_for_backfill(&cluster)?;
+    other.batch_execute("ALTER TABLE t ADD c int DEFAULT 1")?;
+    other.batch_execute("DROP MATERIALIZED VIEW v")?;
+    // On a fast enough machine the view is finished first, and simply dropped.
+    assert!(["57014", "ok"].contains(&statement.join().unwrap().as_str()));
+    assert!(scans(&mut other)?, "the index was left behind");
+    assert_eq!(code(other.batch_execute("SELECT FROM v")), "42P01");
+    other.batch_execute("SELECT c FROM t WHERE id = 0")?;
+    Ok(())
+}
+
+#[test]
 fn a_migration_outlives_every_node_that_was_running_it() -> Result<()> {
     let mut cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;
     load(&mut client, 100_000)?;
     let ddl = "CREATE INDEX i ON t (a); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t";
     let statement = thread::spawn(move || client.batch_execute(ddl));
-    wait_for("the backfill to start", || {
-        ensure!(cluster.metrics()?.get("weir_backfilled_rows_total")? > 0.0, "no page yet");
-        Ok(())
-    })?;
+    wait_for_backfill(&cluster)?;
     for node in cluster.workers.iter_mut().chain(&mut cluster.voters) {
         node.kill()?;
     }

@@ -1,12 +1,16 @@
 //! `EXPLAIN`: how a statement would be run, and how each view that it reads is kept.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
+use weir_log::Step;
 use weir_plan::{Catalog, OutputColumn, Plan, Reader, View};
 use weir_sql::Statement;
+use weir_sql::ddl::Ddl;
 use weir_types::{Error, Result, Row, Type, Value};
 
 use crate::access::ViewRead;
+use crate::migration::Draft;
 use crate::outcome::{Rows, Tag};
 use crate::statement::plan_of;
 
@@ -14,10 +18,36 @@ pub(crate) fn columns() -> Vec<OutputColumn> {
     vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }]
 }
 
-pub(crate) fn explain(statement: &Statement, catalog: &Catalog) -> Result<Rows> {
-    let text = describe(statement, catalog)?;
+/// A statement is explained on the `catalog` that it was bound to, and DDL on the one at `head`.
+pub(crate) fn explain(statement: &Statement, catalog: &Catalog, head: &Arc<Step>) -> Result<Rows> {
+    let text = match statement {
+        Statement::Ddl(ddl) => rehearse(ddl, head)?,
+        _ => describe(statement, catalog)?,
+    };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
     Ok(Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None }))
+}
+
+/// What a schema change would scan and build. Nothing is changed.
+fn rehearse(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
+    let mut draft = Draft::new(head);
+    let mut text = String::new();
+    for notice in draft.stage(ddl)? {
+        section(&mut text, "Note", notice.message);
+    }
+    let (catalog, (indexes, readers)) = (draft.catalog(), draft.work());
+    for index in indexes {
+        let table = catalog.table(index.table).expect("an index has a table");
+        let columns: Vec<&str> = index.columns.iter().map(|&c| &*table.columns[c].name).collect();
+        let heading = format!("Scan table {} to index it by ({})", table.name, columns.join(", "));
+        section(&mut text, &heading, "");
+    }
+    for reader in readers {
+        let (view, _) = catalog.reader(reader.id).expect("the reader is the draft's");
+        let heading = format!("Keep {}", title(view, reader));
+        section(&mut text, &heading, weir_dataflow::explain(&reader.flow, catalog));
+    }
+    Ok(text)
 }
 
 fn describe(statement: &Statement, catalog: &Catalog) -> Result<String> {

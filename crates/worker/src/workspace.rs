@@ -126,10 +126,10 @@ impl Snapshot for StoreAt {
         self.worker.shards().lookup(self.step.position, lookups, priority).await
     }
 
-    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page> {
-        let priority = self.priority(Some(&lookup));
-        let page = self.worker.shards().page(self.step.position, lookup, resume, priority).await?;
-        Ok(Page { found: page.found, resume: page.resume })
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
+        let pages = self.worker.shards().pages(self.step.position, lookups, priority).await?;
+        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
     }
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {

@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{ready, try_join_all};
+use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use weir_plan::{Found, Lookup, Reduce, Selection, Target};
+use weir_plan::{Found, Lookup, Selection, Target};
 use weir_types::{Key, Result, Row, ShardId};
 
 use super::{BATCH_ROWS, Probe, breathe};
@@ -18,10 +18,14 @@ use crate::overlay::fit;
 use crate::scope::Scope;
 use crate::step::{Scan, Wanted};
 
-/// The most pages on their way at once.
-const MAX_PAGES: usize = 8;
-/// The most keys asked for at once, if each may have many rows.
-const MAX_OPEN_KEYS: usize = 128;
+/// The most pages that are asked for at once, when they have been small.
+const MAX_PAGES: usize = 128;
+/// The pages asked for at once by key, before anything is known of their size.
+const FIRST_KEYS: usize = 32;
+/// The same, of a whole table.
+const FIRST_SHARDS: usize = 2;
+/// A round of pages that brings more rows than this is followed by a smaller one.
+const ROUND_ROWS: usize = 8 * BATCH_ROWS;
 
 type Answers<'a> = BoxStream<'a, Result<Found>>;
 
@@ -91,17 +95,15 @@ fn stored<'a>(
     if scan.key.is_empty() {
         scope.shared.reads.lock().table(scan.table.id);
         let shards = (0..snapshot.shard_count()).map(|shard| Target::Shard(ShardId(shard)));
-        return pages(snapshot, shards.map(lookup).collect());
+        return pages(snapshot, shards.map(lookup).collect(), FIRST_SHARDS);
     }
     scope.shared.reads.lock().keys(&scan.index, &keys);
     let lookups: Vec<Lookup> = keys.into_iter().map(Target::Key).map(lookup).collect();
-    let single = scan.index.unique && scan.key.len() == scan.index.columns.len();
-    if !single && selection.reduce == Reduce::Rows && lookups.len() <= MAX_PAGES {
-        return pages(snapshot, lookups);
+    if !scan.index.unique || scan.key.len() < scan.index.columns.len() {
+        return pages(snapshot, lookups, FIRST_KEYS);
     }
-    let at_once = if single { BATCH_ROWS } else { MAX_OPEN_KEYS };
     let next = move |mut lookups: std::vec::IntoIter<Lookup>| async move {
-        let batch: Vec<Lookup> = lookups.by_ref().take(at_once).collect();
+        let batch: Vec<Lookup> = lookups.by_ref().take(BATCH_ROWS).collect();
         if batch.is_empty() {
             return Ok(None);
         }
@@ -110,27 +112,30 @@ fn stored<'a>(
     stream::try_unfold(lookups.into_iter(), next).boxed()
 }
 
-/// Every page of each lookup. A lookup's pages come in order. The number in flight starts small and
-/// doubles, so that a reader who wants few rows fetches few.
-pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>) -> Answers<'_> {
+/// Every page of each lookup, starting `at_once` at a time. A lookup's pages come in order. Rounds
+/// grow while they bring little, so few rows cost few pages, and many lookups few round trips.
+pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>, at_once: usize) -> Answers<'_> {
     let unread: VecDeque<(Lookup, Option<Bytes>)> =
         lookups.into_iter().map(|l| (l, None)).collect();
-    stream::try_unfold((unread, 2), move |(mut unread, at_once)| async move {
+    stream::try_unfold((unread, at_once), move |(mut unread, at_once)| async move {
         if unread.is_empty() {
             return Ok(None);
         }
         let round: Vec<_> = unread.drain(..at_once.min(unread.len())).collect();
-        let asked =
-            round.iter().map(|(lookup, resume)| snapshot.page(lookup.clone(), resume.clone()));
-        let pages = try_join_all(asked).await?;
-        let mut found = Vec::new();
+        let pages = snapshot.pages(round.clone()).await?;
+        let mut answers = Vec::new();
         for ((lookup, _), page) in round.into_iter().zip(pages) {
             if page.resume.is_some() {
                 unread.push_front((lookup, page.resume));
             }
-            found.push(page.found);
+            answers.push(page.found);
         }
-        Ok(Some((concatenate(found).await?, (unread, MAX_PAGES.min(2 * at_once)))))
+        let found = concatenate(answers).await?;
+        let at_once = match found.rows.len() + found.groups.len() {
+            ..ROUND_ROWS => MAX_PAGES.min(2 * at_once),
+            _ => FIRST_SHARDS.max(at_once / 2),
+        };
+        Ok(Some((found, (unread, at_once))))
     })
     .boxed()
 }

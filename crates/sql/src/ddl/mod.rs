@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use pg_query::NodeEnum;
-use pg_query::protobuf::{ObjectType, Token};
+use pg_query::protobuf::{DropStmt, ObjectType, Token};
 use weir_plan::{Catalog, Flow, Plan};
 use weir_types::{Error, IndexId, Notice, Result, TableId};
 
@@ -75,6 +75,13 @@ impl Ddl {
     /// The command tag that reports its success.
     pub fn tag(&self) -> &'static str {
         self.tag
+    }
+
+    /// If it is a `DROP`, the same with `IF EXISTS`.
+    pub fn drop_if_exists(&self) -> Option<Ddl> {
+        let NodeEnum::DropStmt(drop) = &*self.node else { return None };
+        let node = NodeEnum::DropStmt(DropStmt { missing_ok: true, ..drop.clone() });
+        Some(Ddl { node: Arc::new(node), ..*self })
     }
 
     /// What the statement makes of `catalog`, at the time `now` in microseconds.

@@ -40,13 +40,6 @@ impl Migrations {
         }
         self.submit(Command::Publish(id)).await
     }
-
-    /// Waits until the migration declared at `declared` is backfilled, or over.
-    pub(super) async fn prepared(&self, id: MigrationId, declared: Position) -> Result<()> {
-        self.reach(declared).await?;
-        self.until(|step| step.state.migrations.get(&id).is_none_or(|m| m.is_backfilled())).await?;
-        Ok(())
-    }
 }
 
 /// The constraints that a running migration has declared, and must check.
@@ -78,10 +71,9 @@ impl Snapshot for Background {
         self.migrations.0.shards.lookup(self.at, lookups, Priority::Backfill).await
     }
 
-    async fn page(&self, lookup: Lookup, resume: Option<Bytes>) -> Result<Page> {
-        let page =
-            self.migrations.0.shards.page(self.at, lookup, resume, Priority::Backfill).await?;
-        Ok(Page { found: page.found, resume: page.resume })
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let pages = self.migrations.0.shards.pages(self.at, lookups, Priority::Backfill).await?;
+        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
     }
 
     async fn draw(&self, _: SequenceId, _: usize) -> Result<Vec<u64>> {

@@ -1,11 +1,12 @@
 //! Schema changes that have been staged, and that nobody else sees yet.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_cluster::MigrationId;
 use weir_exec::Constraint;
 use weir_log::Step;
-use weir_plan::{Catalog, Reader};
+use weir_plan::{Catalog, Edit, Index, Object, Reader};
 use weir_sql::ddl::{Compile, Ddl};
 use weir_types::{Notice, Result};
 
@@ -45,6 +46,25 @@ impl Draft {
         &self.catalog
     }
 
+    /// What committing it would take, for `EXPLAIN`: the indexes to backfill and the new readers.
+    pub fn work(&self) -> (Vec<&Index>, Vec<&Reader>) {
+        let indexes = self.catalog.indexes().filter(|index| self.base.index(index.id).is_none());
+        (indexes.map(Arc::as_ref).collect(), self.new_readers().collect())
+    }
+
+    /// The running migrations that are making something which `drop` would remove.
+    pub(super) fn cancelled_by(&self, drop: &Ddl) -> Vec<MigrationId> {
+        let cancels = |publish: &[Edit]| {
+            let mut future = Catalog::clone(&self.base);
+            future.apply(publish);
+            let Ok((after, _)) = drop.apply(&future, 0, COMPILE) else { return false };
+            let others: BTreeSet<&str> = names(&self.base).chain(names(&after)).collect();
+            names(&future).any(|name| !others.contains(name))
+        };
+        let running = self.origin.state.migrations.iter();
+        running.filter(|(_, m)| cancels(&m.migration.publish)).map(|(&id, _)| id).collect()
+    }
+
     pub(super) fn origin(&self) -> &Step {
         &self.origin
     }
@@ -78,4 +98,10 @@ impl Draft {
         let readers = self.catalog.views().flat_map(|view| &view.readers);
         readers.filter(|reader| self.base.reader(reader.id).is_none())
     }
+}
+
+/// The name of every relation, indexes on views included.
+fn names(catalog: &Catalog) -> impl Iterator<Item = &str> {
+    let readers = catalog.views().flat_map(|view| &view.readers);
+    catalog.objects().map(Object::name).chain(readers.filter_map(|reader| reader.name.as_deref()))
 }

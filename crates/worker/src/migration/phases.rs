@@ -56,10 +56,6 @@ impl Phases {
         Ok(declared.finish(publish))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.edits.is_empty()
-    }
-
     /// The edits that the change comes to in the end.
     pub fn result(&self) -> &[Edit] {
         self.migration.as_ref().map_or(&self.edits, |migration| &migration.publish)

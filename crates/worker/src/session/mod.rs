@@ -176,7 +176,11 @@ impl Session {
             Statement::Explain(_) => {
                 let binding = self.current_binding(statement).await?;
                 let Statement::Explain(subject) = &binding.statement else { unreachable!() };
-                Outcome::Rows(explain::explain(subject, &binding.catalog)?)
+                Outcome::Rows(explain::explain(
+                    subject,
+                    &binding.catalog,
+                    &self.worker.stream().head(),
+                )?)
             }
             other => self.control(other).await?,
         })
