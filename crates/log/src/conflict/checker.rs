@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{BackfillPage, ClusterState, Cursor, Entry, Submission, SubmissionId};
+use weir_cluster::{BackfillPage, ClusterState, Entry, Submission, SubmissionId};
 use weir_plan::Read;
 use weir_types::{Error, Position, SqlState, TableId};
 
@@ -126,7 +126,7 @@ impl Batch<'_> {
             state.check_page(page).map_err(Refusal::Rejected)?;
             self.check_scan(page, &submission)?;
             Arc::make_mut(&mut state).apply_page(page);
-            self.fence_completed_index(page, &state);
+            self.span.backfill(page, &state);
         }
         // No one else dropped a table that is missing here, or there would have been a conflict.
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
@@ -191,17 +191,6 @@ impl Batch<'_> {
         match blurred.chain([self.history.writes_known_after()]).max() {
             Some(at) if at > submission.snapshot => Err(Refusal::Conflict { at }),
             _ => Ok(()),
-        }
-    }
-
-    /// A unique index is validated once it is complete. A writer that looked in it earlier may have
-    /// missed a duplicate, so it must not commit after that.
-    fn fence_completed_index(&mut self, page: &BackfillPage, state: &ClusterState) {
-        let mut cursors = state.cursors(page.index).into_iter().flatten();
-        if let Some(index) = state.catalog.index(page.index).filter(|index| index.unique)
-            && cursors.all(|cursor| *cursor == Cursor::Done)
-        {
-            self.span.schemas.insert(index.table, self.span.last);
         }
     }
 

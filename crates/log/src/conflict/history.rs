@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use weir_cluster::{Entry, SubmissionId};
+use weir_cluster::{ClusterState, Entry, SubmissionId};
 use weir_plan::Catalog;
 use weir_types::Position;
 
@@ -51,14 +51,16 @@ impl History {
     }
 
     /// Records the next entry, stamped `step_micros` after the last, which took the catalog from
-    /// `before` to `after`.
+    /// `before` to the one in `state`.
     pub fn record(
         &mut self,
         entry: &Entry,
         refused: &[(SubmissionId, Refusal)],
         step_micros: i64,
-        [before, after]: [&Catalog; 2],
+        before: &Catalog,
+        state: &ClusterState,
     ) {
+        let after = &state.catalog;
         let position = self.last().next();
         self.age_micros += step_micros.min(MAX_STEP_MICROS);
         if self.spans.back().is_none_or(|(opened, span)| self.is_full(*opened, span)) {
@@ -69,6 +71,7 @@ impl History {
         span.last = position;
         span.edit(before, after);
         span.write(&entry.changes, after, self.max_tokens);
+        entry.backfill.iter().for_each(|page| span.backfill(page, state));
         span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
     }

@@ -5,7 +5,7 @@
 //! would have altered its result, inserts included. A span may shed its tokens to save memory, and
 //! then any write to a table meets every read of it.
 
-use weir_cluster::SubmissionId;
+use weir_cluster::{BackfillPage, ClusterState, Cursor, SubmissionId};
 use weir_plan::{Catalog, Index, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -96,6 +96,21 @@ impl Span {
             altered.extend(new.filter_map(|key| Some(after.index(key.references)?.table)));
         }
         self.schemas.extend(altered.into_iter().map(|table| (table, self.last)));
+    }
+
+    /// Records a page that has been applied to `state`.
+    ///
+    /// A unique index is checked for duplicates once it is complete. A writer that looked in it
+    /// before then may have missed one, so it must not commit afterwards. A transaction that holds
+    /// its migration has read the whole table instead.
+    pub fn backfill(&mut self, page: &BackfillPage, state: &ClusterState) {
+        let mut unheld = state.migrations.values().filter(|m| m.migration.holder.is_none());
+        if let Some(index) = state.catalog.index(page.index).filter(|index| index.unique)
+            && let Some(cursors) = unheld.find_map(|running| running.cursors.get(&index.id))
+            && cursors.iter().all(|cursor| *cursor == Cursor::Done)
+        {
+            self.schemas.insert(index.table, self.last);
+        }
     }
 
     /// Extends this span, which has no tokens or verdicts, over the one that follows it.

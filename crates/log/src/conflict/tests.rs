@@ -99,7 +99,7 @@ impl Log {
                 (proposal.entry.decode().unwrap(), self.state.catalog.clone());
             self.state.apply(&entry);
             let step = entry.time - self.last_entry.time;
-            self.history.record(&entry, &proposal.refused, step, [&before, &self.state.catalog]);
+            self.history.record(&entry, &proposal.refused, step, &before, &self.state);
             self.last_entry = entry;
         }
     }
@@ -359,4 +359,20 @@ fn a_page_never_loses_rows_to_shed_tokens() {
     log.propose(&[&page, &behind_it]);
     log.commit();
     assert_eq!(log.last_entry.backfill[0].rows, [row([0, 0, 0])]);
+}
+
+#[test]
+fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_complete() {
+    let mut log = Log::new(PLENTY);
+    let migration = Some(Migration { backfill: vec![NEW_INDEX], ..Migration::default() });
+    let edits = vec![index(NEW_INDEX, VOTES, &[2], true)];
+    log.command(Command::Declare { base: log.state.catalog.version(), edits, migration });
+    let early = log.begin(vec![key(NEW_INDEX, &[5])], vec![insert(VOTES, [1, 1, 5])]);
+    let mut at = Position(0);
+    for shard in 0..log.state.placement.shard_count() {
+        let mut scan = log.scan(vec![row([2, shard.into(), 5])]);
+        scan.backfill.as_mut().unwrap().source = ShardId(shard);
+        at = log.submit(&scan).unwrap();
+    }
+    assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
 }

@@ -134,10 +134,10 @@ impl Ledger {
             Arc::make_mut(&mut after.state).apply(&entry);
         }
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
-        let catalogs = [before.state.catalog.clone(), after.state.catalog.clone()];
+        let state = after.state.clone();
         self.0.applied.send_replace(after);
         let refused = proposal.map(|proposal| proposal.refused).unwrap_or_default();
-        history.record(&entry, &refused, entry.time - before.time, [&catalogs[0], &catalogs[1]]);
+        history.record(&entry, &refused, entry.time - before.time, &before.state.catalog, &state);
     }
 
     async fn save_base(&self, base: &Checkpoint) {
