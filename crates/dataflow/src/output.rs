@@ -221,6 +221,9 @@ impl Outputs {
         if let Some(output) = &mut self.outputs[id.0 as usize] {
             let pins = &mut output.answers.get_mut(key).expect("a pinned key").state.pins;
             *pins = pins.checked_sub(1).expect("a pinned key");
+            if !output.is_awaited(key) {
+                self.completed.remove(&(id, key.clone()));
+            }
         }
     }
 

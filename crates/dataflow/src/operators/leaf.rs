@@ -3,17 +3,14 @@
 //! A new cell is a hole until the store has answered. From the position at which it asks, it keeps
 //! the changes to its key; the reply is true at that position, so reply and changes together are
 //! true now. This is the only place where anything from another position enters the graph.
-//!
-//! A leaf of the first `k` rows keeps a prefix a little longer than `k`. When deletes shorten the
-//! prefix below `k` and more rows may exist, it becomes a hole again: the next row is never guessed.
 
 use std::sync::Arc;
 
-use weir_plan::{Cut, Found, LeafKey, Lookup, Reduce, Selection, Target, total_order};
+use weir_plan::{Found, LeafKey, Lookup, Reduce, Selection, Target};
 use weir_types::{Key, Position, Result, Row, ShardId, Value};
 
 use super::aggregate::{Grouping, Groups};
-use super::top_k::Ranking;
+use super::prefix::{First, Prefix};
 use super::unary::Fold;
 use crate::cell::{Cell, Cells, pick};
 use crate::delta::{Backlog, Delta, Update};
@@ -47,7 +44,7 @@ struct Asked {
 enum Shape {
     Rows,
     Groups(Grouping),
-    Prefix { cut: Arc<Cut>, capacity: usize },
+    Prefix(First),
 }
 
 /// What it has reduced them to.
@@ -56,39 +53,8 @@ enum Held {
     #[default]
     Nothing,
     Rows(Bag<Row>),
-    Groups(Groups),
-    Prefix(Box<Prefix>),
-}
-
-/// The first rows of a bag.
-struct Prefix {
-    rows: Ranking,
-    /// Whether the bag may have more.
-    truncated: bool,
-}
-
-impl Prefix {
-    fn update(
-        &mut self,
-        cut: &Arc<Cut>,
-        capacity: usize,
-        mut changes: Vec<(Row, i64)>,
-        out: &mut Delta,
-    ) {
-        if self.truncated {
-            let (last, copies) = self.rows.last().expect("a short prefix is asked for again");
-            changes.retain_mut(|(row, diff)| {
-                // Other copies of the last row may lie beyond the prefix.
-                if row == last {
-                    *diff = (*diff).max(-copies);
-                }
-                total_order(&cut.order, row, last).is_le()
-            });
-        }
-        self.rows.update(cut, changes, out);
-        self.truncated |= self.rows.len() > capacity;
-        self.rows.truncate(cut, capacity);
-    }
+    Groups(Box<Groups>),
+    Prefix(Prefix),
 }
 
 impl Shape {
@@ -106,14 +72,9 @@ impl Shape {
                 for group in found.groups {
                     groups.update(&group.key(), |slot| *slot = Some(group));
                 }
-                Held::Groups(groups)
+                Held::Groups(Box::new(groups))
             }
-            Shape::Prefix { cut, capacity } => {
-                let (mut rows, truncated) = (Ranking::default(), found.rows.len() >= *capacity);
-                let changes = found.rows.into_iter().map(|row| (row, 1)).collect();
-                rows.update(cut, changes, &mut Delta::default());
-                Held::Prefix(Box::new(Prefix { rows, truncated }))
-            }
+            Shape::Prefix(first) => Held::Prefix(first.load(found.rows)),
         };
         out.add(self.result(&held));
         held
@@ -122,9 +83,7 @@ impl Shape {
     fn result(&self, held: &Held) -> Delta {
         let rows = match (self, held) {
             (Shape::Groups(grouping), Held::Groups(groups)) => return grouping.result(groups),
-            (Shape::Prefix { cut, .. }, Held::Prefix(prefix)) => {
-                prefix.rows.kept(cut).0.into_iter().map(|row| (row, 1)).collect()
-            }
+            (Shape::Prefix(first), Held::Prefix(prefix)) => first.rows(prefix),
             (_, Held::Rows(rows)) => rows.counts().collect(),
             _ => Vec::new(),
         };
@@ -142,10 +101,9 @@ impl Shape {
             (Shape::Groups(grouping), Held::Groups(groups)) => {
                 grouping.update(groups, changes.rows, &mut out.delta);
             }
-            (Shape::Prefix { cut, capacity }, Held::Prefix(prefix)) => {
-                prefix.update(cut, *capacity, changes.rows, &mut out.delta);
-                let needed = cut.limit.unwrap_or(usize::MAX).max(1);
-                out.holes = i64::from(prefix.truncated && prefix.rows.len() < needed);
+            (Shape::Prefix(first), Held::Prefix(prefix)) => {
+                first.update(prefix, changes.rows, &mut out.delta);
+                out.holes = i64::from(first.is_short(prefix));
             }
             _ => unreachable!("a complete cell has its leaf's shape"),
         }
@@ -162,12 +120,10 @@ impl Leaf {
                 Shape::Groups(Grouping { group, aggregates })
             }
             Reduce::First { order, limit } => {
-                // Enough to spare that a run of deletes asks again only now and then.
-                let capacity = limit.saturating_add(limit / 2 + 4);
+                let first = First { order: order.clone(), limit };
                 Arc::make_mut(&mut question).reduce =
-                    Reduce::First { order: order.clone(), limit: capacity };
-                let cut = Arc::new(Cut { order, limit: Some(limit), ..Cut::default() });
-                Shape::Prefix { cut, capacity }
+                    Reduce::First { order, limit: first.capacity() };
+                Shape::Prefix(first)
             }
         };
         Leaf { id, spec, question, shape, cells: Cells::Empty }
@@ -292,11 +248,5 @@ impl Weigh for State {
 impl Weigh for Asked {
     fn weight(&self) -> usize {
         self.changes.weight()
-    }
-}
-
-impl Weigh for Prefix {
-    fn weight(&self) -> usize {
-        self.rows.weight()
     }
 }

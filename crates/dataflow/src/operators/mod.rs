@@ -4,6 +4,7 @@ mod aggregate;
 mod join;
 mod leaf;
 mod narrow;
+mod prefix;
 mod shortcut;
 mod source;
 mod stateless;

@@ -68,21 +68,12 @@ pub(super) struct Ranking {
     copies: BTreeMap<Ranked, i64>,
     /// The row at the cut's limit, if there are enough to reach it.
     edge: Option<Row>,
-    len: usize,
     rows_weight: usize,
 }
 
 impl Ranking {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn last(&self) -> Option<(&Row, i64)> {
-        self.copies.last_key_value().map(|(ranked, copies)| (&ranked.row, *copies))
-    }
-
     /// Applies `changes`, and adds to `out` how the rows within the cut change.
-    pub fn update(&mut self, cut: &Arc<Cut>, changes: Vec<(Row, i64)>, out: &mut Delta) {
+    fn update(&mut self, cut: &Arc<Cut>, changes: Vec<(Row, i64)>, out: &mut Delta) {
         let reaches_cut = changes.iter().any(|(row, _)| match &self.edge {
             None => true,
             Some(edge) if cut.with_ties => compare_rows(&cut.order, row, edge).is_le(),
@@ -104,14 +95,6 @@ impl Ranking {
         out.rows.extend(after.iter().map(|row| (row.clone(), 1)));
     }
 
-    /// Forgets all but the first `len` rows, which must reach past the cut.
-    pub fn truncate(&mut self, cut: &Arc<Cut>, len: usize) {
-        while self.len > len {
-            let (last, _) = self.last().expect("more than no rows");
-            self.add(cut, last.clone(), -1);
-        }
-    }
-
     fn add(&mut self, cut: &Arc<Cut>, row: Row, diff: i64) {
         let mut entry = match self.copies.entry(Ranked { row, cut: cut.clone() }) {
             Entry::Occupied(entry) => entry,
@@ -122,14 +105,13 @@ impl Ranking {
         };
         *entry.get_mut() += diff;
         assert!(*entry.get() >= 0, "a row was retracted that was never ranked");
-        self.len = self.len.strict_add_signed(diff as isize);
         if *entry.get() == 0 {
             self.rows_weight -= entry.remove_entry().0.row.weight();
         }
     }
 
     /// The rows within the cut, in order and numbered, and the row at its limit.
-    pub fn kept(&self, cut: &Cut) -> (Vec<Row>, Option<Row>) {
+    fn kept(&self, cut: &Cut) -> (Vec<Row>, Option<Row>) {
         let end = cut.limit.map_or(usize::MAX, |limit| limit.saturating_add(cut.offset));
         let counts_ties = cut.with_ties || cut.numbering.is_some();
         let rows = self.copies.iter().flat_map(|(r, n)| std::iter::repeat_n(&r.row, *n as usize));
@@ -165,13 +147,13 @@ impl Ranking {
 impl Weigh for Ranking {
     fn weight(&self) -> usize {
         // A B-tree's nodes have room for eleven entries, and are taken to be two thirds full.
-        let slots = if self.len == 0 { 0 } else { (self.copies.len() * 3 / 2).max(12) };
+        let slots = if self.copies.is_empty() { 0 } else { (self.copies.len() * 3 / 2).max(12) };
         slots * size_of::<(Ranked, i64)>() + self.rows_weight
     }
 }
 
 impl Slot for Ranking {
     fn is_vacant(&self) -> bool {
-        self.len == 0
+        self.copies.is_empty()
     }
 }

@@ -6,6 +6,7 @@ mod costs;
 mod flows;
 mod generate;
 mod oracle;
+mod promises;
 mod random;
 mod site;
 mod store;

@@ -22,6 +22,10 @@ pub const STORY_VOTES: &str = "
     SELECT s.id, s.author, count(v.user_id) AS votes
     FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id, s.author";
 
+pub const WITH_KARMA: &str = "SELECT s.id, u.karma FROM stories s JOIN users u ON u.id = s.author";
+
+pub const BY_AUTHOR: &str = "SELECT author, id FROM stories";
+
 struct NoSettings;
 
 impl Environment for NoSettings {

@@ -1,0 +1,100 @@
+//! The first `k` rows of a key, for a leaf that does not hold the rest.
+//!
+//! It keeps a prefix of the rows in order, a little longer than `k`. When deletes shorten the prefix
+//! below `k` and more rows may exist, the leaf becomes a hole again: the next row is never guessed.
+
+use weir_expr::SortKey;
+use weir_plan::total_order;
+use weir_types::Row;
+
+use crate::delta::Delta;
+use crate::map::{BLOCK_OVERHEAD, Weigh};
+
+/// Which rows are wanted.
+pub(super) struct First {
+    pub order: Vec<SortKey>,
+    pub limit: usize,
+}
+
+/// The first rows of a bag, however many.
+pub(super) struct Prefix {
+    rows: Vec<Row>,
+    rows_weight: usize,
+    /// Whether the bag may have more.
+    truncated: bool,
+}
+
+impl First {
+    /// How long a prefix may be: enough to spare that deletes ask again only now and then.
+    pub fn capacity(&self) -> usize {
+        self.limit.saturating_add(self.limit / 4 + 2)
+    }
+
+    /// The prefix that is the store's answer to a question for [`First::capacity`] rows.
+    pub fn load(&self, mut rows: Vec<Row>) -> Prefix {
+        rows.shrink_to_fit();
+        let rows_weight = rows.iter().map(Row::weight).sum();
+        Prefix { truncated: rows.len() >= self.capacity(), rows, rows_weight }
+    }
+
+    /// The wanted rows, one by one and in order.
+    pub fn rows(&self, prefix: &Prefix) -> Vec<(Row, i64)> {
+        prefix.rows.iter().take(self.limit).map(|row| (row.clone(), 1)).collect()
+    }
+
+    /// Whether some of the wanted rows may be missing.
+    pub fn is_short(&self, prefix: &Prefix) -> bool {
+        prefix.truncated && prefix.rows.len() < self.limit
+    }
+
+    /// Applies changes to the bag, and adds to `out` how the wanted rows change.
+    pub fn update(&self, prefix: &mut Prefix, mut changes: Vec<(Row, i64)>, out: &mut Delta) {
+        // Inserts go first, while the prefix reaches furthest, and in order, so that few are undone.
+        changes.sort_by(|a, b| {
+            (a.1 < 0).cmp(&(b.1 < 0)).then_with(|| total_order(&self.order, &a.0, &b.0))
+        });
+        for (row, diff) in changes {
+            let at = prefix.rows.partition_point(|r| total_order(&self.order, r, &row).is_lt());
+            for _ in 0..diff.abs() {
+                match prefix.rows.get(at) {
+                    // Rows that are not known may come before this one.
+                    None if prefix.truncated => break,
+                    _ if diff > 0 => self.insert(prefix, at, row.clone(), out),
+                    next => {
+                        assert_eq!(next, Some(&row), "a retracted row is there");
+                        self.remove(prefix, at, out);
+                    }
+                }
+            }
+        }
+        if prefix.rows.len() > self.capacity() {
+            prefix.truncated = true;
+            let dropped = prefix.rows.drain(self.capacity()..);
+            prefix.rows_weight -= dropped.map(|row| row.weight()).sum::<usize>();
+            prefix.rows.shrink_to(self.capacity() + 1);
+        }
+    }
+
+    fn insert(&self, prefix: &mut Prefix, at: usize, row: Row, out: &mut Delta) {
+        prefix.rows_weight += row.weight();
+        prefix.rows.insert(at, row);
+        if at < self.limit {
+            out.rows.push((prefix.rows[at].clone(), 1));
+            out.rows.extend(prefix.rows.get(self.limit).map(|pushed_out| (pushed_out.clone(), -1)));
+        }
+    }
+
+    fn remove(&self, prefix: &mut Prefix, at: usize, out: &mut Delta) {
+        if at < self.limit {
+            out.rows.push((prefix.rows[at].clone(), -1));
+            out.rows.extend(prefix.rows.get(self.limit).map(|drawn_in| (drawn_in.clone(), 1)));
+        }
+        prefix.rows_weight -= prefix.rows.remove(at).weight();
+    }
+}
+
+impl Weigh for Prefix {
+    fn weight(&self) -> usize {
+        self.rows.capacity() * size_of::<Row>() + BLOCK_OVERHEAD + self.rows_weight
+    }
+}
