@@ -19,7 +19,7 @@ fn a_view_over_a_held_view_is_filled_without_an_upquery_and_outlives_it() {
     site.read(base, &[1]);
     let operators = site.graph.stats().operators;
 
-    let query = format!("SELECT id, author, 2 * votes AS points FROM ({BY_AUTHOR, STORY_VOTES}) s");
+    let query = format!("SELECT id, author, 2 * votes AS points FROM ({STORY_VOTES}) s");
     let derived = site.view("id", &query);
     assert_eq!(site.graph.stats().operators, operators + 1);
     site.graph.pin(derived, &key(&[1]));
