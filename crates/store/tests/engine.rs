@@ -187,3 +187,20 @@ fn a_store_too_damaged_to_open_is_set_aside() {
     assert_eq!(contents(&engine), Ok(Model::new()));
     assert!(root.path().join("corrupt-1").is_dir());
 }
+
+/// As a copy of a directory that was in use may be.
+#[test]
+fn a_store_with_a_file_missing_starts_empty() {
+    for missing in [".sst", "MANIFEST", "CURRENT"] {
+        let root = damaged(|_| false);
+        let is_missing = |file: &PathBuf| file.to_str().unwrap().contains(missing);
+        files(&root.path().join("1"))
+            .into_iter()
+            .filter(is_missing)
+            .try_for_each(fs::remove_file)
+            .unwrap();
+        let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+        assert_eq!(contents(&engine), Ok(Model::new()));
+        assert!(root.path().join("corrupt-1").is_dir(), "without {missing}");
+    }
+}

@@ -84,7 +84,14 @@ impl RocksEngine {
 impl Generation {
     fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, EngineError> {
         let path = root.join(number.to_string());
-        let db = DB::open(options, &path)?;
+        // RocksDB would take such a directory for a new one, and delete its tables.
+        if path.exists() && !path.join("CURRENT").exists() {
+            return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
+        }
+        let db = DB::open(options, &path).map_err(|error| match error.as_ref() {
+            message if message.contains("No such file") => EngineError::Corrupt(message.into()),
+            _ => error.into(),
+        })?;
         fs::File::open(root)?.sync_all()?;
         let generation =
             Arc::new(Self { db, directory: Directory { path, number, wiped: false.into() } });
