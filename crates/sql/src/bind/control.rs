@@ -18,13 +18,11 @@ pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
     Ok(match node {
         NodeEnum::TransactionStmt(statement) => transaction(statement)?,
         NodeEnum::VariableSetStmt(statement) => set(statement)?,
-        NodeEnum::AlterSystemStmt(alter) => {
-            match alter.setstmt.as_ref().map(|s| set(s)).transpose()? {
-                Some(Statement::Set { name, value, .. }) => Statement::AlterSystem { name, value },
-                Some(Statement::Reset(Some(name))) => Statement::AlterSystem { name, value: None },
-                _ => return Err(Error::unsupported("ALTER SYSTEM RESET ALL")),
-            }
-        }
+        NodeEnum::AlterSystemStmt(alter) => match alter.setstmt.as_ref().map(set).transpose()? {
+            Some(Statement::Set { name, value, .. }) => Statement::AlterSystem { name, value },
+            Some(Statement::Reset(Some(name))) => Statement::AlterSystem { name, value: None },
+            _ => return Err(Error::unsupported("ALTER SYSTEM RESET ALL")),
+        },
         NodeEnum::VariableShowStmt(show) => {
             Statement::Show(Some(show.name.to_lowercase()).filter(|name| name != "all"))
         }
