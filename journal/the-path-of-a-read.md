@@ -35,4 +35,6 @@ Simple queries are not read ahead, which is probably most of what separates the 
 **A cost that was not foreseen.** A fresh fill is known to be true only from the position at which it was made.
 Using it raises the session's floor past answers that were fetched early, and those must be asked for again.
 Under Lanternpost with a third of the reads missing, the views were asked about twice for each read. All the
-overtaken reads are asked again together, so this costs one more round for the pipeline, not one for each read.
+overtaken reads are asked again together, so each rise of the floor costs the pipeline one round. That goes badly
+when keys are evicted at once, because asking again is then another fresh fill: at `--view-memory 64KiB` and
+depth 32 there were 4.6 misses for each read, against 1.0 at depth 1. The answers were right. This is not mended.
