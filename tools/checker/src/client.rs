@@ -1,0 +1,226 @@
+//! A client: it sends statements over one connection after another, and records what came of them.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
+
+use crate::connection::{Connect, Connection, DEFAULT_STALENESS, Failure, Outcome};
+use crate::history::{Consistency, Event, Session};
+use crate::migrations::Views;
+use crate::model::{Reply, Rows, Source, Statement};
+use crate::report::{Counts, Kind, Report, Violation};
+use crate::script::Transaction;
+use crate::sql::Sql;
+
+const RAISED_STALENESS: Duration = Duration::from_secs(4);
+
+/// What all the clients of a run share.
+pub struct Run<C> {
+    pub cluster: C,
+    pub started: Instant,
+    pub rng: RefCell<StdRng>,
+    pub report: RefCell<Report>,
+    pub views: RefCell<Views>,
+    pub sessions: Cell<u64>,
+}
+
+impl<C: Connect> Run<C> {
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn fork_rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.rng.borrow_mut())
+    }
+
+    pub fn count(&self, counter: fn(&mut Counts) -> &mut u64) {
+        *counter(&mut self.report.borrow_mut().counts) += 1;
+    }
+
+    pub fn violated(&self, kind: Kind, detail: String) {
+        let detail = format!("at {:.3?}: {detail}", self.now());
+        self.report.borrow_mut().add(Violation { kind, detail });
+    }
+
+    /// Connects with random settings, to the given worker or to any.
+    pub async fn connect(&self, worker: Option<usize>, timeout: Duration) -> Option<Connection> {
+        use Consistency::{Bounded, Session as Own, Strict};
+        let mut rng = self.fork_rng();
+        let session = Session {
+            id: self.sessions.replace(self.sessions.get() + 1),
+            worker: worker.or_else(|| self.cluster.workers().choose(&mut rng).copied())?,
+            consistency: *[Own, Own, Bounded, Strict].choose(&mut rng)?,
+            max_staleness: if rng.random_ratio(1, 5) {
+                RAISED_STALENESS
+            } else {
+                DEFAULT_STALENESS
+            },
+        };
+        Connection::open(&self.cluster, session, timeout).await
+    }
+}
+
+pub struct Client<'a, C> {
+    run: &'a Run<C>,
+    /// The only worker that it may use, if it has one.
+    worker: Option<usize>,
+    timeout: Duration,
+    connection: Option<Connection>,
+    rng: StdRng,
+    /// What it has recorded, and nobody has taken yet.
+    pub events: Vec<Event>,
+}
+
+impl<'a, C: Connect> Client<'a, C> {
+    pub fn new(run: &'a Run<C>, worker: Option<usize>, timeout: Duration) -> Self {
+        Client { run, worker, timeout, connection: None, rng: run.fork_rng(), events: Vec::new() }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.events.iter().any(|event| event.answered.is_none())
+    }
+
+    async fn take_connection(&mut self) -> Option<Connection> {
+        match self.connection.take() {
+            Some(connection) if self.rng.random_ratio(199, 200) => Some(connection),
+            _ => self.run.connect(self.worker, self.timeout).await,
+        }
+    }
+
+    /// Sends lone statements without waiting for replies between them. Tells whether all had one.
+    pub async fn pipeline(&mut self, round: i64, statements: Vec<Statement>) -> bool {
+        let Some(mut connection) = self.take_connection().await else { return false };
+        let (run, session) = (self.run, connection.session);
+        let texts = statements.iter().map(|statement| Sql::of(round, statement)).collect_vec();
+        // Half of the connections prepare. A failure here will show again when the text is sent.
+        for sql in texts.iter().filter(|_| session.id % 2 == 0) {
+            if connection.prepare(sql).await == Err(Failure::Unknown) {
+                return false;
+            }
+        }
+        let (sent, views) = (run.now(), run.views.borrow().clone());
+        let send = async |sql| (connection.send(sql).await, run.now());
+        let outcomes = join_all(texts.iter().map(send)).await;
+        let (mut complete, mut keep) = (true, true);
+        for (statement, (mut outcome, answered)) in statements.into_iter().zip(outcomes) {
+            if let Statement::Select(query) = &statement
+                && let Source::Migrated(number) = query.source
+            {
+                if let Err(detail) = views.judge(&run.views.borrow(), number, &mut outcome) {
+                    run.violated(Kind::Migration, format!("{session:?}: {detail}"));
+                }
+                if outcome == Err(Failure::NoSuchView) {
+                    continue;
+                }
+            }
+            let answered = outcome.is_ok().then_some(answered);
+            match &outcome {
+                Ok(_) if statement.writes() => run.count(|counts| &mut counts.writes),
+                Ok(_) => run.count(|counts| &mut counts.reads),
+                Err(failure) => keep &= self.survives(failure, session, &statement),
+            }
+            complete &= outcome.is_ok();
+            if outcome.is_ok() || statement.writes() && outcome == Err(Failure::Unknown) {
+                self.record(Event {
+                    session,
+                    sent,
+                    answered,
+                    steps: vec![(statement, outcome.ok())],
+                });
+            }
+        }
+        self.connection = keep.then_some(connection);
+        complete
+    }
+
+    pub async fn transact(&mut self, round: i64, transaction: Transaction) {
+        let Some(connection) = self.take_connection().await else { return };
+        let (run, session) = (self.run, connection.session);
+        let mut event = Event { session, sent: run.now(), answered: None, steps: Vec::new() };
+        let commits = transaction.commits;
+        let body = Self::run_body(&connection, round, transaction, &mut event).await;
+        let commits = commits && body == Ok(true);
+        let end = match body {
+            Err(Failure::Unknown) => Err(Failure::Unknown),
+            _ => connection.command(if commits { "COMMIT" } else { "ROLLBACK" }).await,
+        };
+        let mut keep = true;
+        for failure in body.as_ref().err().into_iter().chain(end.as_ref().err()) {
+            match failure {
+                Failure::Conflict => run.count(|counts| &mut counts.conflicts),
+                failure => keep &= self.survives(failure, session, &event.steps),
+            }
+        }
+        let committed = commits && event.writes();
+        if committed && matches!(end, Ok(Reply::Rows(_))) {
+            run.count(|counts| &mut counts.transactions);
+            event.answered = Some(run.now());
+        } else if !(committed && end == Err(Failure::Unknown)) {
+            // It had no effect, but what it read before it wrote must still be one prefix.
+            let reads = event.steps.iter().take_while(|(statement, _)| !statement.writes()).count();
+            event.steps.truncate(reads);
+            event.answered = Some(run.now());
+        }
+        if !event.steps.is_empty() {
+            self.record(event);
+        }
+        self.connection = keep.then_some(connection);
+    }
+
+    /// Runs all but the end of a transaction. Tells whether it kept to the constraints.
+    async fn run_body(
+        connection: &Connection,
+        round: i64,
+        transaction: Transaction,
+        event: &mut Event,
+    ) -> Result<bool, Failure> {
+        let mut step = async |statement: Statement| -> Outcome {
+            let reply = connection.send(&Sql::of(round, &statement)).await?;
+            event.steps.push((statement, Some(reply.clone())));
+            Ok(reply)
+        };
+        connection.command("BEGIN").await?;
+        let mut last_read = Rows::new();
+        for query in transaction.reads {
+            if let Reply::Rows(rows) = step(Statement::Select(query)).await? {
+                last_read = rows;
+            }
+        }
+        for statement in (transaction.then)(&last_read) {
+            if !matches!(step(statement).await?, Reply::Rows(_)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn record(&mut self, event: Event) {
+        if event.answered.is_none() {
+            self.run.count(|counts| &mut counts.unknown);
+        }
+        self.events.push(event);
+    }
+
+    /// Takes note of a failure, and tells whether to stay on the connection. A client that is
+    /// refused mostly stays, since a worker that is cut off is the likeliest to answer wrongly.
+    fn survives(&mut self, failure: &Failure, session: Session, of: &impl std::fmt::Debug) -> bool {
+        match failure {
+            Failure::Refused => {
+                self.run.count(|counts| &mut counts.refusals);
+                self.rng.random_ratio(3, 4)
+            }
+            Failure::Unknown => false,
+            _ => {
+                let detail = format!("{failure:?} on worker {} for {of:?}", session.worker);
+                self.run.violated(Kind::UnexpectedError, detail);
+                false
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! One connection to a worker. Every call ends in bounded time, and every failure is sorted into
+//! "had no effect" or "may have had one".
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::AbortHandle;
+use tokio_postgres::types::Type;
+use tokio_postgres::{NoTls, SimpleQueryMessage};
+
+use crate::history::{Consistency, Session};
+use crate::model::{Reply, Rows};
+use crate::sql::Sql;
+
+/// The default of `weir.max_staleness`.
+pub const DEFAULT_STALENESS: Duration = Duration::from_secs(1);
+/// Stands for a NULL or a value of the wrong type, which no query of the workload may give.
+const NOT_A_NUMBER: i64 = i64::MIN;
+
+/// The way to a cluster's SQL ports.
+pub trait Connect {
+    /// A socket.
+    type Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static;
+
+    /// The workers that belong to the cluster now, whether up or not. Never empty.
+    fn workers(&self) -> Vec<usize>;
+
+    /// Opens a socket to one of them.
+    fn connect(&self, worker: usize) -> impl Future<Output = io::Result<Self::Stream>>;
+}
+
+/// Why a statement has no reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// `40001`: no effect.
+    Conflict,
+    /// `57P03`: no effect.
+    Refused,
+    /// `40003`, a lost connection or a timeout.
+    Unknown,
+    /// `42P01`.
+    NoSuchView,
+    /// Any other error.
+    Other(String),
+}
+
+pub type Outcome = Result<Reply, Failure>;
+
+fn sort_error(error: &tokio_postgres::Error) -> Outcome {
+    let Some(error) = error.as_db_error() else { return Err(Failure::Unknown) };
+    match error.code().code() {
+        "23505" => Ok(Reply::Duplicate),
+        "23514" => Ok(Reply::Overdrawn),
+        "40001" => Err(Failure::Conflict),
+        "57P03" => Err(Failure::Refused),
+        "40003" | "57P01" => Err(Failure::Unknown),
+        "42P01" => Err(Failure::NoSuchView),
+        code => Err(Failure::Other(format!("{code} {}", error.message()))),
+    }
+}
+
+pub struct Connection {
+    pub session: Session,
+    client: tokio_postgres::Client,
+    socket: AbortHandle,
+    prepared: BTreeMap<String, tokio_postgres::Statement>,
+    timeout: Duration,
+}
+
+impl Connection {
+    /// Connects, and sets what differs from the defaults.
+    pub async fn open(
+        to: &impl Connect,
+        session: Session,
+        timeout: Duration,
+    ) -> Option<Connection> {
+        let handshake = async {
+            let stream = to.connect(session.worker).await.ok()?;
+            let mut config = tokio_postgres::Config::new();
+            config.user("weir").dbname("weir").connect_raw(stream, NoTls).await.ok()
+        };
+        let (client, socket) = tokio::time::timeout(timeout, handshake).await.ok()??;
+        let socket = tokio::spawn(socket).abort_handle();
+        let connection = Connection { session, client, socket, prepared: BTreeMap::new(), timeout };
+        if session.consistency != Consistency::Session {
+            let level = format!("{:?}", session.consistency).to_lowercase();
+            connection.command(&format!("SET weir.consistency = '{level}'")).await.ok()?;
+        }
+        if session.max_staleness != DEFAULT_STALENESS {
+            let ms = session.max_staleness.as_millis();
+            connection.command(&format!("SET weir.max_staleness = '{ms}ms'")).await.ok()?;
+        }
+        Some(connection)
+    }
+
+    /// Prepares a statement, for [`Connection::send`] to use from then on.
+    pub async fn prepare(&mut self, sql: &Sql) -> Result<(), Failure> {
+        if !self.prepared.contains_key(&sql.text) {
+            let types = vec![Type::INT8; sql.parameters.len()];
+            let prepare = self.client.prepare_typed(&sql.text, &types);
+            let statement = tokio::time::timeout(self.timeout, prepare).await;
+            let statement = statement.map_err(|_| Failure::Unknown)?;
+            let statement =
+                statement.map_err(|error| sort_error(&error).err().unwrap_or(Failure::Unknown))?;
+            self.prepared.insert(sql.text.clone(), statement);
+        }
+        Ok(())
+    }
+
+    /// Sends a statement when first polled, so several can be pipelined.
+    pub async fn send(&self, sql: &Sql) -> Outcome {
+        match self.prepared.get(&sql.text) {
+            Some(statement) => self.bounded(self.execute(statement, &sql.parameters)).await,
+            None => self.command(&sql.with_literals()).await,
+        }
+    }
+
+    /// Sends text by the simple protocol.
+    pub async fn command(&self, text: &str) -> Outcome {
+        self.bounded(async {
+            let (mut rows, mut described) = (Rows::new(), false);
+            for message in self.client.simple_query(text).await? {
+                match message {
+                    SimpleQueryMessage::RowDescription(_) => described = true,
+                    SimpleQueryMessage::Row(row) => {
+                        let value = |column| row.get(column).and_then(|text| text.parse().ok());
+                        rows.push(
+                            (0..row.len()).map(|c| value(c).unwrap_or(NOT_A_NUMBER)).collect(),
+                        );
+                    }
+                    SimpleQueryMessage::CommandComplete(count) if !described => {
+                        rows.push(vec![count as i64]);
+                    }
+                    _ => {}
+                }
+            }
+            Ok(rows)
+        })
+        .await
+    }
+
+    async fn execute(
+        &self,
+        statement: &tokio_postgres::Statement,
+        parameters: &[i64],
+    ) -> Result<Rows, tokio_postgres::Error> {
+        let mut stream = pin!(self.client.query_raw(statement, parameters).await?);
+        let mut rows = Rows::new();
+        while let Some(row) = stream.try_next().await? {
+            rows.push((0..row.len()).map(|c| row.try_get(c).unwrap_or(NOT_A_NUMBER)).collect());
+        }
+        if statement.columns().is_empty() {
+            rows.push(vec![stream.rows_affected().map_or(NOT_A_NUMBER, |count| count as i64)]);
+        }
+        Ok(rows)
+    }
+
+    async fn bounded(
+        &self,
+        call: impl Future<Output = Result<Rows, tokio_postgres::Error>>,
+    ) -> Outcome {
+        match tokio::time::timeout(self.timeout, call).await {
+            Ok(Ok(mut rows)) => {
+                rows.sort();
+                Ok(Reply::Rows(rows))
+            }
+            Ok(Err(error)) => sort_error(&error),
+            Err(_) => Err(Failure::Unknown),
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}

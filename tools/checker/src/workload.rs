@@ -1,0 +1,283 @@
+//! A run: groups of clients play rounds side by side while the schema changes under them.
+//!
+//! A round is checked when it ends, and its rows then stay for a random while. They are read and
+//! checked again before they are deleted, and at the end of the run, which finds writes lost later.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Client, Run};
+use crate::connection::Connect;
+use crate::history::History;
+use crate::migrations::migrate;
+use crate::model::{Query, Reply, Shape, Source, Statement};
+use crate::report::{Kind, Report, Violation};
+use crate::script::Script;
+use crate::{search, sql};
+
+// These keep a round small enough to search. Each writer leaves at most two writes in doubt.
+const WRITERS: usize = 3;
+const READERS: usize = 3;
+const TURNS_PER_WRITER: usize = 25;
+const TURNS_PER_READER: usize = 120;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The size and pace of a run.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Decides all that the clients choose.
+    pub seed: u64,
+    /// How many rounds are played at once, each by six connections.
+    pub groups: usize,
+    /// The mean pause between a writer's turns. A round has 25, and should outlast the staleness bound.
+    pub pause: Duration,
+    /// How long a client waits for a reply.
+    pub timeout: Duration,
+    /// How many finished rounds each group keeps.
+    pub kept_rounds: usize,
+    /// How long a cluster without faults may take to serve.
+    pub patience: Duration,
+}
+
+impl Config {
+    /// A light load: about 100 writes and 400 reads a second.
+    pub fn new(seed: u64) -> Config {
+        Config {
+            seed,
+            groups: 2,
+            pause: Duration::from_millis(60),
+            timeout: Duration::from_secs(5),
+            kept_rounds: 32,
+            patience: Duration::from_secs(120),
+        }
+    }
+}
+
+/// The clients of one run, on a database that no other run has used. Call [`Workload::set_up`],
+/// then [`Workload::run`] while faults happen, then [`Workload::settle`] when they are over.
+pub struct Workload<C> {
+    run: Run<C>,
+    config: Config,
+    groups: Vec<Group>,
+    /// Retired rounds that may have rows, since their deletion failed or a write is in doubt.
+    in_doubt: RefCell<BTreeSet<i64>>,
+}
+
+#[derive(Default)]
+struct Group {
+    played: Cell<usize>,
+    kept: RefCell<Vec<History>>,
+}
+
+impl<C: Connect> Workload<C> {
+    /// Starts the clock, and sends nothing yet.
+    pub fn new(cluster: C, config: Config) -> Workload<C> {
+        let run = Run {
+            cluster,
+            started: Instant::now(),
+            rng: RefCell::new(StdRng::seed_from_u64(config.seed)),
+            report: RefCell::default(),
+            views: RefCell::default(),
+            sessions: Cell::new(0),
+        };
+        let groups = (0..config.groups).map(|_| Group::default()).collect();
+        Workload { run, config, groups, in_doubt: RefCell::default() }
+    }
+
+    /// What has been found so far.
+    pub fn report(&self) -> Report {
+        self.run.report.borrow().clone()
+    }
+
+    /// Creates the tables and views, waiting for the cluster if need be.
+    pub async fn set_up(&self) -> Result<(), Violation> {
+        for text in sql::schema(self.config.groups) {
+            self.insist(&text).await?;
+        }
+        Ok(())
+    }
+
+    /// Plays rounds and migrates until `stop` is true or a promise is broken.
+    pub async fn run(&self, stop: impl Fn() -> bool) {
+        let stop = || stop() || self.has_failed();
+        let groups = (0..self.groups.len()).map(|group| self.play_rounds(group, &stop));
+        let migrations = async {
+            while !stop() {
+                migrate(&self.run, self.config.pause * 30, &stop).await;
+            }
+        };
+        join(join_all(groups), migrations).await;
+    }
+
+    /// Demands that every worker give the right answer to every query, for every round kept.
+    pub async fn settle(&self) -> Report {
+        let workers = self.run.cluster.workers().into_iter();
+        let mut clients = workers
+            .map(|worker| Client::new(&self.run, Some(worker), self.config.timeout))
+            .collect_vec();
+        let mut rounds = self.in_doubt.take();
+        for mut history in self.groups.iter().flat_map(|group| group.kept.take()) {
+            if self.has_failed() {
+                return self.report();
+            }
+            join_all(clients.iter_mut().map(|client| self.survey(client, history.round))).await;
+            history.events.extend(clients.iter_mut().flat_map(|client| client.events.drain(..)));
+            self.check(&history);
+            rounds.insert(history.round);
+        }
+        for table in sql::TABLES.map(sql::name) {
+            match self.insist(&format!("SELECT DISTINCT round FROM {table}")).await {
+                Ok(rows) => {
+                    for row in rows.iter().filter(|row| !rounds.contains(&row[0])) {
+                        let detail = format!("{table} has rows of the deleted round {}", row[0]);
+                        self.run.violated(Kind::NoConvergence, detail);
+                    }
+                }
+                Err(violation) => self.run.report.borrow_mut().add(violation),
+            }
+        }
+        self.report()
+    }
+
+    fn has_failed(&self) -> bool {
+        !self.run.report.borrow().violations.is_empty()
+    }
+
+    fn check(&self, history: &History) {
+        if let Err(violation) = search::check(history) {
+            self.run.report.borrow_mut().add(violation);
+        }
+    }
+
+    /// Sends a statement, as `strict`, until it succeeds.
+    async fn insist(&self, text: &str) -> Result<Vec<Vec<i64>>, Violation> {
+        let (started, mut last) = (Instant::now(), None);
+        while started.elapsed() < self.config.patience {
+            if let Some(connection) = self.run.connect(None, self.config.patience / 4).await
+                && connection.command("SET weir.consistency = 'strict'").await.is_ok()
+            {
+                match connection.command(text).await {
+                    Ok(Reply::Rows(rows)) => return Ok(rows),
+                    other => last = Some(other),
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(Violation { kind: Kind::NoConvergence, detail: format!("{last:?} for {text}") })
+    }
+
+    async fn survey(&self, client: &mut Client<'_, C>, round: i64) {
+        let started = Instant::now();
+        while !client.pipeline(round, every_query()).await && !self.has_failed() {
+            if started.elapsed() > self.config.patience {
+                let detail = format!("a worker does not answer for round {round}");
+                return self.run.violated(Kind::NoConvergence, detail);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn play_rounds(&self, index: usize, stop: &impl Fn() -> bool) {
+        let (group, mut rng) = (&self.groups[index], self.run.fork_rng());
+        let client = |_| Client::new(&self.run, None, self.config.timeout);
+        let mut clients = (0..WRITERS + READERS).map(client).collect_vec();
+        while !stop() {
+            group.played.update(|played| played + 1);
+            let round = (group.played.get() * self.groups.len() + index) as i64;
+            let script = || Script { round, group: index, rng: self.run.fork_rng() };
+            let (writers, readers) = clients.split_at_mut(WRITERS);
+            let over = Cell::new(false);
+            let writing = async {
+                join_all(writers.iter_mut().map(|client| self.write(client, script()))).await;
+                over.set(true);
+            };
+            let reading = readers.iter_mut().map(|client| self.read(client, script(), &over));
+            join(writing, join_all(reading)).await;
+
+            let events = clients.iter_mut().flat_map(|client| client.events.drain(..)).collect();
+            let history = History { round, events };
+            self.check(&history);
+            self.run.count(|counts| &mut counts.rounds);
+            group.kept.borrow_mut().push(history);
+            if group.kept.borrow().len() > self.config.kept_rounds {
+                let chosen = rng.random_range(0..self.config.kept_rounds.max(1));
+                let history = group.kept.borrow_mut().remove(chosen);
+                self.retire(&mut clients[0], history).await;
+            }
+        }
+    }
+
+    /// Reads an old round once more, deletes it, and reads that too.
+    async fn retire(&self, client: &mut Client<'_, C>, mut history: History) {
+        let purge = sql::TABLES.map(Statement::Purge).to_vec();
+        client.pipeline(history.round, every_query()).await;
+        let purged = client.pipeline(history.round, purge).await;
+        client.pipeline(history.round, every_query()).await;
+        history.events.append(&mut client.events);
+        self.check(&history);
+        if !purged || history.is_in_doubt() {
+            self.in_doubt.borrow_mut().insert(history.round);
+        }
+    }
+
+    async fn write(&self, client: &mut Client<'_, C>, mut script: Script) {
+        let round = script.round;
+        client.pipeline(round, vec![Statement::Open]).await;
+        for _ in 0..TURNS_PER_WRITER {
+            // Without any pause, now and then, so that writers race even when commits are quick.
+            if script.rng.random() {
+                sleep(self.config.pause.mul_f64(4.0 * script.rng.random::<f64>())).await;
+            }
+            if client.is_in_doubt() {
+                return;
+            }
+            let statements = match script.rng.random_range(0..10) {
+                0..=2 => {
+                    client.transact(round, script.transaction()).await;
+                    continue;
+                }
+                3 | 4 => vec![script.write()],
+                5 => vec![script.write(), script.write()],
+                6 => vec![self.select(&mut script), script.write(), self.select(&mut script)],
+                _ => vec![script.write(), self.select(&mut script)],
+            };
+            client.pipeline(round, statements).await;
+        }
+    }
+
+    async fn read(&self, client: &mut Client<'_, C>, mut script: Script, over: &Cell<bool>) {
+        for _ in (0..TURNS_PER_READER).take_while(|_| !over.get()) {
+            sleep(self.config.pause.mul_f64(script.rng.random())).await;
+            let depth = match script.rng.random_range(0..10) {
+                0 => {
+                    client.transact(script.round, script.read_only()).await;
+                    continue;
+                }
+                1 | 2 => 4,
+                _ => 1,
+            };
+            let statements = (0..depth).map(|_| self.select(&mut script)).collect();
+            client.pipeline(script.round, statements).await;
+        }
+    }
+
+    fn select(&self, script: &mut Script) -> Statement {
+        let migrated = self.run.views.borrow().query(&mut script.rng);
+        let migrated = migrated.filter(|_| script.rng.random_ratio(1, 6));
+        Statement::Select(migrated.unwrap_or_else(|| script.query()))
+    }
+}
+
+fn every_query() -> Vec<Statement> {
+    let sources = [Source::Keyed, Source::Whole, Source::OneOff];
+    let queries = Shape::ALL.into_iter().cartesian_product(sources);
+    queries.map(|(shape, source)| Statement::Select(Query::all(shape, source))).collect()
+}
