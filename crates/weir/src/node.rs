@@ -28,6 +28,8 @@ use crate::security::{require_loopback, resolve};
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 /// A leader that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
+/// How long freed memory stays resident. With the default of a second, bursts add up past `--memory`.
+const PURGE_DELAY_MS: std::ffi::c_long = 10;
 const LOG_FOLDER: &str = "log";
 const STORE_FOLDER: &str = "store";
 
@@ -168,8 +170,10 @@ impl Node {
     }
 }
 
-/// Sets up what belongs to the whole process: its log, its ways to end, and its limit on open files.
+/// Sets up what belongs to the whole process: its allocator, log, ways to end and open files.
 fn prepare_process() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+
     let filter = EnvFilter::try_from_env("WEIR_LOG");
     tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("info,openraft=off")))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use postgres::error::SqlState;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use weir_harness::text_rows;
@@ -14,7 +15,7 @@ use crate::check::Checker;
 use crate::ledger::{Ledger, MAX_STALENESS};
 use crate::part::Part;
 use crate::site::{HOT_ID, Site};
-use crate::target::Target;
+use crate::target::{Target, sqlstate};
 use crate::views::View;
 use crate::writes::Writes;
 
@@ -94,11 +95,17 @@ impl Load {
             for key in sample {
                 let (sent, read) = (Instant::now(), view.read_of(key));
                 let rows = text_rows(&mut client, &read)?;
-                let expected = text_rows(&mut client, &view.recomputation_of(key))?;
-                ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
                 let cells = rows.iter().flatten().map(|cell| cell.as_deref().map(str::as_bytes));
                 let checker = Checker { site, ledger, key, sent };
-                checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read)?;
+                checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read.clone())?;
+                let expected = match text_rows(&mut client, &view.recomputation_of(key)) {
+                    Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
+                        eprintln!("not compared, as too large to compute afresh: {read}");
+                        continue;
+                    }
+                    expected => expected?,
+                };
+                ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
                 compared += 1;
             }
         }

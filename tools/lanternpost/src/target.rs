@@ -102,8 +102,7 @@ impl Target {
     /// Returns when the view can be read, even if the server that was asked for it dies meanwhile.
     pub fn create_view(&self, view: &View) -> Result<()> {
         let created = self.execute_all(&view.create(self.system));
-        let code = created.as_ref().err().and_then(|e| e.downcast_ref::<postgres::Error>()?.code());
-        if code != Some(&SqlState::DUPLICATE_TABLE) {
+        if created.as_ref().err().and_then(sqlstate) != Some(&SqlState::DUPLICATE_TABLE) {
             return created;
         }
         // An attempt whose outcome was unknown has taken the name, and its migration goes on.
@@ -129,6 +128,11 @@ fn copy_batch(client: &mut Client, site: &Site, ids: impl Iterator<Item = u64>) 
         writer.finish().with_context(|| format!("cannot load {table}"))?;
     }
     Ok(())
+}
+
+/// The server's code for an error, if that is where it came from.
+pub(crate) fn sqlstate(error: &anyhow::Error) -> Option<&SqlState> {
+    error.downcast_ref::<postgres::Error>()?.code()
 }
 
 /// Whether the connection was lost, or the server said to try again.
