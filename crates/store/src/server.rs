@@ -26,8 +26,10 @@ const PATIENCE: Duration = Duration::from_millis(500);
 
 const INLINE: Budget = Budget::new(1024, 128 << 10);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10);
-/// These pages become entries of the log, or hold up a follower while they are written.
+/// These pages hold up a follower while they are written.
 const BACKGROUND: Budget = Budget::new(2048, 256 << 10);
+/// A backfill's page goes through the log, where every write behind it waits for it to be applied.
+const BACKFILL: Budget = Budget::new(512, 64 << 10);
 
 /// An inline read that takes longer has waited for the disk.
 const SLOW_READ: Duration = Duration::from_millis(10);
@@ -103,7 +105,7 @@ impl Server {
         if !answers.is_empty() {
             return Ok(answers);
         }
-        let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
+        let budget = if priority == Priority::Backfill { BACKFILL } else { QUEUED };
         self.in_turn(priority, move |server| server.read(&version, &questions, budget)).await
     }
 

@@ -4,6 +4,7 @@
 //! that it starts from, so it takes effect once, whoever sends it and however often.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -15,6 +16,11 @@ use weir_types::{IndexId, PackedRow, Position, Result, ShardId};
 
 use super::Migrations;
 
+/// While clients are writing, a page is followed by a rest this many times as long as it took.
+/// Several shards are scanned at once, and a write waits behind the pages of them all.
+const REST_PER_PAGE: u32 = 8;
+const MAX_REST: Duration = Duration::from_secs(1);
+
 impl Migrations {
     /// Carries on from the log's cursor to the end of the shard.
     pub(super) async fn backfill(
@@ -23,6 +29,7 @@ impl Migrations {
         shard: ShardId,
         pages: &Semaphore,
     ) -> Result<()> {
+        let mut watched_from = self.0.stream.head().position;
         loop {
             let _turn = pages.acquire().await.expect("the semaphore is never closed");
             let (step, started) = (self.0.stream.head(), Instant::now());
@@ -37,8 +44,8 @@ impl Migrations {
                 return Ok(());
             }
             // A page takes longer as the cluster gets busier, and then so does the rest after it.
-            if self.has_seen_writes(step.position).await {
-                sleep(started.elapsed()).await;
+            if self.has_seen_writes(std::mem::replace(&mut watched_from, position)).await {
+                sleep((started.elapsed() * REST_PER_PAGE).min(MAX_REST)).await;
             }
         }
     }
