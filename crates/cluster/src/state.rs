@@ -165,6 +165,7 @@ impl ClusterState {
 
     fn edit(&mut self, edits: &[Edit]) {
         Arc::make_mut(&mut self.catalog).apply(edits);
+        Arc::make_mut(&mut self.drawn).retain(|&id, _| self.catalog.sequence(id).is_some());
     }
 
     fn migration(&self, id: MigrationId) -> Result<&RunningMigration> {

@@ -15,6 +15,8 @@ mod draft;
 mod driver;
 mod footprint;
 mod phases;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
