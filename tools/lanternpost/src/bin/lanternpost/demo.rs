@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use lanternpost::{Busiest, Clients, Hooks, Load, Part, Progress, Site, Target, Trial};
 use lanternpost::{TABLE_HEADING, table_row};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use weir_harness::{Cluster, Options};
 
 use crate::{conclude, create_site};
@@ -34,7 +34,7 @@ pub struct Demo {
 impl Demo {
     pub fn run(self) -> Result<()> {
         let interrupt = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, interrupt.clone())?;
         }
         println!("Starting 3 log nodes and 3 workers, each its own process");

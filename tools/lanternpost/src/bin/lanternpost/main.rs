@@ -55,7 +55,12 @@ fn print_report(report: &Report) {
     println!("\n{report}");
     match report.breaches() {
         _ if report.rate.is_none() => {}
-        breaches if breaches.is_empty() => println!("  HELD"),
+        breaches if breaches.is_empty() => {
+            let spared = [("migration", &report.migration), ("crash", &report.crash)];
+            let spared = spared.iter().filter(|(_, incident)| incident.is_none());
+            let caveats: String = spared.map(|(what, _)| format!(", with no {what}")).collect();
+            println!("  HELD{caveats}");
+        }
         breaches => println!("  not held: {}", breaches.join("; ")),
     }
 }
