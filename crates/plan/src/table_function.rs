@@ -18,14 +18,12 @@ pub struct TableFunction {
     pub ordinality: bool,
 }
 
-/// A function that yields one value to a row.
+/// The functions that yield rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TableFunctionKind {
-    /// The integers from a start to a stop, by a step.
+    /// The integers or timestamps from a start to a stop, by a step.
     Series,
-    /// The timestamps from a start to a stop, by an interval.
-    TimeSeries,
-    /// The elements of an array.
+    /// The elements of some arrays, side by side, the shorter ones padded with NULLs.
     Unnest,
 }
 
@@ -33,18 +31,19 @@ impl TableFunctionKind {
     /// The function's name in SQL.
     pub fn name(self) -> &'static str {
         match self {
-            TableFunctionKind::Series | TableFunctionKind::TimeSeries => "generate_series",
+            TableFunctionKind::Series => "generate_series",
             TableFunctionKind::Unnest => "unnest",
         }
     }
 }
 
-type Values = Box<dyn Iterator<Item = Value> + Send>;
+type Rows = Box<dyn Iterator<Item = Vec<Value>> + Send>;
 
 impl TableFunction {
     /// The number of columns that it adds.
     pub fn width(&self) -> usize {
-        1 + usize::from(self.ordinality)
+        let values = if self.kind == TableFunctionKind::Unnest { self.args.len() } else { 1 };
+        values + usize::from(self.ordinality)
     }
 
     /// What it yields for `input`: each item is the columns to append to a copy of `input`.
@@ -55,33 +54,33 @@ impl TableFunction {
     ) -> Result<impl Iterator<Item = Vec<Value>> + Send + use<>> {
         let args: Vec<Value> =
             self.args.iter().map(|arg| arg.eval(input, context)).collect::<Result<_>>()?;
-        let values: Values = match (self.kind, args.as_slice()) {
+        let rows: Rows = match (self.kind, args.as_slice()) {
+            (TableFunctionKind::Unnest, _) => Box::new(side_by_side(args)),
             _ if args.contains(&Value::Null) => Box::new(std::iter::empty()),
-            (
-                TableFunctionKind::Series,
-                &[Value::Int(start), Value::Int(stop), Value::Int(step)],
-            ) => Box::new(series(start, stop, step, move |n| n.checked_add(step))?.map(Value::Int)),
-            (
-                TableFunctionKind::TimeSeries,
-                &[Value::Timestamp(start), Value::Timestamp(stop), Value::Interval(step)],
-            ) => {
-                let next = move |time| step.after(time).ok();
-                Box::new(
-                    series(start, stop, step.span().signum() as i64, next)?.map(Value::Timestamp),
-                )
+            (_, &[Value::Int(start), Value::Int(stop), Value::Int(step)]) => {
+                let numbers = series(start, stop, step, move |n| n.checked_add(step))?;
+                Box::new(numbers.map(|number| vec![Value::Int(number)]))
             }
-            (TableFunctionKind::Unnest, [Value::Array(array)]) => {
-                let array = array.clone();
-                Box::new((0..array.len()).map(move |i| array[i].clone()))
+            (_, &[Value::Timestamp(start), Value::Timestamp(stop), Value::Interval(step)]) => {
+                let direction = step.span().signum() as i64;
+                let times = series(start, stop, direction, move |time| step.after(time).ok())?;
+                Box::new(times.map(|time| vec![Value::Timestamp(time)]))
             }
             (kind, args) => panic!("{} was bound to {args:?}", kind.name()),
         };
         let ordinality = self.ordinality;
-        Ok(values.zip(1..).map(move |(value, number)| match ordinality {
-            true => vec![value, Value::Int(number)],
-            false => vec![value],
+        Ok(rows.zip(1..).map(move |(mut row, number)| {
+            row.extend(ordinality.then_some(Value::Int(number)));
+            row
         }))
     }
+}
+
+fn side_by_side(arrays: Vec<Value>) -> impl Iterator<Item = Vec<Value>> {
+    let longest = arrays.iter().filter_map(Value::as_array).map(<[Value]>::len).max().unwrap_or(0);
+    let element = |array: &Value, index: usize| array.as_array()?.get(index).cloned();
+    (0..longest)
+        .map(move |i| arrays.iter().map(|array| element(array, i).unwrap_or_default()).collect())
 }
 
 /// From `start` up to `stop`, or down to it if `direction` is negative.

@@ -14,6 +14,7 @@ mod optimize;
 mod parse;
 mod statement;
 mod symbol;
+mod system;
 
 pub use bind::{Arguments, Environment, bind};
 pub use optimize::inline_views;

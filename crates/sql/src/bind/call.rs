@@ -47,6 +47,9 @@ impl Binder<'_> {
         if let Some((kind, args, ty)) = self.table_function(name, &args)? {
             return Ok((self.defer(Kind::SetFunction(kind), args)?, ty));
         }
+        if let Some(value) = self.system_function(name, &args)? {
+            return Ok(value);
+        }
         match self.session_function(name, &args)? {
             Some(value) => Ok(value),
             None => self.resolver.function(name, args),
@@ -165,7 +168,7 @@ impl Binder<'_> {
                 let zoned =
                     [a, b].iter().any(|ty| **ty == Type::TimestampTz) || a == b && *a == Type::Date;
                 let ty = if zoned { Type::TimestampTz } else { Type::Timestamp };
-                (TimeSeries, vec![ty.clone(), ty.clone(), Type::Interval], ty)
+                (Series, vec![ty.clone(), ty.clone(), Type::Interval], ty)
             }
             ("generate_series", [_, _] | [_, _, _]) => {
                 let integers = types.iter().all(|ty| ty.is_integer() || *ty == Type::Unknown);
@@ -174,7 +177,7 @@ impl Binder<'_> {
                 (Series, vec![ty.clone(); types.len()], ty)
             }
             ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
-            ("unnest", [_, _, ..]) => return Err(Error::unsupported("unnest of several arrays")),
+
             _ if ARRAY_BACKED.contains(&name) => {
                 let (array, ty) =
                     self.resolver.function(&format!("rows of {name}"), args.to_vec())?;
@@ -248,8 +251,13 @@ impl Binder<'_> {
                 };
                 (Expr::NextValue(sequence.id), Type::Int8)
             }
-            ("nextval" | "current_setting", [None, ..]) => {
-                return Err(Error::unsupported(format!("{name} of a name that is not a constant")));
+            // Tools have these in branches that they never take here, so the refusal waits for a row.
+            ("current_setting", [None, ..]) => (
+                Expr::Fail(Error::unsupported("current_setting of other than a constant")),
+                Type::Text,
+            ),
+            ("nextval", [None]) => {
+                return Err(Error::unsupported("nextval of other than a constant"));
             }
             ("currval" | "lastval" | "setval" | "set_config", _) => {
                 return Err(Error::unsupported(format!("the function {name}")));

@@ -12,7 +12,7 @@ use weir_types::{Error, HashMap, Result, SqlState};
 use super::Binder;
 use super::subquery::Subquery;
 use crate::algebra::extend;
-use crate::ast::bail;
+use crate::ast::{bail, refuse};
 use crate::limits;
 use crate::symbol::{Symbol, as_deferred};
 
@@ -178,6 +178,28 @@ impl Binder<'_> {
 
     pub(super) fn realize_all(&mut self, stage: &mut Stage, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         exprs.into_iter().map(|expr| self.realize(stage, expr)).collect()
+    }
+
+    /// Several set-returning functions in a select list advance together, rather than multiply.
+    pub(super) fn realize_in_step(&mut self, stage: &mut Stage, expr: &Expr) -> Result<()> {
+        let calls = self.deferred_in(expr, Kind::is_set_function);
+        if calls.len() < 2 {
+            return Ok(());
+        }
+        let mut arrays = Vec::new();
+        for &call in &calls {
+            let Deferred { args, kind } = self.deferred[call].clone();
+            let nested = args.iter().any(|arg| self.has(arg, Kind::is_set_function));
+            refuse(nested, "a set-returning function inside another")?;
+            let series = kind != Kind::SetFunction(TableFunctionKind::Unnest);
+            refuse(series, "generate_series beside another set-returning function")?;
+            arrays.extend(self.realize_all(stage, args)?);
+        }
+        let first = stage.plan.width();
+        stage.realized.extend(calls.into_iter().zip((first..).map(Expr::Column)));
+        let function =
+            TableFunction { kind: TableFunctionKind::Unnest, args: arrays, ordinality: false };
+        stage.then(|plan| Ok(Plan::FlatMap { input: Box::new(plan), function }))
     }
 
     fn compute(&mut self, stage: &mut Stage, Deferred { args, kind }: Deferred) -> Result<Expr> {

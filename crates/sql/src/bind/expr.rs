@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, Typed};
 use weir_plan::Column;
-use weir_types::{Error, Result, SqlState, Type, Value};
+use weir_types::{Error, Result, SqlState, Type};
 
 use super::{Binder, types};
 use crate::ast::{self, bail, cast};
@@ -157,12 +157,14 @@ impl Binder<'_> {
             }
             return Ok((Expr::Array(elements), ty));
         }
-        let value = self.expr(operand)?;
+        let mut value = self.expr(operand)?;
         if ty == Type::RegClass
-            && let Expr::Literal(Value::Text(name)) = &value.0
-            && name.parse::<u32>().is_err()
+            && let Some(oid) = self.name_to_regclass(&value)?
         {
-            return Ok((Expr::literal(i64::from(self.object_in_text(name)?.id().oid())), ty));
+            return Ok((oid, ty));
+        }
+        if value.1 == Type::RegClass && ty.is_string() {
+            value = (self.regclass_to_name(&value)?, Type::Text);
         }
         Ok((self.resolver.cast(value, &ty, CastContext::Explicit)?, ty))
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
-use weir_expr::SortKey;
-use weir_plan::{Object, Plan, Table, TableFunction, View};
+use weir_expr::{Expr, SortKey};
+use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind, View};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -126,6 +126,9 @@ impl<'a> Binder<'a> {
         {
             return Source::of_rows(rows, name, alias);
         }
+        if let Some(rows) = self.system_rows(relation)? {
+            return Source::of_rows(rows, name, alias);
+        }
         let object = self.object(relation)?;
         self.uses.insert(object.id());
         match object {
@@ -168,36 +171,57 @@ impl<'a> Binder<'a> {
         refuse(!item.coldeflist.is_empty(), "a column definition list")?;
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
-        let (value, ty) = self.settled(node)?;
         let name = super::name::heading(node);
-
-        let mut stage = Stage::new(Plan::unit());
-        let set_function = self.as_set_function(&value);
-        let args = set_function.as_ref().map_or_else(|| vec![value], |(_, args)| args.clone());
+        let (kind, args, types) = self.row_function(node, name)?;
         for arg in &args {
             self.require_per_row(arg, "functions in FROM")?;
         }
+        let mut stage = Stage::new(Plan::unit());
         let mut args = self.realize_all(&mut stage, args)?;
         let (width, ordinality) = (stage.plan.width(), item.ordinality);
-        let plan = if let Some((kind, _)) = set_function {
+        let plan = if let Some(kind) = kind {
             let function = TableFunction { kind, args, ordinality };
             let added = width..width + function.width();
             Plan::FlatMap { input: Box::new(stage.plan), function }.select(added)
         } else {
-            args.extend(ordinality.then(|| weir_expr::Expr::literal(1)));
+            args.extend(ordinality.then(|| Expr::literal(1)));
             stage.plan.project(args)
         };
 
         let alias = item.alias.as_ref();
         let heading = match alias {
             _ if name.starts_with("jsonb_array_elements") => "value",
-            Some(alias) => &alias.aliasname,
-            None => name,
+            Some(alias) if types.len() == 1 => &alias.aliasname,
+            _ => name,
         };
-        let columns = [(heading, ty)].into_iter();
-        let columns = columns.chain(ordinality.then_some(("ordinality", Type::Int8)));
-        let columns = columns.map(|(heading, ty)| (heading.to_owned(), ty));
-        let relation = Relation { scalar: !ordinality, ..Relation::new(name, columns) };
+        let scalar = types.len() == 1 && !ordinality;
+        let columns = types.into_iter().map(|ty| (heading.to_owned(), ty));
+        let columns = columns.chain(ordinality.then(|| ("ordinality".to_owned(), Type::Int8)));
+        let relation = Relation { scalar, ..Relation::new(name, columns) };
         Ok(Source::new(plan, Scope::of(relation.aliased(alias)?)))
+    }
+
+    /// The function that `node` calls, its arguments, and the types of its columns. An ordinary
+    /// expression is no function, and its own only argument.
+    fn row_function(
+        &mut self,
+        node: &Node,
+        name: &str,
+    ) -> Result<(Option<TableFunctionKind>, Vec<Expr>, Vec<Type>)> {
+        if let NodeEnum::FuncCall(call) = ast::node(node)?
+            && name == "unnest"
+            && call.args.len() > 1
+        {
+            let (arrays, types): (_, Vec<Type>) = self.exprs(&call.args)?.into_iter().unzip();
+            let Some(types) = types.iter().map(|ty| ty.element().cloned()).collect() else {
+                bail!(UNDEFINED_FUNCTION, "every argument of unnest must be an array");
+            };
+            return Ok((Some(TableFunctionKind::Unnest), arrays, types));
+        }
+        let (value, ty) = self.settled(node)?;
+        Ok(match self.as_set_function(&value) {
+            Some((kind, args)) => (Some(kind), args, vec![ty]),
+            None => (None, vec![value], vec![ty]),
+        })
     }
 }

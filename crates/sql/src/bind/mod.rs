@@ -16,6 +16,7 @@ mod query;
 mod scope;
 mod select;
 mod subquery;
+mod system;
 mod types;
 mod update;
 

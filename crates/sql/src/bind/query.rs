@@ -96,7 +96,18 @@ impl Binder<'_> {
 
     /// The outermost query, ready to run.
     pub(super) fn finish(&mut self, rows: Rows) -> Result<Query> {
-        let Rows { plan, order, columns } = self.settle(rows)?;
+        let Rows { mut plan, order, mut columns } = self.settle(rows)?;
+        // Only the binder has the catalog at hand to show a `regclass` by name.
+        if columns.iter().any(|column| column.ty == Type::RegClass) {
+            let mut exprs = crate::algebra::columns(0..plan.width());
+            for (expr, column) in exprs.iter_mut().zip(&mut columns) {
+                if column.ty == Type::RegClass {
+                    *expr = self.regclass_to_name(&(expr.clone(), Type::RegClass))?;
+                    column.ty = Type::Text;
+                }
+            }
+            plan = plan.project(exprs);
+        }
         let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
         Ok(Query { plan: optimize(plan, &self.budget)?, order, columns: columns.collect() })
     }

@@ -136,11 +136,10 @@ impl Binder<'_> {
     /// Windows see the rows before a set-returning function multiplies them.
     fn project(&mut self, mut stage: Stage, exprs: Vec<Expr>) -> Result<Plan> {
         let all = Expr::Array(exprs);
-        let several = self.deferred_in(&all, Kind::is_set_function).len() > 1;
-        refuse(several, "more than one set-returning function in a select list")?;
         for window in self.deferred_in(&all, Kind::is_window) {
             self.realize(&mut stage, Symbol::Deferred(window).expr())?;
         }
+        self.realize_in_step(&mut stage, &all)?;
         let Expr::Array(exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };

@@ -7,7 +7,7 @@ use crate::ast::{self, bail, refuse};
 
 /// Types that PostgreSQL has and Weir has not, as opposed to misspellings.
 const MISSING: &str = "bit box cidr circle daterange inet int4range int8range jsonpath line lseg \
-    macaddr macaddr8 money numrange path pg_lsn point polygon record regconfig regnamespace regproc \
+    macaddr macaddr8 money numrange path pg_lsn point polygon record regconfig regproc \
     regprocedure regrole tid timetz tsquery tsrange tstzrange tsvector unknown varbit void xid xml";
 
 const MAX_LENGTH: i32 = 10 << 20;
@@ -21,6 +21,8 @@ pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
     if MISSING.split_whitespace().any(|missing| missing == word) {
         return Err(Error::unsupported(format!("the type {word}")));
     }
+    // psql casts to this in a query that has no rows here. A schema is shown by its oid.
+    let word = if word == "regnamespace" { "oid" } else { word };
     let Some(base) = Type::from_name(word) else {
         bail!(UNDEFINED_OBJECT, "type \"{word}\" does not exist");
     };

@@ -33,7 +33,7 @@ impl Pair {
             if !ordered {
                 outcome.rows.sort();
             }
-            if sql.starts_with("CREATE") {
+            if sql.starts_with("CREATE MATERIALIZED") {
                 outcome.count = 0;
             }
         }

@@ -23,4 +23,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(select, joins, groups, subqueries, writes, parameters, errors);
+scripts!(select, joins, groups, subqueries, writes, parameters, errors, catalog);

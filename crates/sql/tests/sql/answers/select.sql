@@ -71,3 +71,5 @@ CREATE MATERIALIZED VIEW totals AS SELECT author, count(*) AS n FROM stories GRO
 CREATE VIEW prolific (who) AS SELECT name, n FROM totals JOIN users ON id = author WHERE n > 1;
 SELECT name FROM ranked LIMIT 2;
 SELECT * FROM prolific, totals WHERE totals.author = 2;
+SELECT id, unnest(tags), generate_subscripts(tags, 1), unnest(ARRAY[7]) FROM users;
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a'], NULL::int[]) WITH ORDINALITY AS t (n);
