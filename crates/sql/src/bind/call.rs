@@ -178,6 +178,10 @@ impl Binder<'_> {
             }
             ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
 
+            // No table is a partition.
+            ("pg_partition_ancestors", [_]) => {
+                return Ok(Some((Unnest, vec![Expr::NULL], Type::RegClass)));
+            }
             _ if ARRAY_BACKED.contains(&name) => {
                 let (array, ty) =
                     self.resolver.function(&format!("rows of {name}"), args.to_vec())?;

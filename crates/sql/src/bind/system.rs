@@ -45,9 +45,12 @@ impl Binder<'_> {
             ("pg_relation_is_publishable", [_]) => Ok(Some((Expr::FALSE, Type::Bool))),
             ("pg_get_userbyid", [_]) => Ok(Some((Expr::literal("weir"), Type::Name))),
             ("pg_encoding_to_char", [_]) => Ok(Some((Expr::literal("UTF8"), Type::Name))),
-            // Nothing has a comment, and there are no extended statistics.
+            // Nothing has a comment, and there are no extended statistics or triggers.
             (
-                "obj_description" | "col_description" | "pg_get_statisticsobjdef_columns",
+                "obj_description"
+                | "col_description"
+                | "pg_get_statisticsobjdef_columns"
+                | "pg_get_triggerdef",
                 [_, ..],
             ) => text(Expr::NULL),
             ("pg_get_expr", [(stored, Type::Text), _, ..]) => text(stored.clone()),
@@ -69,6 +72,7 @@ impl Binder<'_> {
                 text(self.serial_sequence(table, column)?)
             }
             ("format_type", [oid, modifier]) => text(self.format_type(oid, modifier)?),
+            ("to_regtype", [name]) => Ok(Some((self.type_oid(name)?, Type::RegType))),
             ("to_regclass", [name]) => Ok(Some((self.relation_oid(name)?, Type::RegClass))),
             _ => Ok(None),
         }
@@ -110,6 +114,16 @@ impl Binder<'_> {
             let names = [quoted(name), format!("\"{name}\"")];
             let qualified = names.clone().map(|name| format!("{schema}.{name}"));
             names.into_iter().chain(qualified).map(move |name| (name.into(), i64::from(oid).into()))
+        });
+        let name = self.resolver.cast(name.clone(), &Type::Text, CastContext::Implicit)?;
+        self.search((name, Type::Text), spellings, Type::Oid)
+    }
+
+    fn type_oid(&mut self, name: &Typed) -> Result<Expr> {
+        let spellings = system::types().flat_map(|ty| {
+            let short =
+                if ty.element().is_some() { format!("{}[]", ty.name()) } else { ty.name().into() };
+            [short, ty.to_string()].map(|name| (name.into(), i64::from(ty.oid()).into()))
         });
         let name = self.resolver.cast(name.clone(), &Type::Text, CastContext::Implicit)?;
         self.search((name, Type::Text), spellings, Type::Oid)

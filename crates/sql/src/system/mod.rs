@@ -82,6 +82,7 @@ pub(crate) static TABLES: &[SystemTable] = &[
     empty("pg_statistic_ext", 3381, "oid: oid stxrelid stxnamespace; name: stxname;
                                      int4: stxstattarget; char[]: stxkind"),
     empty("pg_tablespace", 1213, "oid: oid; name: spcname"),
+    empty("pg_trigger", 2620, "oid: oid tgrelid tgparentid; name: tgname; char: tgenabled; bool: tgisinternal"),
 ];
 
 impl SystemTable {

@@ -45,9 +45,10 @@ fn columns(catalog: &Catalog, object: &Object) -> Vec<(usize, Column)> {
 pub(super) fn classes(catalog: &Catalog) -> Vec<Facts> {
     let class = |object: &Object| {
         let mut facts = match object {
-            Object::Table(table) => {
-                facts! { relkind: "r", relhasindex: true, relchecks: int(table.checks.len()) }
-            }
+            // PostgreSQL enforces foreign keys by triggers, so psql looks for them only under this flag.
+            Object::Table(table) => facts! {
+                relkind: "r", relhasindex: true, relhastriggers: true, relchecks: int(table.checks.len()),
+            },
             Object::View(view) => facts! { relkind: if view.materialized { "m" } else { "v" } },
             Object::Index(_) => facts! { relkind: "i", relam: int(BTREE) },
             Object::Sequence(_) => facts! { relkind: "S" },
