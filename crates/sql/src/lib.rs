@@ -7,6 +7,7 @@
 mod algebra;
 mod ast;
 mod bind;
+mod bulk;
 pub mod ddl;
 mod decorrelate;
 mod limits;

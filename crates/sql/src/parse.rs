@@ -5,23 +5,24 @@
 
 use std::sync::Arc;
 
-use pg_query::protobuf::TransactionStmtKind;
+use pg_query::protobuf::{RawStmt, SelectStmt, TransactionStmtKind};
 use pg_query::{NodeEnum, ParserOptions};
 use weir_types::{Error, Result, SqlState};
 
-/// A syntax tree takes a few hundred times the memory of its text, so the text is bounded.
-const MAX_TEXT_BYTES: usize = 16 << 20;
+use crate::{ast, bulk};
 
 /// One statement, parsed but not bound. Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Parsed {
     pub(crate) node: Option<Arc<NodeEnum>>,
     text: Arc<str>,
+    /// For a long `INSERT`, the rows that are missing from `node`, as `VALUES` statements.
+    pub(crate) later_rows: Vec<Arc<str>>,
 }
 
 impl Parsed {
     pub(crate) fn new(node: NodeEnum, text: &str) -> Parsed {
-        Parsed { node: Some(Arc::new(node)), text: text.into() }
+        Parsed { node: Some(Arc::new(node)), text: text.into(), later_rows: Vec::new() }
     }
 
     /// The statement as the client wrote it.
@@ -42,19 +43,30 @@ impl Parsed {
 
 /// Parses any number of statements. `Parsed::default()` stands for none, and binds to `Empty`.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
-    if text.len() > MAX_TEXT_BYTES {
-        let message = format!("statement is longer than {} MiB", MAX_TEXT_BYTES >> 20);
-        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-            .with_hint("Use parameters or COPY for bulk data."));
-    }
-    let tree =
-        pg_query::parse(&crate::ddl::respell(text), ParserOptions::DEFAULT).map_err(refusal)?;
-    let statements = tree.protobuf.stmts.into_iter().filter_map(|raw| {
-        let rest = &text[raw.stmt_location as usize..];
-        let own = if raw.stmt_len == 0 { rest } else { &rest[..raw.stmt_len as usize] };
-        Some(Parsed::new(raw.stmt?.node?, own.trim()))
+    let (shown, hidden) = bulk::hide_rows(text)?;
+    let mut hidden = hidden.into_iter().peekable();
+    let statements = trees(&crate::ddl::respell(&shown))?.into_iter().filter_map(|raw| {
+        let start = raw.stmt_location as usize;
+        let end = if raw.stmt_len == 0 { text.len() } else { start + raw.stmt_len as usize };
+        let mut parsed = Parsed::new(raw.stmt?.node?, text[start..end].trim());
+        while let Some(batch) = hidden.next_if(|batch| batch.start <= end) {
+            parsed.later_rows.push(format!("VALUES {}", &text[batch][1..]).into());
+        }
+        Some(parsed)
     });
     Ok(statements.collect())
+}
+
+/// The tree of a text that is known to be one query, of no great length.
+pub(crate) fn query(text: &str) -> Result<SelectStmt> {
+    match trees(text)?.pop().and_then(|raw| raw.stmt?.node) {
+        Some(NodeEnum::SelectStmt(select)) => Ok(*select),
+        _ => Err(ast::malformed()),
+    }
+}
+
+fn trees(text: &str) -> Result<Vec<RawStmt>> {
+    Ok(pg_query::parse(text, ParserOptions::DEFAULT).map_err(refusal)?.protobuf.stmts)
 }
 
 /// The library reports only a message, so the code is recovered from that.
@@ -67,7 +79,11 @@ fn refusal(error: pg_query::Error) -> Error {
         pg_query::Error::Parse(message) if message.contains(" at or near ") => {
             Error::new(SqlState::SYNTAX_ERROR, message)
         }
-        pg_query::Error::Parse(message) if message.starts_with("stack depth") => too_deep(),
+        pg_query::Error::Parse(message)
+            if message.starts_with("stack depth") || message.contains("nested too deeply") =>
+        {
+            too_deep()
+        }
         pg_query::Error::Parse(message) => {
             let unsupported = ["not supported", "not implemented", "not yet implemented"];
             let code = if unsupported.iter().any(|words| message.contains(words)) {

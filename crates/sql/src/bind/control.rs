@@ -118,7 +118,7 @@ fn set(set: &VariableSetStmt) -> Result<Statement> {
 }
 
 impl Binder<'_> {
-    pub(super) fn explain(&mut self, explain: &ExplainStmt, text: &str) -> Result<Statement> {
+    pub(super) fn explain(&mut self, explain: &ExplainStmt, parsed: &Parsed) -> Result<Statement> {
         for option in &explain.options {
             let option = cast!(option, DefElem);
             // What is shown is the only form there is: text, with no costs and no measurements.
@@ -128,7 +128,7 @@ impl Binder<'_> {
             };
             refuse(differs, &format!("EXPLAIN ({})", option.defname.to_uppercase()))?;
         }
-        let statement = self.statement(ast::node(ast::required(&explain.query)?)?, text)?;
+        let statement = self.statement(ast::node(ast::required(&explain.query)?)?, parsed)?;
         refuse(matches!(statement, Statement::Execute { .. }), "EXPLAIN EXECUTE")?;
         Ok(Statement::Explain(Box::new(statement)))
     }

@@ -1,5 +1,7 @@
 //! `INSERT`, which is bound to a plan of whole rows, defaults included.
 
+use std::sync::Arc;
+
 use pg_query::protobuf::{
     InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
 };
@@ -50,7 +52,11 @@ impl Destination<'_> {
 }
 
 impl Binder<'_> {
-    pub(super) fn insert(&mut self, insert: &InsertStmt) -> Result<Insert> {
+    pub(super) fn insert(
+        &mut self,
+        insert: &InsertStmt,
+        later_rows: &[Arc<str>],
+    ) -> Result<Insert> {
         let table = self.target(insert.relation.as_ref())?;
         let mut names = Vec::new();
         for column in &insert.cols {
@@ -69,7 +75,9 @@ impl Binder<'_> {
             Some(select) => match cast!(select, SelectStmt) {
                 values if is_plain_values(values) => {
                     let rows = &values.values_lists;
-                    self.within(Scope::default(), |binder| binder.given_rows(&destination, rows))?
+                    self.within(Scope::default(), |binder| {
+                        binder.given_rows(&destination, rows, later_rows)
+                    })?
                 }
                 select => self.selected_rows(&destination, select)?,
             },
@@ -83,28 +91,45 @@ impl Binder<'_> {
         Ok(Insert { table: table.id, source, on_conflict, returning })
     }
 
-    fn given_rows(&mut self, destination: &Destination, lists: &[Node]) -> Result<Plan> {
-        let table = destination.table;
+    fn given_row(
+        &mut self,
+        destination: &Destination,
+        list: &Node,
+        length: usize,
+    ) -> Result<Vec<Expr>> {
+        let (table, items) = (destination.table, &cast!(list, List).items);
+        if items.len() != length {
+            bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        // Defaults take memory that the length of the text does not account for.
+        self.budget.charge((table.columns.len() - length) / 4)?;
+        let mut row = defaults(table);
+        for (item, &column) in items.iter().zip(&destination.columns) {
+            if !is_default(item) {
+                let value = self.expr(item)?;
+                let value = self.assign(value, &table.columns[column])?;
+                destination.set(&mut row, column, value)?;
+            }
+        }
+        Ok(row)
+    }
+
+    fn given_rows(
+        &mut self,
+        destination: &Destination,
+        lists: &[Node],
+        later: &[Arc<str>],
+    ) -> Result<Plan> {
         let length = cast!(lists[0], List).items.len();
         destination.check_count(length)?;
-        let mut rows = Vec::with_capacity(lists.len());
-        for list in lists {
-            let items = &cast!(list, List).items;
-            if items.len() != length {
-                bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+        let rows = lists.iter().map(|list| self.given_row(destination, list, length));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        for batch in later {
+            for list in &crate::parse::query(batch)?.values_lists {
+                rows.push(self.given_row(destination, list, length)?);
             }
-            self.budget.charge((table.columns.len() - length) / 8)?;
-            let mut row = defaults(table);
-            for (item, &column) in items.iter().zip(&destination.columns) {
-                if !is_default(item) {
-                    let value = self.expr(item)?;
-                    let value = self.assign(value, &table.columns[column])?;
-                    destination.set(&mut row, column, value)?;
-                }
-            }
-            rows.push(row);
         }
-        match self.constant(rows, table.columns.len())? {
+        match self.constant(rows, destination.table.columns.len())? {
             plan @ Plan::Constant { .. } => Ok(plan),
             plan => optimize(plan, &self.budget),
         }

@@ -55,7 +55,7 @@ pub fn bind(
     let mut binder = Binder::new(catalog, Some(environment));
     binder.resolver.params = params.to_vec();
     let statement = match parsed.node.as_deref() {
-        Some(node) => binder.statement(node, parsed.text())?,
+        Some(node) => binder.statement(node, parsed)?,
         None => Statement::Empty,
     };
     let params = binder.resolver.params;
@@ -136,14 +136,15 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn statement(&mut self, node: &NodeEnum, text: &str) -> Result<Statement> {
+    fn statement(&mut self, node: &NodeEnum, parsed: &Parsed) -> Result<Statement> {
         Ok(match node {
             NodeEnum::SelectStmt(select) => {
                 let rows = self.query(select)?;
                 Statement::Query { query: self.finish(rows)?, locking: self.locking }
             }
             NodeEnum::InsertStmt(insert) => {
-                Statement::Insert(self.with(&insert.with_clause, |binder| binder.insert(insert))?)
+                let bind = |binder: &mut Self| binder.insert(insert, &parsed.later_rows);
+                Statement::Insert(self.with(&insert.with_clause, bind)?)
             }
             NodeEnum::UpdateStmt(update) => {
                 Statement::Update(self.with(&update.with_clause, |binder| binder.update(update))?)
@@ -153,9 +154,9 @@ impl<'a> Binder<'a> {
             }
             NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
-            NodeEnum::ExplainStmt(explain) => self.explain(explain, text)?,
-            other if let Some(ddl) = Ddl::new(other, text) => Statement::Ddl(ddl),
-            other => control::bind(other, text)?,
+            NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
+            other if let Some(ddl) = Ddl::new(other, parsed.text()) => Statement::Ddl(ddl),
+            other => control::bind(other, parsed.text())?,
         })
     }
 }

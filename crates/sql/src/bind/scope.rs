@@ -167,7 +167,8 @@ impl Binder<'_> {
             Ok((level, relation)) if relation.scalar => {
                 Ok(self.reference(level, &relation.fields[0]))
             }
-            Ok(_) => Err(Error::unsupported("a reference to a whole row")),
+            Ok(_) => Err(Error::unsupported("a reference to a whole row")
+                .with_hint("Name the columns, as in jsonb_build_object('id', t.id).")),
             Err(_) => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
         }
     }

@@ -3,7 +3,6 @@
 //! An expression cannot reach the catalog when it runs, so a function such as `pg_get_indexdef` is
 //! bound to a search of two constant arrays: every argument that it could be given, and the answers.
 
-use pg_query::NodeEnum;
 use pg_query::protobuf::RangeVar;
 use weir_expr::{CastContext, Expr, Typed};
 use weir_plan::Object;
@@ -11,7 +10,7 @@ use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
 use super::query::Rows;
-use crate::ast::{self, refuse};
+use crate::ast::refuse;
 use crate::system::definition::{self, quoted};
 use crate::system::{self, SystemTable};
 
@@ -23,11 +22,7 @@ impl Binder<'_> {
         let rows = if let Some(table) = table {
             Rows::new(self.budget.copy(&table.plan(self.catalog))?, table.columns())
         } else if let Some(sql) = system::view(schema, name) {
-            let parsed = crate::parse(sql)?;
-            let Some(NodeEnum::SelectStmt(select)) = parsed[0].node.as_deref() else {
-                return Err(ast::malformed());
-            };
-            self.query(select)?
+            self.query(&crate::parse::query(sql)?)?
         } else {
             return Ok(None);
         };

@@ -1,6 +1,8 @@
 //! Statements built to exhaust the stack or the memory. Each is tried at every size up to one that
 //! is refused, so the largest that is accepted also runs, on a stack the size of a tokio worker's.
 
+use weir_plan::{Insert, Plan};
+use weir_sql::Statement;
 use weir_types::SqlState;
 
 use crate::database::Database;
@@ -36,10 +38,10 @@ fn grows_until_refused(statement: fn(usize) -> String) {
             assert!(size < 10_000, "never refused");
         }
         assert!(size > 3, "refused at {size}: {:?}", database.run(&statement(size)));
-        for size in [size, 20_000] {
+        for size in [size, size + 1_000, 5_000, 100_000] {
             let error = database.run(&statement(size)).unwrap_err();
             let parser_full = error.message.starts_with("memory exhausted");
-            assert!(error.code == SqlState::STATEMENT_TOO_COMPLEX || parser_full, "{error}");
+            assert!(error.code.as_str().starts_with("54") || parser_full, "{error}");
         }
     };
     std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
@@ -69,4 +71,36 @@ cases! {
     doubling_expressions: |n| chain(n, "SELECT a + a AS a FROM @ WHERE a + a >= 0"),
     doubling_domains: |n| chain(n, "SELECT (SELECT max(a) FROM t WHERE a <= x.a) AS a FROM @ x"),
     stacked_groups: |n| chain(n, "SELECT max(a) AS a FROM @ GROUP BY a + 1 LIMIT 9"),
+}
+
+#[test]
+fn only_an_insert_may_be_very_long() {
+    let mut database = Database::default();
+    database.run("CREATE TABLE t (a int PRIMARY KEY, b text DEFAULT 'none')").unwrap();
+    let row =
+        |i| if i % 2 == 0 { format!("(({i}), '),;')") } else { format!("({i}, /* ( */ DEFAULT)") };
+    let rows = repeat(50_000, " , ", row);
+    let insert = format!("INSERT INTO t (a, b) VALUES {rows} ON CONFLICT DO NOTHING");
+    assert_eq!(database.run(&insert).unwrap().0.count, 50_000);
+    let counts = database.run("SELECT count(*) FROM t GROUP BY b").unwrap().0.rows;
+    assert_eq!(counts, [[Some("25000".to_owned())], [Some("25000".to_owned())]]);
+
+    // Each of several statements gets its own rows.
+    let script = format!("INSERT INTO t VALUES {rows};INSERT INTO t VALUES (1), (2) -- last");
+    let statements = weir_sql::parse(&script).unwrap();
+    let sizes = statements[..2].iter().map(|parsed| {
+        match weir_sql::bind(parsed, database.catalog(), &[], &database).unwrap().statement {
+            Statement::Insert(Insert { source: Plan::Constant { rows, .. }, .. }) => rows.len(),
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(sizes.collect::<Vec<_>>(), [50_000, 2]);
+
+    let mut code = |sql: String| database.run(&sql).unwrap_err().code;
+    assert_eq!(code(format!("INSERT INTO t VALUES {rows}, (1 1)")), SqlState::SYNTAX_ERROR);
+    assert_eq!(
+        code(format!("INSERT INTO t VALUES {rows} LIMIT 1")),
+        SqlState::PROGRAM_LIMIT_EXCEEDED
+    );
+    assert_eq!(code(format!("VALUES {rows}")), SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
