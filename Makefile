@@ -1,13 +1,13 @@
 # Everything is built in the release profile, so that RocksDB is compiled only once.
 
-# Flags for `make bench` and `make demo`: make bench ARGS="--cores 8 --scale 20"
+# Flags for `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
 ARGS ?=
 # Many tests start six processes of their own, so one runs for every two cores, and at most 12.
 TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
 
-export PATH := $(PATH):$(HOME)/.cargo/bin
+export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
-.PHONY: build demo test bench
+.PHONY: build demo test bench faults
 
 build:
 	@scripts/prerequisites build
@@ -18,7 +18,7 @@ demo: build
 	@target/release/lanternpost demo $(ARGS)
 
 test:
-	@scripts/prerequisites build lint postgres psql
+	@scripts/prerequisites build lint postgres psql network
 	cargo fmt --all --check
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
@@ -26,3 +26,7 @@ test:
 bench: build
 	@scripts/prerequisites postgres
 	target/release/lanternpost bench --json target/bench.json $(ARGS)
+
+faults: build
+	@scripts/prerequisites network
+	target/release/faults run $(ARGS)

@@ -1,4 +1,4 @@
-//! A whole cluster on loopback, each node its own process with its own folder.
+//! A whole cluster on one machine, each node its own process with its own folder.
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -6,7 +6,9 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 
-use crate::{Metrics, Node, Ports, wait_for};
+use crate::network::Network;
+use crate::node::Place;
+use crate::{Metrics, Node, wait_for};
 
 const LOG_LINES_SHOWN: usize = 40;
 
@@ -27,6 +29,10 @@ pub struct Options {
     pub threads: usize,
     /// The cores that all the nodes share, as `taskset` lists them.
     pub cores: Option<String>,
+    /// How many zones the nodes are dealt into. With 0, none is named.
+    pub zones: usize,
+    /// Gives each node a network namespace, and adds a bridge to this process's. That takes root.
+    pub namespaces: bool,
 }
 
 impl Options {
@@ -40,6 +46,8 @@ impl Options {
             view_memory: None,
             threads: 1,
             cores: None,
+            zones: 0,
+            namespaces: false,
         }
     }
 }
@@ -53,6 +61,7 @@ pub struct Cluster {
     pub workers: Vec<Node>,
     options: Options,
     log_flag: String,
+    network: Option<Network>,
     // Last, so that the nodes are gone before their folders are.
     root: TempDir,
 }
@@ -68,14 +77,15 @@ impl Cluster {
     /// Starts the nodes and no more: there is no cluster until `weir init` has run.
     pub fn launch(options: Options) -> Result<Cluster> {
         let root = tempfile::Builder::new().prefix("weir-").tempdir()?;
-        let ports = (0..options.voters).map(|_| Ports::claim(3)).collect::<Result<Vec<_>>>()?;
-        let addresses: Vec<_> = ports.iter().map(|ports| ports.address(0).to_string()).collect();
+        let mut network = options.namespaces.then(Network::create).transpose()?;
+        let places = (0..options.voters).map(|_| Place::claim(network.as_mut()));
+        let places = places.collect::<Result<Vec<_>>>()?;
+        let addresses: Vec<_> = places.iter().map(|place| place.address(0).to_string()).collect();
         let log_flag = addresses.join(",");
-        let launch = |(index, ports)| {
-            Node::launch(format!("log-{index}"), ports, root.path(), &log_flag, &options)
-        };
-        let voters = ports.into_iter().enumerate().map(launch).collect::<Result<_>>()?;
-        let mut cluster = Cluster { voters, workers: Vec::new(), options, log_flag, root };
+        let launch =
+            |(index, place)| Node::launch("log", index, place, root.path(), &log_flag, &options);
+        let voters = places.into_iter().enumerate().map(launch).collect::<Result<_>>()?;
+        let mut cluster = Cluster { voters, workers: Vec::new(), options, log_flag, network, root };
         for _ in 0..cluster.options.workers {
             cluster.add_worker()?;
         }
@@ -99,8 +109,9 @@ impl Cluster {
 
     /// Starts one more worker, without waiting for it to serve.
     pub fn add_worker(&mut self) -> Result<&mut Node> {
-        let (name, root) = (format!("worker-{}", self.workers.len()), self.root.path());
-        let node = Node::launch(name, Ports::claim(3)?, root, &self.log_flag, &self.options)?;
+        let (index, root) = (self.workers.len(), self.root.path());
+        let place = Place::claim(self.network.as_mut())?;
+        let node = Node::launch("worker", index, place, root, &self.log_flag, &self.options)?;
         Ok(self.workers.push_mut(node))
     }
 
@@ -108,6 +119,7 @@ impl Cluster {
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.options.binary);
         command.args([subcommand, "--log", &self.log_flag]);
+        command.args(self.options.namespaces.then_some("--insecure"));
         command
     }
 

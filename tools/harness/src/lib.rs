@@ -6,6 +6,7 @@
 
 mod cluster;
 mod metrics;
+mod network;
 mod node;
 mod oracle;
 mod ports;

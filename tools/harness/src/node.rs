@@ -8,32 +8,66 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::network::{Machine, Network};
 use crate::{Metrics, Options, Ports, connect, http_get, on_cores, wait_for};
+
+/// Where a node runs, which must be known before the first one starts.
+#[derive(Debug)]
+pub(crate) struct Place {
+    ports: Ports,
+    machine: Option<Machine>,
+}
+
+impl Place {
+    /// Three ports, on a new machine of the network or else on loopback.
+    pub fn claim(network: Option<&mut Network>) -> Result<Place> {
+        Ok(Place {
+            ports: Ports::claim(3)?,
+            machine: network.map(Network::add_machine).transpose()?,
+        })
+    }
+
+    pub fn address(&self, offset: u16) -> SocketAddr {
+        let address = self.ports.address(offset);
+        self.machine.as_ref().map_or(address, |machine| (machine.ip, address.port()).into())
+    }
+}
 
 /// A voter or a worker. Dropping it kills it.
 #[derive(Debug)]
 pub struct Node {
     name: String,
-    ports: Ports,
+    zone: Option<String>,
+    place: Place,
     dir: PathBuf,
     command: Command,
     process: Option<Child>,
 }
 
 impl Node {
-    /// Starts a node on three `ports`, in a folder of `root`.
+    /// Starts a node in a folder of `root`.
     pub(crate) fn launch(
-        name: String,
-        ports: Ports,
+        role: &str,
+        index: usize,
+        place: Place,
         root: &Path,
         voters: &str,
         options: &Options,
     ) -> Result<Node> {
+        let name = format!("{role}-{index}");
+        let zone = index.checked_rem(options.zones).map(|zone| format!("zone-{zone}"));
         let dir = root.join(&name);
         let mut command = on_cores(&options.binary, options.cores.as_deref());
+        if let Some(machine) = &place.machine {
+            let outside = command;
+            command = machine.command(outside.get_program());
+            command.args(outside.get_args());
+        }
         command.arg("node").arg("--dir").arg(&dir).args(["--log", voters]);
+        command.args(options.namespaces.then_some("--insecure"));
+        command.args(zone.iter().flat_map(|zone| ["--zone", zone]));
         for (offset, flag) in (0..).zip(["--listen", "--sql", "--http"]) {
-            command.arg(flag).arg(ports.address(offset).to_string());
+            command.arg(flag).arg(place.address(offset).to_string());
         }
         command.args(["--memory", &options.memory, "--threads", &options.threads.to_string()]);
         command.args(options.view_memory.iter().flat_map(|size| ["--view-memory", size]));
@@ -41,7 +75,7 @@ impl Node {
         command.env("WEIR_EXIT_WITH_STDIN", "1").stdin(Stdio::piped());
         let log = File::options().create(true).append(true).open(dir.with_extension("log"))?;
         command.stdout(log.try_clone()?).stderr(log);
-        let mut node = Node { name, ports, dir, command, process: None };
+        let mut node = Node { name, zone, place, dir, command, process: None };
         node.start()?;
         Ok(node)
     }
@@ -51,6 +85,11 @@ impl Node {
         &self.name
     }
 
+    /// Its zone, if the cluster has any.
+    pub fn zone(&self) -> Option<&str> {
+        self.zone.as_deref()
+    }
+
     /// Its data folder.
     pub fn dir(&self) -> &Path {
         &self.dir
@@ -58,17 +97,17 @@ impl Node {
 
     /// Where its peers reach it.
     pub fn listen(&self) -> SocketAddr {
-        self.ports.address(0)
+        self.place.address(0)
     }
 
     /// Where it serves SQL, if it is a worker.
     pub fn sql(&self) -> SocketAddr {
-        self.ports.address(1)
+        self.place.address(1)
     }
 
     /// Where it serves HTTP.
     pub fn http(&self) -> SocketAddr {
-        self.ports.address(2)
+        self.place.address(2)
     }
 
     /// Its process id, unless it was killed or stopped.
@@ -102,6 +141,24 @@ impl Node {
     /// Lets it go on after [`Node::pause`].
     pub fn resume(&self) -> Result<()> {
         self.signal(Signal::CONT)
+    }
+
+    /// Drops `percent` of the packets that reach it from `peer`. This needs [`Options::namespaces`].
+    pub fn lose_packets_from(&self, peer: SocketAddr, percent: u8) -> Result<()> {
+        self.machine()?.filter(&format!(
+            "add table ip faults; add chain ip faults in {{ type filter hook input priority 0; }}; \
+             add rule ip faults in ip saddr {} numgen random mod 101 <= {percent} drop",
+            peer.ip()
+        ))
+    }
+
+    /// Undoes every [`Node::lose_packets_from`].
+    pub fn hear_everyone(&self) -> Result<()> {
+        self.machine()?.filter("flush ruleset")
+    }
+
+    fn machine(&self) -> Result<&Machine> {
+        self.place.machine.as_ref().context("the nodes share one network namespace")
     }
 
     fn signal(&self, signal: Signal) -> Result<()> {

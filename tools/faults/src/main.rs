@@ -1,0 +1,151 @@
+//! Checks Weir's promises on real processes. It exits with 0 only if every answer was right, no node
+//! stopped by itself, the cluster healed after every fault, and enough was done to mean something.
+
+mod clients;
+mod isolation;
+mod schedule;
+mod stage;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser};
+use weir_harness::{Cluster, Options};
+
+use crate::clients::{Clients, Workers};
+use crate::schedule::{Kind, Schedule};
+use crate::stage::Stage;
+
+/// Checks Weir's promises while its nodes fail
+#[derive(Parser)]
+enum Command {
+    /// Starts a cluster on this machine, and injects faults into it under a checked load
+    Run(Run),
+    /// Runs only the checked load, against a fresh cluster whose faults come from elsewhere
+    Check(Check),
+}
+
+#[derive(Args)]
+struct Load {
+    /// Decides the faults and the statements [default: from the clock]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How long the load runs
+    #[arg(long, default_value_t = 300)]
+    seconds: u64,
+    /// How many groups of six connections there are
+    #[arg(long, default_value_t = 4)]
+    groups: usize,
+}
+
+#[derive(Args)]
+struct Run {
+    #[command(flatten)]
+    load: Load,
+    /// The `weir` binary [default: the one beside this program]
+    #[arg(long)]
+    weir: Option<PathBuf>,
+    /// How many voters
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
+    voters: u8,
+    /// How many workers
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
+    workers: u8,
+    /// Each node's --threads
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// Each worker's --view-memory
+    #[arg(long, default_value = "64KiB")]
+    view_memory: String,
+    /// Injects only these kinds of fault
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Kind>,
+    /// Fails a run with fewer faults than this
+    #[arg(long, default_value_t = 1)]
+    min_faults: usize,
+    /// Where the nodes' logs are saved if the run fails
+    #[arg(long, default_value = "target/faults")]
+    logs: PathBuf,
+}
+
+#[derive(Args)]
+struct Check {
+    #[command(flatten)]
+    load: Load,
+    /// The workers' SQL addresses. All must serve again within two minutes of the end
+    #[arg(long, required = true, value_delimiter = ',', value_parser = resolve)]
+    sql: Vec<SocketAddr>,
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.next().context("it has no address")
+}
+
+impl Load {
+    fn seed(&self) -> Result<u64> {
+        let seed = self.seed.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
+        println!("seed {seed}");
+        Ok(seed)
+    }
+
+    /// A healthy group plays a round in about 2 s. Faults may cost five sixths of that pace.
+    fn min_rounds(&self) -> u64 {
+        (self.seconds * self.groups as u64 / 12).max(1)
+    }
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Run(run) => inject_faults(&run),
+        Command::Check(Check { load, sql }) => {
+            let clients = Clients::start(Workers::new(sql), load.seed()?, load.groups)?;
+            while clients.is_running() && clients.elapsed().as_secs() < load.seconds {
+                std::thread::sleep(Duration::from_secs(1));
+                println!("{}", clients.progress());
+            }
+            clients.finish(load.min_rounds())
+        }
+    }
+}
+
+fn inject_faults(run: &Run) -> Result<()> {
+    let namespaces = isolation::enter()?;
+    let seed = run.load.seed()?;
+    let beside = std::env::current_exe()?.with_file_name("weir");
+    let cluster = Cluster::start(Options {
+        voters: run.voters.into(),
+        workers: run.workers.into(),
+        view_memory: Some(run.view_memory.clone()),
+        threads: run.threads,
+        zones: 3,
+        namespaces,
+        ..Options::new(run.weir.clone().unwrap_or(beside))
+    })?;
+    let schedule = Schedule::new(seed, &run.only, namespaces)?;
+    let mut stage = Stage::new(cluster)?;
+    play(run, seed, schedule, &mut stage).inspect_err(|_| {
+        let logs = run.logs.join(seed.to_string());
+        match stage.save_logs(&logs) {
+            Ok(()) => eprintln!("the nodes' logs are in {}", logs.display()),
+            Err(error) => eprintln!("cannot save the nodes' logs: {error}"),
+        }
+    })
+}
+
+fn play(run: &Run, seed: u64, mut schedule: Schedule, stage: &mut Stage) -> Result<()> {
+    let clients = Clients::start(stage.workers(), seed, run.load.groups)?;
+    let end = Instant::now() + Duration::from_secs(run.load.seconds);
+    while clients.is_running() && Instant::now() < end {
+        schedule.episode(stage, &|what| println!("{}  {what}", clients.progress()))?;
+    }
+    stage.wait_until_whole()?;
+    let verdict = clients.finish(run.load.min_rounds());
+    stage.check_alive()?;
+    let total: usize = schedule.injected().values().sum();
+    println!("{total} faults: {:?}", schedule.injected());
+    verdict?;
+    ensure!(total >= run.min_faults, "{total} faults are fewer than {}", run.min_faults);
+    Ok(())
+}
