@@ -89,7 +89,11 @@ impl<'a, C: Connect> Client<'a, C> {
     async fn take_connection(&mut self) -> Option<Connection> {
         match self.connection.take() {
             Some(connection) if self.rng.random_ratio(199, 200) => Some(connection),
-            _ => self.run.connect(self.worker, self.timeout).await,
+            _ => {
+                // Some hang up early, in the middle of whatever the worker is doing.
+                let share = if self.rng.random_ratio(1, 4) { 5 } else { 1 };
+                self.run.connect(self.worker, self.timeout / share).await
+            }
         }
     }
 

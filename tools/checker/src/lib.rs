@@ -7,6 +7,7 @@
 //! The [`Workload`] takes time from `tokio::time`, randomness from a seed and sockets from a
 //! [`Connect`], so it runs unchanged against real processes and in a simulator.
 
+mod ballast;
 mod client;
 mod connection;
 mod history;

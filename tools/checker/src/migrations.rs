@@ -100,9 +100,10 @@ fn plan(number: u64, shape: Shape, rng: &mut StdRng) -> Vec<(Option<i64>, String
         let select = format!("SELECT *, {edition}::bigint AS edition FROM ({query}) q");
         (Some(edition), format!("{verb} MATERIALIZED VIEW migrated_{number} {key} AS {select}"))
     };
-    let (change, undo) = match rng.random_range(0..3) {
+    let (change, undo) = match rng.random_range(0..4) {
         0 => ("CREATE INDEX extra_N ON posts (round, score)", "DROP INDEX extra_N"),
         1 => ("CREATE UNIQUE INDEX extra_N ON votes (voter, post)", "DROP INDEX extra_N"),
+        2 => ("CREATE INDEX extra_N ON ballast (batch, version)", "DROP INDEX extra_N"),
         _ => ("ALTER TABLE posts ADD extra_N bigint DEFAULT 7", "ALTER TABLE posts DROP extra_N"),
     };
     let numbered = |text: &str| (None, text.replace("_N", &format!("_{number}")));

@@ -7,12 +7,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::ballast::{self, Ballast};
 use crate::client::{Client, Run};
 use crate::connection::Connect;
 use crate::history::History;
@@ -35,14 +36,19 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Config {
     /// Decides all that the clients choose.
     pub seed: u64,
-    /// How many rounds are played at once, each by six connections.
+    /// How many rounds may be played at once, each by six connections.
     pub groups: usize,
+    /// The least time between the starts of two rounds. With groups to spare, it keeps the load
+    /// steady while some wait for a worker that does not answer.
+    pub round_interval: Duration,
     /// The mean pause between a writer's turns. A round has 25, and should outlast the staleness bound.
     pub pause: Duration,
     /// How long a client waits for a reply.
     pub timeout: Duration,
     /// How many finished rounds each group keeps.
     pub kept_rounds: usize,
+    /// How many batches of ballast there are. Each is 100 KB, and one is rewritten every few pauses.
+    pub ballast: usize,
     /// How long a cluster without faults may take to serve.
     pub patience: Duration,
 }
@@ -53,9 +59,11 @@ impl Config {
         Config {
             seed,
             groups: 2,
+            round_interval: Duration::ZERO,
             pause: Duration::from_millis(60),
             timeout: Duration::from_secs(5),
             kept_rounds: 32,
+            ballast: 0,
             patience: Duration::from_secs(120),
         }
     }
@@ -67,6 +75,8 @@ pub struct Workload<C> {
     run: Run<C>,
     config: Config,
     groups: Vec<Group>,
+    next_round: Cell<Instant>,
+    ballast: Ballast,
     /// Retired rounds that may have rows, since their deletion failed or a write is in doubt.
     in_doubt: RefCell<BTreeSet<i64>>,
 }
@@ -89,7 +99,8 @@ impl<C: Connect> Workload<C> {
             sessions: Cell::new(0),
         };
         let groups = (0..config.groups).map(|_| Group::default()).collect();
-        Workload { run, config, groups, in_doubt: RefCell::default() }
+        let (next_round, ballast) = (Cell::new(run.started), Ballast::new(config.ballast));
+        Workload { run, config, groups, next_round, ballast, in_doubt: RefCell::default() }
     }
 
     /// What has been found so far.
@@ -99,7 +110,7 @@ impl<C: Connect> Workload<C> {
 
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
-        for text in sql::schema(self.config.groups) {
+        for text in sql::schema(self.config.groups).into_iter().chain(self.ballast.schema()) {
             self.insist(&text).await?;
         }
         Ok(())
@@ -114,7 +125,13 @@ impl<C: Connect> Workload<C> {
                 migrate(&self.run, self.config.pause * 30, &stop).await;
             }
         };
-        join(join_all(groups), migrations).await;
+        let churn = async {
+            while self.config.ballast > 0 && !stop() {
+                self.ballast.churn(&self.run, self.config.timeout).await;
+                sleep(self.config.pause * 2).await;
+            }
+        };
+        join3(join_all(groups), migrations, churn).await;
     }
 
     /// Demands that every worker give the right answer to every query, for every round kept.
@@ -133,18 +150,27 @@ impl<C: Connect> Workload<C> {
             self.check(&history);
             rounds.insert(history.round);
         }
-        for table in sql::TABLES.map(sql::name) {
-            match self.insist(&format!("SELECT DISTINCT round FROM {table}")).await {
-                Ok(rows) => {
-                    for row in rows.iter().filter(|row| !rounds.contains(&row[0])) {
-                        let detail = format!("{table} has rows of the deleted round {}", row[0]);
-                        self.run.violated(Kind::NoConvergence, detail);
-                    }
-                }
-                Err(violation) => self.run.report.borrow_mut().add(violation),
-            }
+        if let Err(violation) = self.check_remains(&rounds).await {
+            self.run.report.borrow_mut().add(violation);
         }
         self.report()
+    }
+
+    /// Checks that the tables hold no other rounds than these, and all of the ballast.
+    async fn check_remains(&self, rounds: &BTreeSet<i64>) -> Result<(), Violation> {
+        for table in sql::TABLES.map(sql::name) {
+            let rows = self.insist(&format!("SELECT DISTINCT round FROM {table}")).await?;
+            if let Some(row) = rows.iter().find(|row| !rounds.contains(&row[0])) {
+                let detail = format!("{table} has rows of the deleted round {}", row[0]);
+                return Err(Violation { kind: Kind::NoConvergence, detail });
+            }
+        }
+        let rows = self.insist(ballast::SUMMARY).await?;
+        let detail = format!("the ballast is {rows:?}");
+        self.ballast
+            .allows_all(&rows)
+            .then_some(())
+            .ok_or(Violation { kind: Kind::WrongAnswer, detail })
     }
 
     fn has_failed(&self) -> bool {
@@ -189,7 +215,13 @@ impl<C: Connect> Workload<C> {
         let (group, mut rng) = (&self.groups[index], self.run.fork_rng());
         let client = |_| Client::new(&self.run, None, self.config.timeout);
         let mut clients = (0..WRITERS + READERS).map(client).collect_vec();
-        while !stop() {
+        loop {
+            let start = self.next_round.get().max(Instant::now());
+            self.next_round.set(start + self.config.round_interval);
+            sleep_until(start).await;
+            if stop() {
+                return;
+            }
             group.played.update(|played| played + 1);
             let round = (group.played.get() * self.groups.len() + index) as i64;
             let script = || Script { round, group: index, rng: self.run.fork_rng() };

@@ -52,13 +52,13 @@ pub struct Clients {
 
 impl Clients {
     /// Returns once the schema exists.
-    pub fn start(workers: Workers, seed: u64, groups: usize) -> Result<Clients> {
+    pub fn start(workers: Workers, config: Config) -> Result<Clients> {
         let (shared, started) = (Arc::new(Shared::default()), Instant::now());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (set_up, is_set_up) = mpsc::channel();
         let inside = shared.clone();
         let play = async move || {
-            let workload = Workload::new(workers, Config { groups, ..Config::new(seed) });
+            let workload = Workload::new(workers, config);
             workload.set_up().await?;
             set_up.send(())?;
             let stop = || {
@@ -84,9 +84,12 @@ impl Clients {
         self.started.elapsed()
     }
 
+    pub fn counts(&self) -> Counts {
+        *self.shared.counts.lock()
+    }
+
     pub fn progress(&self) -> String {
-        let Counts { reads, writes, transactions, unknown, refusals, .. } =
-            *self.shared.counts.lock();
+        let Counts { reads, writes, transactions, unknown, refusals, .. } = self.counts();
         let (seconds, writes) = (self.elapsed().as_secs_f64(), writes + transactions);
         format!(
             "{seconds:7.1} s {reads:8} reads {writes:7} writes {unknown:5} unknown {refusals:6} refused"

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
+use weir_checker::Config;
 use weir_harness::{Cluster, Options};
 
 use crate::clients::{Clients, Workers};
@@ -35,9 +36,12 @@ struct Load {
     /// How long the load runs
     #[arg(long, default_value_t = 300)]
     seconds: u64,
-    /// How many groups of six connections there are
-    #[arg(long, default_value_t = 4)]
-    groups: usize,
+    /// Rounds a second. Each is about 100 writes and 250 reads, and brings 48 connections
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// MB of wide rows that are rewritten all the while
+    #[arg(long, default_value_t = 10)]
+    ballast: usize,
 }
 
 #[derive(Args)]
@@ -59,6 +63,9 @@ struct Run {
     /// Each worker's --view-memory
     #[arg(long, default_value = "64KiB")]
     view_memory: String,
+    /// How long the load runs before the first fault. Nothing may be refused in that time
+    #[arg(long, default_value_t = 15)]
+    calm_seconds: u64,
     /// Injects only these kinds of fault
     #[arg(long, value_delimiter = ',')]
     only: Vec<Kind>,
@@ -84,15 +91,24 @@ fn resolve(address: &str) -> Result<SocketAddr> {
 }
 
 impl Load {
-    fn seed(&self) -> Result<u64> {
+    fn config(&self) -> Result<Config> {
         let seed = self.seed.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
         println!("seed {seed}");
-        Ok(seed)
+        Ok(Config {
+            // A healthy round takes 2 s, so three groups in four are spare.
+            groups: self.rate as usize * 8,
+            round_interval: Duration::from_secs(1) / self.rate,
+            // Longer than a worker's own patience, or its verdict on a write would never be seen.
+            timeout: Duration::from_secs(15),
+            kept_rounds: 8,
+            ballast: self.ballast * 10,
+            ..Config::new(seed)
+        })
     }
 
-    /// A healthy group plays a round in about 2 s. Faults may cost five sixths of that pace.
+    /// Faults may cost three quarters of the pace.
     fn min_rounds(&self) -> u64 {
-        (self.seconds * self.groups as u64 / 12).max(1)
+        (self.seconds * u64::from(self.rate) / 4).max(1)
     }
 }
 
@@ -100,7 +116,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Run(run) => inject_faults(&run),
         Command::Check(Check { load, sql }) => {
-            let clients = Clients::start(Workers::new(sql), load.seed()?, load.groups)?;
+            let clients = Clients::start(Workers::new(sql), load.config()?)?;
             while clients.is_running() && clients.elapsed().as_secs() < load.seconds {
                 std::thread::sleep(Duration::from_secs(1));
                 println!("{}", clients.progress());
@@ -112,7 +128,8 @@ fn main() -> Result<()> {
 
 fn inject_faults(run: &Run) -> Result<()> {
     let namespaces = isolation::enter()?;
-    let seed = run.load.seed()?;
+    let config = run.load.config()?;
+    let seed = config.seed;
     let beside = std::env::current_exe()?.with_file_name("weir");
     let cluster = Cluster::start(Options {
         voters: run.voters.into(),
@@ -125,7 +142,7 @@ fn inject_faults(run: &Run) -> Result<()> {
     })?;
     let schedule = Schedule::new(seed, &run.only, namespaces)?;
     let mut stage = Stage::new(cluster)?;
-    play(run, seed, schedule, &mut stage).inspect_err(|_| {
+    play(run, config, schedule, &mut stage).inspect_err(|_| {
         let logs = run.logs.join(seed.to_string());
         match stage.save_logs(&logs) {
             Ok(()) => eprintln!("the nodes' logs are in {}", logs.display()),
@@ -134,8 +151,10 @@ fn inject_faults(run: &Run) -> Result<()> {
     })
 }
 
-fn play(run: &Run, seed: u64, mut schedule: Schedule, stage: &mut Stage) -> Result<()> {
-    let clients = Clients::start(stage.workers(), seed, run.load.groups)?;
+fn play(run: &Run, config: Config, mut schedule: Schedule, stage: &mut Stage) -> Result<()> {
+    let clients = Clients::start(stage.workers(), config)?;
+    std::thread::sleep(Duration::from_secs(run.calm_seconds));
+    ensure!(clients.counts().refusals == 0, "a healthy cluster refused: {}", clients.progress());
     let end = Instant::now() + Duration::from_secs(run.load.seconds);
     while clients.is_running() && Instant::now() < end {
         schedule.episode(stage, &|what| println!("{}  {what}", clients.progress()))?;

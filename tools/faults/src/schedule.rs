@@ -38,6 +38,8 @@ pub enum Kind {
     Partial,
     /// A node loses some of its packets
     Lossy,
+    /// Every voter is killed, and reads with a raised staleness bound must go on
+    Outage,
     /// Nodes return with empty disks
     EmptyDisk,
     /// Nodes return with old copies of their disks
@@ -56,7 +58,7 @@ impl Kind {
     }
 
     fn needs_whole_cluster(self) -> bool {
-        self >= Kind::EmptyDisk
+        self >= Kind::Outage
     }
 }
 
@@ -114,7 +116,8 @@ impl Schedule {
             self.wait(0..1500);
         }
         // Some outlast every staleness bound, and the cluster's patience with a silent worker.
-        let longest_ms = *[1, 2000, 2000, 9000].choose(&mut self.rng).expect("there is a choice");
+        let longest_ms =
+            *[1, 2000, 2000, 2000, 7000, 14_000].choose(&mut self.rng).expect("there is a choice");
         self.wait(longest_ms / 2..longest_ms);
         stage.mend()?;
         say("mended");
@@ -144,6 +147,9 @@ impl Schedule {
         let in_zone = |id: &Id| stage.node(*id).zone() == stage.node(victim).zone();
         let victims = match kind {
             Kind::KillAll => stage.nodes(),
+            Kind::Outage => {
+                stage.nodes().into_iter().filter(|id| matches!(id, Id::Voter(_))).collect()
+            }
             Kind::KillZone | Kind::EraseZone => stage.nodes().into_iter().filter(in_zone).collect(),
             Kind::Split | Kind::Partial => candidates[..candidates.len().div_ceil(2)].to_vec(),
             Kind::EmptyDisk | Kind::OldDisk => self.minority(&candidates),
@@ -154,6 +160,11 @@ impl Schedule {
         };
         match kind {
             Kind::Kill | Kind::KillAll | Kind::KillZone => stage.kill(&victims)?,
+            Kind::Outage => {
+                stage.kill(&victims)?;
+                self.wait(1500..2000);
+                stage.read_through_outage()?;
+            }
             Kind::Pause => stage.pause(victim)?,
             Kind::Terminate => stage.terminate(victim)?,
             Kind::Isolate | Kind::OneWay | Kind::Split | Kind::Partial | Kind::Lossy => {

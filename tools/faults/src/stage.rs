@@ -158,6 +158,21 @@ impl Stage {
         remove(&self.node(id).dir().with_extension("old"))
     }
 
+    /// Demands that every worker serve a connection which has raised its bound.
+    pub fn read_through_outage(&self) -> Result<()> {
+        for id in self.nodes().into_iter().filter(|id| matches!(id, Id::Worker(_))) {
+            wait_for(&format!("{id:?} to serve without the log"), || {
+                let mut client = self.node(id).connect()?;
+                client.batch_execute("SET weir.max_staleness = '1h'")?;
+                for relation in ["keyed_karma", "whole_karma", "accounts"] {
+                    client.batch_execute(&format!("SELECT * FROM {relation} WHERE round = 0"))?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
     /// Ends every fault: links are whole again, and every member runs.
     pub fn mend(&mut self) -> Result<()> {
         self.check_alive()?;
