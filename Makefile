@@ -30,3 +30,11 @@ bench: build
 faults: build
 	@scripts/prerequisites network
 	target/release/faults run $(ARGS)
+
+# These want 32 cores. On fewer, give smaller --cores and --threads in ARGS, which override.
+BIG := --cores 20 --workers 8 --node-threads 2 --memory 4GiB --view-memory 1GiB \
+	--threads 10 --readers 160 --writers 320
+
+.PHONY: bench-faults
+bench-faults: build
+	target/release/lanternpost faults --json target/faults.json $(BIG) $(ARGS)

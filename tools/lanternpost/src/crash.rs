@@ -32,16 +32,21 @@ impl Busiest<'_> {
     }
 }
 
+/// The index of the worker that uses the most processor time in the next half second.
+pub fn busiest_worker(cluster: &Cluster) -> usize {
+    let workers = &cluster.workers;
+    let ticks = || workers.iter().map(|worker| worker.cpu_ticks().unwrap_or(0)).collect();
+    let before: Vec<_> = ticks();
+    std::thread::sleep(COMPARISON);
+    let after: Vec<_> = ticks();
+    let used = |&worker: &usize| after[worker].saturating_sub(before[worker]);
+    (0..workers.len()).max_by_key(used).expect("a cluster has a worker")
+}
+
 impl Crash for Busiest<'_> {
     fn choose(&mut self) -> String {
-        let workers = &self.cluster.workers;
-        let ticks = || workers.iter().map(|worker| worker.cpu_ticks().unwrap_or(0)).collect();
-        let before: Vec<_> = ticks();
-        std::thread::sleep(COMPARISON);
-        let after: Vec<_> = ticks();
-        let used = |&worker: &usize| after[worker].saturating_sub(before[worker]);
-        self.victim = (0..workers.len()).max_by_key(used).expect("a cluster has a worker");
-        format!("{}, the busiest", workers[self.victim].name())
+        self.victim = busiest_worker(self.cluster);
+        format!("{}, the busiest", self.cluster.workers[self.victim].name())
     }
 
     fn kill(&mut self) -> Result<()> {

@@ -41,12 +41,22 @@ enum Operation {
     Write(Event),
 }
 
+#[derive(Clone, Copy)]
 struct Request {
     operation: Operation,
     due: Instant,
-    /// Of the latest attempt, as is `depth`.
+    /// Of the latest attempt, as are `depth` and `server`.
     sent: Instant,
     depth: usize,
+    server: usize,
+    /// Whether an earlier attempt went to an afflicted worker.
+    afflicted: bool,
+}
+
+impl Request {
+    fn new(operation: Operation, due: Instant) -> Request {
+        Request { operation, due, sent: due, depth: 0, server: 0, afflicted: false }
+    }
 }
 
 /// The reads, or the writes.
@@ -121,7 +131,7 @@ impl<'a> Driver<'a> {
     }
 
     fn is_done(&self, now: Instant) -> bool {
-        let Stage { end, trial, .. } = *self.stage;
+        let (end, trial) = (self.stage.end(), self.stage.trial);
         let all_drawn = |lane: &Lane| trial.rate.is_none() || lane.next_due >= end;
         let idle = |lane: &Lane| {
             lane.pool.in_flight() == 0 && lane.retries.is_empty() && lane.pool.orphans.is_empty()
@@ -133,14 +143,13 @@ impl<'a> Driver<'a> {
     fn resend(&mut self, lane: usize, now: Instant, record: &mut Record) {
         let Lane { pool, retries, .. } = &mut self.lanes[lane];
         for request in pool.orphans.drain(..) {
-            self.stage.span(request.due, record).retries += 1;
-            retries.push_front((now, request));
+            retries.push_front((now, self.stage.refused(request, "disconnected", record)));
         }
         while let Some((at, request)) = retries.front() {
             if request.due + PATIENCE < now {
                 self.stage.give_up(request, record);
             } else if let Some((connection, depth)) = pool.least_busy().filter(|_| *at <= now) {
-                self.stage.send(request.operation, request.due, connection, depth, now);
+                self.stage.send(*request, connection, depth, now);
             } else {
                 break;
             }
@@ -154,7 +163,7 @@ impl<'a> Driver<'a> {
         let mut room = pool.capacity().saturating_sub(pool.in_flight() + retries.len());
         while let Some(due) = self.due(lane, now) {
             if due + PATIENCE < now {
-                let span = stage.span(due, record);
+                let span = record.at(stage.measured(due), false);
                 // Each part draws the writes of all, and answers for its share of those never made.
                 if lane == READS || self.lanes[lane].drawn.is_multiple_of(stage.load.part.count) {
                     span.failed += 1;
@@ -168,7 +177,7 @@ impl<'a> Driver<'a> {
                     _ => stage.draw_write(due, &mut self.rng),
                 };
                 if let Some(operation) = operation {
-                    stage.send(operation, due, connection, depth, now);
+                    stage.send(Request::new(operation, due), connection, depth, now);
                     room -= 1;
                 }
             } else {
@@ -180,7 +189,7 @@ impl<'a> Driver<'a> {
 
     /// When the lane's next request was due, if that time has come.
     fn due(&self, lane: usize, now: Instant) -> Option<Instant> {
-        let Stage { start, end, trial, load, .. } = *self.stage;
+        let Stage { start, trial, load, .. } = *self.stage;
         let due = match trial.rate {
             Some(_) => self.lanes[lane].next_due,
             // In closed loop each lane waits for the other, which keeps the ratio.
@@ -191,7 +200,7 @@ impl<'a> Driver<'a> {
                 (if lane == WRITES { behind > 0 } else { behind <= slack }).then_some(now)?
             }
         };
-        (start <= due && due <= now && due < end).then_some(due)
+        (start <= due && due <= now && due < self.stage.end()).then_some(due)
     }
 
     fn advance(&mut self, lane: usize) {
@@ -229,14 +238,13 @@ impl Stage<'_> {
 
     fn send(
         &self,
-        operation: Operation,
-        due: Instant,
+        request: Request,
         connection: &mut Connection<Request>,
         depth: usize,
         now: Instant,
     ) {
-        let request = Request { operation, due, sent: now, depth: depth + 1 };
-        match operation {
+        let request = Request { sent: now, depth: depth + 1, server: connection.server, ..request };
+        match request.operation {
             Operation::Read { view: id, key } => {
                 let (view, mut digits) = (self.views[id], itoa::Buffer::new());
                 let key = view.key.map(|_| Some(digits.format(key)));
@@ -261,7 +269,7 @@ impl Stage<'_> {
         match (reply, request.operation) {
             (Ok(cells), Operation::Read { view, key }) => {
                 let rows = self.check(view, key, request.sent, cells, record);
-                let span = self.span(request.due, record);
+                let span = self.span(&request, record);
                 span.reads.record(now - request.due);
                 span.answers += 1;
                 span.rows += rows as u64;
@@ -270,11 +278,11 @@ impl Stage<'_> {
             (Ok(_), Operation::Write(event)) => {
                 self.load.ledger.acknowledged(event, now);
                 self.load.writes.lock().acknowledged(event);
-                self.span(request.due, record).writes.record(now - request.due);
+                self.span(&request, record).writes.record(now - request.due);
+                self.measured(now).into_iter().for_each(|time| record.acknowledged(time));
             }
             (Err(error), _) if is_retryable(&error.code) || error.code == NO_SUCH_STATEMENT => {
-                self.span(request.due, record).retries += 1;
-                return Some(request);
+                return Some(self.refused(request, &error.code, record));
             }
             (Err(error), operation) => {
                 let sql = match operation {
@@ -312,7 +320,7 @@ impl Stage<'_> {
     }
 
     fn give_up(&self, request: &Request, record: &mut Record) {
-        let span = self.span(request.due, record);
+        let span = self.span(request, record);
         span.failed += 1;
         match request.operation {
             Operation::Read { .. } => span.reads.record(PATIENCE),
@@ -323,8 +331,27 @@ impl Stage<'_> {
         }
     }
 
-    fn span<'r>(&self, due: Instant, record: &'r mut Record) -> &'r mut Span {
-        let measured = due.checked_duration_since(self.measured_from);
-        record.at(measured.map(|time| time.as_secs() as usize))
+    /// Counts a failed attempt against the worker that it was sent to.
+    fn refused(&self, request: Request, why: &str, record: &mut Record) -> Request {
+        let afflicted = self.is_afflicted(request.server);
+        let is_read = matches!(request.operation, Operation::Read { .. });
+        let time = self.measured(request.due);
+        let span = record.at(time, afflicted);
+        span.retries += 1;
+        span.read_retries += u64::from(is_read);
+        if !afflicted && time.is_some() {
+            let kind = if is_read { "read" } else { "write" };
+            *record.refusals.entry(format!("{kind} {why}")).or_default() += 1;
+        }
+        Request { afflicted: afflicted || request.afflicted, ..request }
+    }
+
+    fn span<'r>(&self, request: &Request, record: &'r mut Record) -> &'r mut Span {
+        let subject = request.afflicted || self.is_afflicted(request.server);
+        record.at(self.measured(request.due), subject)
+    }
+
+    fn measured(&self, at: Instant) -> Option<Duration> {
+        at.checked_duration_since(self.measured_from)
     }
 }

@@ -80,8 +80,9 @@ impl<'a, T> Pool<'a, T> {
                 Some(open) => open.flush(),
                 None if now < slot.connect_at => Ok(()),
                 None => {
-                    let address = self.servers[slot.server % self.servers.len()];
-                    Connection::open(address, registry, Token(self.first_token + index))
+                    let (server, token) =
+                        (slot.server % self.servers.len(), self.first_token + index);
+                    Connection::open(self.servers, server, registry, Token(token))
                         .map(|connection| slot.connection = Some(connection))
                 }
             };

@@ -1,12 +1,16 @@
-//! What the clients saw, second by second. The records of threads and of machines add up exactly.
+//! What the clients saw, a tenth of a second at a time. The records of threads and of machines add up exactly.
 
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::timeline::Group;
+
 const EXAMPLES: usize = 8;
+pub(crate) const TICKS_PER_SECOND: usize = 10;
 
 /// Latencies in microseconds, to within 1%. In JSON: pairs of a latency and its count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +25,11 @@ impl Latencies {
     /// How many there are.
     pub fn count(&self) -> u64 {
         self.0.len()
+    }
+
+    /// The 99th percentile.
+    pub fn p99_ms(&self) -> f64 {
+        self.quantile_ms(0.99)
     }
 
     /// The latency that this share of them is within, rounded up.
@@ -72,6 +81,8 @@ pub struct Span {
     pub failed: u64,
     /// Attempts that were refused or lost their connection.
     pub retries: u64,
+    /// How many of those attempts were reads.
+    pub read_retries: u64,
 }
 
 impl AddAssign<&Span> for Span {
@@ -83,6 +94,7 @@ impl AddAssign<&Span> for Span {
         self.depth += other.depth;
         self.failed += other.failed;
         self.retries += other.retries;
+        self.read_retries += other.read_retries;
     }
 }
 
@@ -112,39 +124,67 @@ impl Flaws {
     }
 }
 
+/// The requests that were due in a tenth of a second, in two groups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tick {
+    /// Those that a scene is about: sent to the worker that it afflicts, or part of its storm.
+    pub subject: Span,
+    /// All others.
+    pub rest: Span,
+}
+
 /// All that was seen in one trial.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Record {
-    /// Each measured second.
-    pub seconds: Vec<Span>,
-    /// The time before those.
+    /// The measured time.
+    pub ticks: Vec<Tick>,
+    /// The time before that.
     pub warm_up: Span,
+    /// For each measured millisecond, whether a write was acknowledged in it.
+    pub acknowledgements: Vec<bool>,
+    /// Why requests outside the subject had to be sent again, and how often.
+    pub refusals: BTreeMap<String, u64>,
     /// Over the whole trial.
     pub flaws: Flaws,
 }
 
 impl Record {
-    /// The span of a measured second, or of the warm-up for `None`.
-    pub(crate) fn at(&mut self, second: Option<usize>) -> &mut Span {
-        let Some(second) = second else { return &mut self.warm_up };
-        if self.seconds.len() <= second {
-            self.seconds.resize_with(second + 1, Span::default);
-        }
-        &mut self.seconds[second]
+    /// Where a request belongs that was due at a measured `time`, or in the warm-up for `None`.
+    pub(crate) fn at(&mut self, time: Option<Duration>, subject: bool) -> &mut Span {
+        let Some(time) = time else { return &mut self.warm_up };
+        let tick = grown(&mut self.ticks, time.as_millis() as usize * TICKS_PER_SECOND / 1000);
+        if subject { &mut tick.subject } else { &mut tick.rest }
+    }
+
+    pub(crate) fn acknowledged(&mut self, time: Duration) {
+        *grown(&mut self.acknowledgements, time.as_millis() as usize) = true;
     }
 
     /// The sum of some of the measured seconds.
     pub fn span(&self, seconds: Range<usize>) -> Span {
-        let mut sum = Span::default();
-        self.seconds.iter().take(seconds.end).skip(seconds.start).for_each(|span| sum += span);
-        sum
+        self.during(seconds.start as f64..seconds.end as f64, Group::All)
     }
+}
+
+fn grown<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if items.len() <= index {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
 }
 
 impl AddAssign<&Record> for Record {
     fn add_assign(&mut self, other: &Record) {
-        for (second, span) in other.seconds.iter().enumerate() {
-            *self.at(Some(second)) += span;
+        for (index, tick) in other.ticks.iter().enumerate() {
+            let sum = grown(&mut self.ticks, index);
+            sum.subject += &tick.subject;
+            sum.rest += &tick.rest;
+        }
+        for (ms, acknowledged) in other.acknowledgements.iter().enumerate() {
+            *grown(&mut self.acknowledgements, ms) |= acknowledged;
+        }
+        for (why, count) in &other.refusals {
+            *self.refusals.entry(why.clone()).or_default() += count;
         }
         self.warm_up += &other.warm_up;
         self.flaws.wrong += other.flaws.wrong;

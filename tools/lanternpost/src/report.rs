@@ -54,6 +54,8 @@ pub struct Report {
     pub migration: Option<Incident>,
     /// The worker that was killed.
     pub crash: Option<Incident>,
+    /// What a scene did.
+    pub incidents: Vec<Incident>,
     /// What the clients saw.
     pub record: Record,
 }
@@ -70,6 +72,7 @@ impl Report {
         self.misses = self.misses.or(other.misses);
         self.migration = self.migration.take().or(other.migration);
         self.crash = self.crash.take().or(other.crash);
+        self.incidents.extend(other.incidents);
         self.record += &other.record;
         Ok(())
     }
@@ -118,7 +121,7 @@ impl Report {
         self.misses.map(|misses| share_of_load * per_answer(misses, &self.total()))
     }
 
-    /// The report's fields, which can be read back and merged, and a `summary` of them.
+    /// The report's fields, which can be read back and merged, a `summary`, and a `timeline` to plot.
     pub fn to_json(&self) -> serde_json::Value {
         let total = self.total();
         let mut json = serde_json::json!(self);
@@ -135,6 +138,7 @@ impl Report {
             "rows_per_answer": per_answer(total.rows, &total),
             "miss_ratio": self.miss_ratio(),
         });
+        json["timeline"] = self.record.timeline();
         json
     }
 }
@@ -181,7 +185,8 @@ impl fmt::Display for Report {
         }
         let total = self.total();
         writeln!(f, "{}", table_row("all", &total, self.seconds))?;
-        for Incident { what, from_s, until_s } in self.migration.iter().chain(&self.crash) {
+        let incidents = self.migration.iter().chain(&self.crash).chain(&self.incidents);
+        for Incident { what, from_s, until_s } in incidents {
             match until_s {
                 Ok(until) => writeln!(f, "  at {from_s:.1} s: {what}, in {:.1} s", until - from_s)?,
                 Err(error) => writeln!(f, "  at {from_s:.1} s: {what} FAILED: {error}")?,
@@ -213,7 +218,7 @@ mod tests {
     fn report(slow: std::ops::Range<usize>, crash_s: f64) -> Report {
         let mut record = Record::default();
         for second in 0..30 {
-            let span = record.at(Some(second));
+            let span = record.at(Some(Duration::from_secs(second as u64)), false);
             span.answers = 1000;
             for read in 0..1000 {
                 let ms = if read < 20 && slow.contains(&second) { 50 } else { 1 };

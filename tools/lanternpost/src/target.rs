@@ -48,14 +48,14 @@ impl Target {
     }
 
     /// A connection to the next server in turn that is up.
-    pub(crate) fn connect(&self) -> Result<Client> {
+    pub fn connect(&self) -> Result<Client> {
         static TURN: AtomicUsize = AtomicUsize::new(0);
         let next = || self.sql[TURN.fetch_add(1, Ordering::Relaxed) % self.sql.len()];
         wait_for("a server", || connect(next()))
     }
 
     /// Runs statements that are harmless to repeat, trying each until it is acknowledged.
-    pub(crate) fn execute_all(&self, statements: &[String]) -> Result<()> {
+    pub fn execute_all(&self, statements: &[String]) -> Result<()> {
         let mut client = self.connect()?;
         statements.iter().try_for_each(|sql| {
             let outcome = wait_for("an acknowledgement", || match client.batch_execute(sql) {

@@ -2,7 +2,7 @@
 //! worker killed. The search for the held rate is a series of trials.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,10 +16,13 @@ use crate::driver::Driver;
 use crate::load::Load;
 use crate::record::Record;
 use crate::report::{Incident, Report, WINDOW_S};
+use crate::scene::Scene;
 use crate::views::View;
 
 /// Time for connections to open before the first request is due.
 const LEAD_TIME: Duration = Duration::from_millis(300);
+/// A worker's index that is none.
+pub(crate) const NOBODY: usize = usize::MAX;
 const MIGRATION_AT: Duration = Duration::from_secs(2);
 
 /// The clients of one part.
@@ -87,21 +90,36 @@ pub(crate) struct Stage<'a> {
     pub migrated: AtomicBool,
     pub start: Instant,
     pub measured_from: Instant,
-    pub end: Instant,
+    /// How many seconds are measured. A scene that ends early lowers it.
+    pub seconds: AtomicUsize,
+    /// The worker that a scene is harming.
+    pub afflicted: AtomicUsize,
     interrupt: Option<&'a AtomicBool>,
-    incidents: Mutex<Vec<Incident>>,
+    pub incidents: Mutex<Vec<Incident>>,
 }
 
 impl Load {
     /// Runs one trial. It leaves the migration's view in place, and the crashed worker down.
     pub fn run(&mut self, trial: &Trial, hooks: Hooks) -> Result<Report> {
-        let Clients { threads, readers, writers, depth } = trial.clients;
-        ensure!(trial.seconds > 0 && trial.rate.is_none_or(|rate| rate >= 1.0), "nothing to do");
-        ensure!(threads.min(depth) > 0, "the threads and the depth must be at least 1");
-        ensure!(readers.min(writers) >= threads, "each thread needs a reader and a writer");
-        let report = Stage::new(self, trial, hooks.interrupt).run(hooks.crash, hooks.watch);
-        self.age += Duration::from_secs(trial.warm_up_s + trial.seconds as u64);
-        report
+        let report = Stage::new(self, trial, hooks.interrupt)?.run(hooks.crash, hooks.watch)?;
+        self.age += Duration::from_secs(trial.warm_up_s + report.seconds as u64);
+        Ok(report)
+    }
+
+    /// Runs `script` under the load of a trial, which ends when it does or after `trial.seconds`.
+    pub fn play<T: Send>(
+        &mut self,
+        trial: &Trial,
+        script: impl FnOnce(&Scene) -> Result<T> + Send,
+    ) -> Result<(Report, T)> {
+        let stage = Stage::new(self, trial, None)?;
+        let (report, outcome) = thread::scope(|scope| {
+            let script = scope.spawn(|| script(&Scene::open(&stage)));
+            (stage.run(None, None), join(script))
+        });
+        let report = Report { incidents: stage.incidents.into_inner(), ..report? };
+        self.age += Duration::from_secs(trial.warm_up_s + report.seconds as u64);
+        Ok((report, outcome?))
     }
 
     /// Undoes what a trial did to the system, so that another can follow.
@@ -154,7 +172,15 @@ impl Search {
 }
 
 impl<'a> Stage<'a> {
-    fn new(load: &'a Load, trial: &'a Trial, interrupt: Option<&'a AtomicBool>) -> Stage<'a> {
+    fn new(
+        load: &'a Load,
+        trial: &'a Trial,
+        interrupt: Option<&'a AtomicBool>,
+    ) -> Result<Stage<'a>> {
+        let Clients { threads, readers, writers, depth } = trial.clients;
+        ensure!(trial.seconds > 0 && trial.rate.is_none_or(|rate| rate >= 1.0), "nothing to do");
+        ensure!(threads.min(depth) > 0, "the threads and the depth must be at least 1");
+        ensure!(readers.min(writers) >= threads, "each thread needs a reader and a writer");
         let read = load.views.iter().filter(|view| view.is_keyed() || !trial.keyed_only);
         let views: Vec<_> = read.chain([&load.migration]).collect();
         let running_sum = |sum: &mut u32, view: &&View| {
@@ -163,7 +189,7 @@ impl<'a> Stage<'a> {
         };
         let start = Instant::now() + LEAD_TIME;
         let measured_from = start + Duration::from_secs(trial.warm_up_s);
-        Stage {
+        Ok(Stage {
             load,
             trial,
             weights: views.iter().scan(0, running_sum).collect(),
@@ -171,10 +197,23 @@ impl<'a> Stage<'a> {
             migrated: AtomicBool::new(false),
             start,
             measured_from,
-            end: measured_from + Duration::from_secs(trial.seconds as u64),
+            seconds: AtomicUsize::new(trial.seconds),
+            afflicted: AtomicUsize::new(NOBODY),
             interrupt,
             incidents: Mutex::default(),
-        }
+        })
+    }
+
+    fn seconds(&self) -> usize {
+        self.seconds.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn end(&self) -> Instant {
+        self.measured_from + Duration::from_secs(self.seconds() as u64)
+    }
+
+    pub(crate) fn is_afflicted(&self, server: usize) -> bool {
+        self.afflicted.load(Ordering::Relaxed) == server
     }
 
     pub(crate) fn is_interrupted(&self) -> bool {
@@ -221,19 +260,20 @@ impl<'a> Stage<'a> {
                 parts: vec![load.part.index],
                 of_parts: load.part.count,
                 rate: trial.rate,
-                seconds: trial.seconds,
+                seconds: self.seconds(),
                 read_connections: trial.clients.readers,
-                load_cores: cpu_s / (self.end - self.start).as_secs_f64(),
+                load_cores: cpu_s / (self.end() - self.start).as_secs_f64(),
                 misses: counters.into_iter().map(join).sum::<Option<_>>().filter(|_| scraped),
                 migration: migration.and_then(join),
                 crash: crash.and_then(join),
+                incidents: Vec::new(),
                 record: sum(),
             })
         })
     }
 
     /// Sleeps until `time` into the measurement. False if the trial was interrupted.
-    fn sleep_until(&self, time: Duration) -> bool {
+    pub(crate) fn sleep_until(&self, time: Duration) -> bool {
         while let Some(left) = (self.measured_from + time).checked_duration_since(Instant::now())
             && !self.is_interrupted()
         {
@@ -262,7 +302,7 @@ impl<'a> Stage<'a> {
         })
     }
 
-    fn incident(&self, what: String, act: impl FnOnce() -> Result<()>) -> Incident {
+    pub(crate) fn incident(&self, what: String, act: impl FnOnce() -> Result<()>) -> Incident {
         let now_s = || self.measured_from.elapsed().as_secs_f64();
         let from_s = now_s();
         let until_s = act().map(|()| now_s()).map_err(|error| format!("{error:#}"));
@@ -274,15 +314,16 @@ impl<'a> Stage<'a> {
     /// One worker's misses, read every second because it may be the one that is killed.
     fn count_misses(&self, worker: SocketAddr) -> Option<u64> {
         let read = |second: usize| {
+            (second <= self.seconds()).then_some(())?;
             self.sleep_until(Duration::from_secs(second as u64)).then_some(())?;
             Metrics::scrape([worker]).ok()?.get("weir_view_misses_total").ok()
         };
-        let samples: Vec<_> = (0..=self.trial.seconds).map_while(read).collect();
+        let samples: Vec<_> = (0..).map_while(read).collect();
         Some((samples.last()? - samples.first()?) as u64)
     }
 }
 
-fn join<T>(thread: thread::ScopedJoinHandle<T>) -> T {
+pub(crate) fn join<T>(thread: thread::ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

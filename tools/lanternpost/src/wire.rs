@@ -40,6 +40,8 @@ pub(crate) struct Refusal {
 
 /// A connection, and the requests `T` that it has not answered yet.
 pub(crate) struct Connection<T> {
+    /// Which of the servers it leads to.
+    pub server: usize,
     socket: TcpStream,
     ready: bool,
     prepared: Vec<bool>,
@@ -54,13 +56,19 @@ pub(crate) struct Connection<T> {
 }
 
 impl<T> Connection<T> {
-    pub(crate) fn open(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
-        let mut socket = TcpStream::connect(address)?;
+    pub(crate) fn open(
+        servers: &[SocketAddr],
+        server: usize,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let mut socket = TcpStream::connect(servers[server])?;
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut output = BytesMut::new();
         frontend::startup_message([("user", "weir"), ("database", "weir")], &mut output)?;
         Ok(Connection {
+            server,
             socket,
             ready: false,
             prepared: Vec::new(),

@@ -2,6 +2,8 @@
 
 mod bench;
 mod demo;
+mod faults;
+mod rig;
 mod run;
 
 use std::path::Path;
@@ -13,11 +15,14 @@ use lanternpost::{Report, Site, Target};
 
 /// A discussion site's data and traffic, for Weir or PostgreSQL. See docs/benchmark.md.
 #[derive(Parser)]
+#[command(args_override_self = true)]
 enum Command {
     /// Starts a local cluster, and adds a view and kills a worker under traffic.
     Demo(demo::Demo),
     /// Measures a local cluster and a local PostgreSQL on the same cores.
     Bench(bench::Bench),
+    /// Measures what clients feel of each kind of fault, at 70% of the peak.
+    Faults(faults::Faults),
     /// Creates the site in a system that is running.
     Load(run::Where),
     /// Drives a site that was just loaded.
@@ -30,6 +35,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Demo(demo) => demo.run(),
         Command::Bench(bench) => bench.run(),
+        Command::Faults(faults) => faults.run(),
         Command::Load(place) => create_site(&place.target()?, &place.site()?),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),

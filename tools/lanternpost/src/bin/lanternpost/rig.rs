@@ -1,0 +1,172 @@
+//! What every local benchmark shares: the system on cores of its own, the site, and the clients.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
+use anyhow::{Result, ensure};
+use lanternpost::{Clients, Hooks, Load, Part, Report, Site, Target, Trial};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use weir_harness::{Cluster, Options, Postgres};
+
+use crate::{conclude, create_site, print_report};
+
+const PEAK_S: usize = 10;
+const WARM_UP_S: u64 = 5;
+const VERIFIED_KEYS: usize = 20;
+/// The share of its peak that a cluster is offered while something is done to it.
+const BUSY: f64 = 0.7;
+/// How long a scene may last.
+const SCENE_S: usize = 300;
+
+/// Commits stay durable, as Weir's are. All else is set for speed on data that fits in memory.
+const POSTGRES_SETTINGS: [&str; 7] = [
+    "shared_buffers=2GB",
+    "effective_cache_size=6GB",
+    "work_mem=64MB",
+    "max_wal_size=8GB",
+    "random_page_cost=1.1",
+    "jit=off",
+    "max_parallel_workers_per_gather=0",
+];
+
+/// The cores that this process was given.
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let allowed = sched_getaffinity(None).expect("a process can ask for its own cores");
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+});
+
+#[derive(Clone, clap::Args)]
+pub struct Rig {
+    /// The weir binary.
+    #[arg(long, default_value = "target/release/weir")]
+    weir: PathBuf,
+    /// Cores for the system under load, voters included. By default half of them, up to 4.
+    #[arg(long)]
+    pub cores: Option<usize>,
+    /// Weir's workers.
+    #[arg(long, default_value_t = 3)]
+    pub workers: usize,
+    /// Each Weir node's --threads.
+    #[arg(long, default_value_t = 1)]
+    pub node_threads: usize,
+    /// Each Weir node's --memory.
+    #[arg(long, default_value = "1GiB")]
+    memory: String,
+    /// Each Weir node's --view-memory. Keep it below what the keys in use would take.
+    #[arg(long, default_value = "128MiB")]
+    view_memory: String,
+    /// Scale 1 has 10,000 accounts and about 230,000 rows.
+    #[arg(long, default_value_t = 5.0)]
+    scale: f64,
+    /// Decides all the data.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    pub clients: Clients,
+    /// Reads per second to offer, in place of a share of the measured peak.
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// Also writes every trial's report, with its timeline, to this file.
+    #[arg(long)]
+    json: Option<PathBuf>,
+    #[arg(skip)]
+    pub reports: Vec<Report>,
+}
+
+impl Rig {
+    /// How many cores the system under load gets.
+    pub fn core_count(&self) -> usize {
+        self.cores.unwrap_or(4.min(CORES.len() / 2))
+    }
+
+    /// Moves this thread, and those that it starts, off the system's cores, and lists those.
+    pub fn divide_cores(&self) -> Result<String> {
+        let count = self.core_count();
+        ensure!((1..CORES.len()).contains(&count), "the system and the load each need a core");
+        let mut ours = CpuSet::new();
+        CORES[count..].iter().for_each(|&core| ours.set(core));
+        sched_setaffinity(None, &ours)?;
+        Ok(CORES[..count].iter().map(usize::to_string).collect::<Vec<_>>().join(","))
+    }
+
+    pub fn start_weir(&self) -> Result<Cluster> {
+        Cluster::start(Options {
+            workers: self.workers,
+            threads: self.node_threads,
+            memory: self.memory.clone(),
+            view_memory: Some(self.view_memory.clone()),
+            cores: Some(self.divide_cores()?),
+            ..Options::new(&self.weir)
+        })
+    }
+
+    pub fn start_postgres(&self) -> Result<Postgres> {
+        let connections = self.clients.readers + self.clients.writers;
+        let connections = format!("max_connections={}", 2 * connections + 20);
+        let settings = [&POSTGRES_SETTINGS[..], &[&connections]].concat();
+        Postgres::start_with(&settings, Some(&self.divide_cores()?))
+    }
+
+    /// Creates the site in `target`.
+    pub fn load(&self, mut target: Target) -> Result<Load> {
+        target.label = format!("{} on {} cores", target.label, self.core_count());
+        let site = Site::new(self.seed, self.scale)?;
+        create_site(&target, &site)?;
+        Load::new(site, Part::WHOLE, target)
+    }
+
+    /// A short trial in closed loop, to make others from.
+    pub fn trial(&self) -> Trial {
+        Trial {
+            rate: None,
+            warm_up_s: WARM_UP_S,
+            seconds: PEAK_S,
+            migrate: false,
+            keyed_only: false,
+            clients: self.clients,
+        }
+    }
+
+    /// Runs a trial in which nothing is done to the system.
+    pub fn run(&mut self, load: &mut Load, trial: Trial) -> Result<&Report> {
+        let report = load.run(&trial, Hooks::default())?;
+        load.settle()?;
+        Ok(self.keep(report))
+    }
+
+    /// The trial for [`Load::play`]: at 70% of the peak, which this measures, or else at --rate.
+    pub fn busy_trial(&mut self, load: &mut Load) -> Result<Trial> {
+        let rate = match self.rate {
+            Some(rate) => rate,
+            None => (BUSY * self.run(load, self.trial())?.read_rate()).ceil(),
+        };
+        Ok(Trial { rate: Some(rate), seconds: SCENE_S, ..self.trial() })
+    }
+
+    /// Prints a report, and keeps it for [`Rig::conclude`].
+    pub fn keep(&mut self, report: Report) -> &Report {
+        print_report(&report);
+        self.reports.push_mut(report)
+    }
+
+    /// The last comparison, as a line for the summary. A difference is a failure.
+    pub fn verify(&self, load: &Load) -> Result<String> {
+        Ok(format!("{} answers equal their recomputation", load.verify(VERIFIED_KEYS)?))
+    }
+
+    /// Prints the summary, and fails if any trial had a flaw.
+    pub fn conclude(&self, summary: &[String]) -> Result<()> {
+        let sum = |count: fn(&Report) -> u64| self.reports.iter().map(count).sum::<u64>();
+        println!("\n{}", summary.join("\n"));
+        println!(
+            "{} answers checked: {} wrong, {} stale; {} errors",
+            sum(|report| report.total().answers + report.record.warm_up.answers),
+            sum(|report| report.record.flaws.wrong),
+            sum(|report| report.record.flaws.stale),
+            sum(|report| report.record.flaws.errors),
+        );
+        let examples = self.reports.iter().flat_map(|report| &report.record.flaws.examples);
+        examples.take(2).for_each(|example| println!("  {example:.150}"));
+        conclude(&self.reports, self.json.as_deref())
+    }
+}
