@@ -193,21 +193,30 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn three_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 3));
+    seeds(0..3).for_each(|seed| random_faults(seed, 3, false));
 }
 
 #[test]
 fn five_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 5));
+    seeds(0..3).for_each(|seed| random_faults(seed, 5, false));
 }
 
-/// Runs overlapping faults, then ends them and waits for health.
-fn random_faults(seed: u64, voter_count: usize) {
+#[test]
+fn faults_may_outlast_the_log() {
+    seeds(0..1).for_each(|seed| random_faults(seed, 3 + seed as usize % 2 * 2, true));
+}
+
+/// Runs overlapping faults, then ends them and waits for health. If `truncating`, some are left in
+/// place for long enough that the log moves on without their victims.
+fn random_faults(seed: u64, voter_count: usize, truncating: bool) {
     let mut cluster = Cluster::running(seed, voter_count, if seed % 4 == 3 { 10 } else { 3 });
     let mut random = StdRng::seed_from_u64(seed);
     let (voters, nodes) = (cluster.voters(), cluster.nodes());
     let mut old_disks: Vec<_> = voters.iter().map(|voter| cluster.disk(voter).copy()).collect();
-    for _ in 0..40 {
+    for round in 0..40 {
+        if truncating && round % 12 == 3 {
+            cluster.run_for(35 * SECOND);
+        }
         let index = random.random_range(0..voters.len());
         let (voter, node) = (&voters[index], nodes.choose(&mut random).unwrap());
         match random.random_range(0..16) {
