@@ -54,6 +54,8 @@ impl Shared {
                         route.pass_over(&peer);
                     } else if !self.proofs.any_within(STARVING) {
                         route.shun(&peer);
+                        // The next in line may be the very leader that died, so go on asking too.
+                        self.proofs.demand();
                     }
                     sent + RETRY_PAUSE
                 }
@@ -75,9 +77,11 @@ impl Shared {
     pub(super) async fn confirm_on_demand(self: Arc<Self>) {
         loop {
             self.proofs.demanded().await;
-            // If this fails, those who wait are served by the next periodic proof.
-            self.with_parent(async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await)
-                .await;
+            let call = async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await;
+            // After any other failure, those who wait are served by the next periodic proof.
+            if let Some(Ok(Confirmed::Pending)) = self.with_parent(call).await {
+                self.proofs.demand();
+            }
         }
     }
 
