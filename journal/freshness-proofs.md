@@ -38,5 +38,9 @@ dead leader, just as the parent found the new one. It now goes on asking the par
 **Checked.** Workers test every bound from 25 ms to 1 s against what had been acknowledged or seen.
 Dating a proof by its arrival instead fails nearly every test.
 
-**Known limit.** A worker at the top of the tree that can reach followers but not the leader is simply cut
-off, and refuses reads. It does not look for a way round.
+**On real processes** (three voters and three workers on loopback, light load, a busy machine), writes paused
+for 0.56–0.62 s when the leader was killed or stopped (nine times) and 0.12–0.13 s on SIGTERM (three times).
+No statement failed.
+
+**A worker that can reach followers but not the leader** says so in its request, and a follower relays for it.
+Otherwise followers only redirect, to keep a hop out of every write.

@@ -13,7 +13,7 @@ use weir_net::{Address, CallError};
 
 use super::Shared;
 use crate::freshness::Proof;
-use crate::protocol::{Beat, Confirm, Confirmed, HOLD, Submit, Ticket};
+use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ticket};
 
 /// Periodic requests, and a worker's own reports, are at least this far apart.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +29,6 @@ const STARVING: Duration = Duration::from_millis(650);
 
 /// With this many calls awaiting verdicts, further submissions gather into a batch.
 const SUBMITS_IN_FLIGHT: usize = 4;
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Shared {
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
@@ -91,7 +90,8 @@ impl Shared {
         urgent: bool,
         timeout: Duration,
     ) -> Result<Confirmed, CallError> {
-        let request = Confirm { urgent, beats: self.take_beats() };
+        let unreachable = self.route.lock().shunned();
+        let request = Confirm { urgent, beats: self.take_beats(), unreachable };
         let sent = Instant::now();
         let reply = self.endpoint.call(peer, request, timeout).await?;
         if let Confirmed::Proof { position, waited, everywhere } = reply {

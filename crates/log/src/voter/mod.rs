@@ -28,7 +28,7 @@ use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
 use crate::LogDisk;
-use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, Submit};
+use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit};
 use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
@@ -224,14 +224,21 @@ impl Shared {
             }
         });
         self.serve(|voter, request: Submit| async move {
-            match voter.leadership() {
-                Some(leadership) => leadership.submit(request).await,
-                None => vec![None; request.0.len()],
+            match timeout(HOLD, voter.find_leader()).await {
+                Ok(Ok(leadership)) => leadership.submit(request).await,
+                Ok(Err(leader)) => {
+                    voter.endpoint.call(&leader, request, SUBMIT_TIMEOUT).await.unwrap_or_default()
+                }
+                Err(_) => Vec::new(),
             }
         });
         self.serve(|voter, request: Confirm| async move {
             match timeout(HOLD, voter.find_leader()).await {
                 Ok(Ok(leadership)) => leadership.confirm(request).await,
+                // The extra hop goes uncounted, which only makes the proof look older.
+                Ok(Err(leader)) if request.unreachable.contains(&leader) => {
+                    voter.endpoint.call(&leader, request, HOLD).await.unwrap_or(Confirmed::Pending)
+                }
                 Ok(Err(leader)) => Confirmed::Redirect(leader),
                 Err(_) => Confirmed::Pending,
             }

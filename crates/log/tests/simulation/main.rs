@@ -69,6 +69,18 @@ fn losing_a_relay_refuses_no_read() {
 }
 
 #[test]
+fn workers_cut_off_from_the_leader_alone_go_through_a_follower() {
+    let mut cluster = Cluster::running(13, 3, 3);
+    let leader = cluster.leader();
+    ["w0", "w1", "w2"].iter().for_each(|worker| cluster.cut(worker, &leader, false));
+    cluster.run_for(8 * SECOND);
+    cluster.wait_for_writes();
+    assert_eq!(cluster.leader(), leader);
+    let record = cluster.record();
+    assert_eq!((record.unproved, record.in_doubt), (0, 0));
+}
+
+#[test]
 fn handing_over_takes_less_than_an_election() {
     let mut cluster = Cluster::running(3, 3, 3);
     let leader = cluster.leader();
