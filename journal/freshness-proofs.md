@@ -29,7 +29,7 @@ a crash and half a freeze), as the oldest that any surviving worker's newest pro
 | a relay, crashed | 30 | 125 ms | 225 ms | 144 ms |
 | a relay, frozen | 30 | 325 ms | 375 ms | 381 ms |
 | the leader, first version | 60 | 675 ms | 950 ms | 683 ms |
-| the leader, now | 200 | 675 ms | 875 ms | 701 ms |
+| the leader, now | 200 | 675 ms | 875 ms | 723 ms |
 
 In the first version a worker whose live parent had given no proof for 650 ms left it, perhaps for the
 dead leader, just as the parent found the new one. It now goes on asking the parent while it looks elsewhere.
@@ -43,4 +43,5 @@ for 0.56–0.62 s when the leader was killed or stopped (nine times) and 0.12–
 No statement failed.
 
 **A worker that can reach followers but not the leader** says so in its request, and a follower relays for it.
-Otherwise followers only redirect, to keep a hop out of every write.
+Otherwise followers only redirect, to keep a hop out of every write. Relaying at first stalled writes for up to
+2.6 s in 2 of 200 failovers: a follower kept waiting on the dead leader. It now gives up once another leads.

@@ -40,7 +40,8 @@ fn one_voter_is_a_cluster_and_survives_a_restart() {
 
 /// No read may be refused, and no write left in doubt, when `victim` is killed or frozen.
 fn goes_unnoticed(workers: usize, victim: fn(&mut Cluster) -> String) {
-    for seed in seeds(0..4) {
+    // With these two, a follower once went on relaying writes to a leader that had been replaced.
+    for seed in seeds(0..4).chain([12, 135]) {
         let mut cluster = Cluster::running(seed, 3, workers);
         let victim = victim(&mut cluster);
         cluster.record().excused = Some(victim.clone());
