@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use weir_exec::Lease;
 use weir_expr::Context;
 use weir_sql::{Arguments, Statement};
-use weir_types::{Error, HashMap, Notice, Position, Result, Row, Value};
+use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
 
 use self::ahead::ReadsAhead;
 use self::read::Horizon;
@@ -138,6 +138,15 @@ impl Session {
         input: &Input,
         company: Company,
     ) -> Result<Outcome> {
+        self.dispatch(statement, input, company).await.map_err(|error| self.retryable(error))
+    }
+
+    async fn dispatch(
+        &mut self,
+        statement: &Arc<Prepared>,
+        input: &Input,
+        company: Company,
+    ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
         if company == Company::Batch {
@@ -188,8 +197,16 @@ impl Session {
 
     /// Gets the next batch of a result that streams.
     pub async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
-        let result = self.guard.run(rows.fetch()).await;
-        if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
+        self.guard.run(rows.fetch()).await.map_err(|error| self.retryable(error))
+    }
+
+    /// Restarted replicas forget older positions. Clients know two codes for "no effect, try
+    /// again", and the store's is not one of them.
+    fn retryable(&self, mut error: Error) -> Error {
+        if self.transaction.is_none() && error.code == SqlState::SNAPSHOT_TOO_OLD {
+            error.code = SqlState::CANNOT_CONNECT_NOW;
+        }
+        transaction::expired(error)
     }
 
     /// Takes note that `error` is being reported, which fails any transaction.
