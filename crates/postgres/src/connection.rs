@@ -91,7 +91,7 @@ impl Connection {
                 Ok(()) if self.wire.is_full() => self.wire.flush().await?,
                 Ok(()) => {}
                 Err(error) if self.wire.is_broken() => return Err(error),
-                Err(error) => self.fail(frame[0], &error),
+                Err(error) => self.fail(frame[0], error),
             }
         }
     }
@@ -126,11 +126,11 @@ impl Connection {
     }
 
     /// Reports the failure of the message with this tag.
-    fn fail(&mut self, tag: u8, error: &Error) {
-        self.session.abort(error);
+    fn fail(&mut self, tag: u8, error: Error) {
+        let error = self.session.abort(error);
         self.transcript.clear();
         self.send_notices();
-        self.wire.output.error(error);
+        self.wire.output.error(&error);
         match tag {
             b'Q' | b'S' | b'F' => self.ready(),
             _ => self.skipping = true,

@@ -138,15 +138,6 @@ impl Session {
         input: &Input,
         company: Company,
     ) -> Result<Outcome> {
-        self.dispatch(statement, input, company).await.map_err(|error| self.retryable(error))
-    }
-
-    async fn dispatch(
-        &mut self,
-        statement: &Arc<Prepared>,
-        input: &Input,
-        company: Company,
-    ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
         if company == Company::Batch {
@@ -197,26 +188,23 @@ impl Session {
 
     /// Gets the next batch of a result that streams.
     pub async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
-        self.guard.run(rows.fetch()).await.map_err(|error| self.retryable(error))
+        let result = self.guard.run(rows.fetch()).await;
+        if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
     }
 
-    /// Restarted replicas forget older positions. Clients know two codes for "no effect, try
-    /// again", and the store's is not one of them.
-    fn retryable(&self, mut error: Error) -> Error {
-        if self.transaction.is_none() && error.code == SqlState::SNAPSHOT_TOO_OLD {
+    /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
+    pub fn abort(&mut self, mut error: Error) -> Error {
+        // A lone statement loses its snapshot when this worker is behind replicas that restarted.
+        if error.code == SqlState::SNAPSHOT_TOO_OLD {
             error.code = SqlState::CANNOT_CONNECT_NOW;
         }
-        transaction::expired(error)
-    }
-
-    /// Takes note that `error` is being reported, which fails any transaction.
-    pub fn abort(&mut self, error: &Error) {
-        self.worker.metrics().count_error(error);
+        self.worker.metrics().count_error(&error);
         self.ahead.clear();
         match &mut self.transaction {
             Some(transaction) if transaction.explicit => transaction.failed = true,
             _ => self.roll_back(),
         }
+        error
     }
 
     async fn migrate(&mut self, ddl: &weir_sql::ddl::Ddl) -> Result<()> {
