@@ -196,9 +196,21 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
     }
 }
 
-/// Starts moving every shard off `worker`. [`status`] shows when it holds none.
+/// Moves every shard off `worker`, and waits, without limit, until it holds none.
 pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
-    command(endpoint, voters, Command::Drain(worker)).await
+    let begin = || command(endpoint, voters, Command::Drain(worker.clone()));
+    begin().await?;
+    loop {
+        if let Some(cluster) = status(endpoint, voters).await.cluster {
+            match cluster.workers.iter().find(|member| member.address == worker) {
+                // It fell silent once it was empty, was removed, and has come back as a new member.
+                Some(member) if !member.draining => drop(begin().await),
+                Some(member) if member.serving + member.copying > 0 => {}
+                _ => return Ok(()),
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Tells `voter`, if it is recovering, to go ahead without the voters that do not answer.

@@ -124,25 +124,6 @@ impl Status {
 }
 
 #[derive(clap::Args)]
-pub struct ForceRecovery {
-    #[command(flatten)]
-    voters: Voters,
-    /// The voter that `weir status` shows as recovering.
-    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
-    voter: Address,
-}
-
-impl ForceRecovery {
-    pub async fn run(self) -> Result<()> {
-        let client = self.voters.client()?;
-        ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
-        weir_log::force_recovery(&client.endpoint, &self.voter).await?;
-        println!("{} will go ahead with the voters that answer", self.voter);
-        Ok(())
-    }
-}
-
-#[derive(clap::Args)]
 pub struct Drain {
     #[command(flatten)]
     voters: Voters,
@@ -154,14 +135,8 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self) -> Result<()> {
         let client = self.voters.client()?;
-        weir_log::drain(&client.endpoint, client.voters, self.worker.clone()).await?;
-        let empty = |status: &LogStatus| {
-            status.cluster.as_ref().is_some_and(|cluster| {
-                let mut drained = cluster.workers.iter().filter(|at| at.address == self.worker);
-                drained.all(|worker| worker.serving + worker.copying == 0)
-            })
-        };
-        client.explaining(client.until(empty)).await?;
+        let drain = weir_log::drain(&client.endpoint, client.voters, self.worker.clone());
+        client.explaining(async { Ok(drain.await?) }).await?;
         println!("{} holds no shards, and can be stopped", self.worker);
         Ok(())
     }
