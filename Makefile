@@ -2,12 +2,14 @@
 
 # Flags for `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
 ARGS ?=
+# For `make simulate`: a range, or one seed to run with logs.
+SEEDS ?= 0..200
 # Many tests start six processes of their own, so one runs for every two cores, and at most 12.
 TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
-.PHONY: build demo test bench faults
+.PHONY: build demo test simulate bench faults
 
 build:
 	@scripts/prerequisites build
@@ -21,7 +23,11 @@ test:
 	@scripts/prerequisites build lint postgres psql network
 	cargo fmt --all --check
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
+	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+simulate: build
+	target/release/simulate $(SEEDS) $(ARGS)
 
 bench: build
 	@scripts/prerequisites postgres

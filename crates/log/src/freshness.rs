@@ -14,6 +14,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
+use weir_planted::Bug;
 use weir_types::Position;
 
 use crate::protocol::{Confirmed, HOLD};
@@ -75,7 +76,8 @@ impl Proofs {
         let allowed = max_staleness - max_staleness / DRIFT_DIVISOR;
         let (now, recent) = (Instant::now(), self.recent.borrow());
         let oldest = recent.partition_point(|proof| now - proof.as_of > allowed);
-        recent.get(oldest).map(|proof| proof.position)
+        let expired = || recent.back().filter(|_| Bug::ReadWithoutProof.is_planted());
+        recent.get(oldest).or_else(expired).map(|proof| proof.position)
     }
 
     /// A position that had been committed about `age` ago.

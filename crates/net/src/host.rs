@@ -37,6 +37,8 @@ pub trait Machine: Send + Sync {
     fn wall_clock_micros(&self) -> i64;
     /// Whether blocking work may go to another thread.
     fn has_threads(&self) -> bool;
+    /// Without threads: lets other tasks run, as they would during a hop to or from one.
+    async fn mimic_thread(&self) {}
 }
 
 /// One life of one node on its machine. Clones share everything.
@@ -91,7 +93,10 @@ impl Host {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if !self.0.machine.has_threads() {
-            return work();
+            self.0.machine.mimic_thread().await;
+            let result = work();
+            self.0.machine.mimic_thread().await;
+            return result;
         }
         match tokio::task::spawn_blocking(work).await {
             Ok(result) => result,

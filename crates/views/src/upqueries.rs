@@ -7,8 +7,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use weir_dataflow::{Graph, Upquery, UpqueryId};
 use weir_plan::{Found, Target};
+use weir_planted::Bug;
 use weir_store::Priority;
-use weir_types::{Error, Result};
+use weir_types::{Error, Position, Result};
 
 use crate::context::Context;
 
@@ -71,7 +72,7 @@ impl Upqueries {
             upqueries.into_iter().map(|upquery| (upquery.id, upquery.lookup)).unzip();
         let shards = self.context.shards.clone();
         self.in_flight.spawn(async move {
-            let found = shards.lookup(at, lookups, priority).await;
+            let found = shards.lookup(misplaced(at).unwrap_or(at), lookups, priority).await;
             if let Err(error) = &found {
                 tracing::debug!(%error, "an upquery failed");
                 sleep(RETRY_AFTER).await;
@@ -101,6 +102,12 @@ impl Upqueries {
     pub fn longest_wait(&self) -> Duration {
         self.sent.values().next().map_or(Duration::ZERO, Instant::elapsed)
     }
+}
+
+/// Where a planted bug reads a fill that belongs `at`.
+fn misplaced(at: Position) -> Option<Position> {
+    let late = Bug::RepeatChangeAfterFill.is_planted().then(|| at.next());
+    late.or_else(|| Bug::SkipChangeAfterFill.is_planted().then(|| Position(at.0 - 1)))
 }
 
 impl Replies {

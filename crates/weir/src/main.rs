@@ -17,6 +17,8 @@ use anyhow::Result;
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 
+const _: () = assert!(!weir_planted::ENABLED, "planted bugs are for the simulator alone");
+
 /// It replaces `malloc` too, so that RocksDB and the rest reuse what each other has freed.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,9 +37,6 @@ enum Command {
     Status(admin::Status),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
-    /// Lets a restarted voter go ahead without voters that are gone for good. If its disk is not
-    /// the one that it last ran with, acknowledged writes may be lost.
-    ForceRecovery(admin::ForceRecovery),
 }
 
 fn main() -> ExitCode {
@@ -47,7 +46,6 @@ fn main() -> ExitCode {
         Command::Init(init) => block_on(1, init.run()),
         Command::Status(status) => block_on(1, status.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
-        Command::ForceRecovery(force) => block_on(1, force.run()),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

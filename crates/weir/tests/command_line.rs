@@ -187,3 +187,11 @@ fn a_node_refuses_what_it_cannot_do_safely() {
     assert!(refusal("--listen 127.0.0.1:1 --sql 127.0.0.1:2 --memory 1MiB").contains("128MiB"));
     assert!(refusal("--listen nowhere --sql 127.0.0.1:2").contains("HOST:PORT"));
 }
+
+/// The simulator's tests choose a planted bug by this variable, which any build with hooks must name.
+#[test]
+fn the_binary_has_no_planted_bug() {
+    let binary = std::fs::read(WEIR).unwrap();
+    let names = |variable: &[u8]| binary.windows(variable.len()).any(|bytes| bytes == variable);
+    assert!(names(b"WEIR_LOG") && !names(b"WEIR_PLANTED_BUG"));
+}

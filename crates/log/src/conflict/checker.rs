@@ -10,6 +10,7 @@ use std::{collections::VecDeque, fmt, sync::Arc};
 use serde::{Deserialize, Serialize};
 use weir_cluster::{BackfillPage, ClusterState, Entry, Submission, SubmissionId};
 use weir_plan::Read;
+use weir_planted::Bug;
 use weir_types::{Error, Position, SqlState, TableId};
 
 use super::History;
@@ -114,7 +115,9 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission) -> Result<(), Refusal> {
-        if let Some(at) = self.conflict(&submission) {
+        if let Some(at) = self.conflict(&submission)
+            && !Bug::SkipConflictCheck.is_planted()
+        {
             return Err(Refusal::Conflict { at });
         }
         let mut state = self.checker.state.clone();

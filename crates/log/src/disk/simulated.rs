@@ -20,23 +20,28 @@ const SYNC_MS: Range<u64> = 1..5;
 #[derive(Clone)]
 pub struct SimulatedDisk(Arc<Mutex<Contents>>);
 
-#[derive(Clone)]
 struct Contents {
     segments: BTreeMap<u64, Vec<u8>>,
     random: StdRng,
     fault: Option<io::ErrorKind>,
+    delay: Duration,
 }
 
 impl SimulatedDisk {
     /// An empty disk, whose delays and tears follow from `seed`.
     pub fn new(seed: u64) -> Self {
-        let random = StdRng::seed_from_u64(seed);
-        Self(Arc::new(Mutex::new(Contents { segments: BTreeMap::new(), random, fault: None })))
+        Self::sound(BTreeMap::new(), StdRng::seed_from_u64(seed))
+    }
+
+    fn sound(segments: BTreeMap<u64, Vec<u8>>, random: StdRng) -> Self {
+        let contents = Contents { segments, random, fault: None, delay: Duration::ZERO };
+        Self(Arc::new(Mutex::new(contents)))
     }
 
     /// Another disk, holding what this one would after a crash now.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        let contents = self.0.lock();
+        Self::sound(contents.segments.clone(), contents.random.clone())
     }
 
     /// Goes back to what an earlier [`copy`](Self::copy) holds.
@@ -53,6 +58,11 @@ impl SimulatedDisk {
     /// Makes appends fail with this kind of error, or work again.
     pub fn set_fault(&self, fault: Option<io::ErrorKind>) {
         self.0.lock().fault = fault;
+    }
+
+    /// Makes each append take this much longer.
+    pub fn set_delay(&self, delay: Duration) {
+        self.0.lock().delay = delay;
     }
 
     /// The space in use.
@@ -80,7 +90,7 @@ impl LogDisk for SimulatedDisk {
     }
 
     async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
-        let delay_ms = {
+        let delay = {
             let contents = &mut *self.0.lock();
             if let Some(fault) = contents.fault {
                 return Err(fault.into());
@@ -91,9 +101,9 @@ impl LogDisk for SimulatedDisk {
             if contents.random.random() {
                 file.resize(end as usize + bytes.len(), 0);
             }
-            contents.random.random_range(SYNC_MS)
+            contents.delay + Duration::from_millis(contents.random.random_range(SYNC_MS))
         };
-        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        tokio::time::sleep(delay).await;
         let mut contents = self.0.lock();
         let file = contents.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
         file.truncate(end as usize);

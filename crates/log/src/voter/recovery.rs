@@ -29,6 +29,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use weir_net::{Address, Request};
+use weir_planted::Bug;
 
 use super::Shared;
 use super::peers::CANDIDACY_LIFETIME;
@@ -80,6 +81,9 @@ impl Shared {
 
     /// Returns once this voter may take part.
     pub(super) async fn recover(&self) {
+        if Bug::VoteAfterRollback.is_planted() && self.storage.contents().base.is_some() {
+            return;
+        }
         let started = Instant::now();
         while let Err(obstacle) = self.try_to_recover(started.elapsed() >= QUARANTINE).await {
             if *self.obstacle.lock() != obstacle {

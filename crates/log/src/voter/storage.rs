@@ -12,6 +12,7 @@ use futures::{Stream, StreamExt, stream};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
+use weir_planted::Bug;
 
 use super::contents::{Contents, Place, Slot};
 use super::record::{HEADER, Record, damaged};
@@ -335,6 +336,10 @@ impl RaftLogStorage<Types> for Storage {
             self.flush().await;
         }
         entries.into_iter().for_each(|entry| self.write(Record::Entry(entry)));
+        if Bug::AcknowledgeBeforeSync.is_planted() {
+            callback.io_completed(Ok(()));
+            return Ok(());
+        }
         self.when_durable(move || callback.io_completed(Ok(())));
         Ok(())
     }

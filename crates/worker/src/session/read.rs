@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use weir_expr::Context;
 use weir_log::Step;
+use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Position, Result, Row, Value};
 use weir_views::{Answer, ReadError};
@@ -96,6 +97,7 @@ impl Session {
 
     fn floor_for(&self, fresh: Position) -> Position {
         match self.settings.current.consistency {
+            _ if Bug::IgnoreSessionFloor.is_planted() => fresh,
             Consistency::Session | Consistency::Strict => fresh.max(self.floor),
             Consistency::Bounded => fresh,
         }

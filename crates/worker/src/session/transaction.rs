@@ -262,7 +262,7 @@ impl Session {
         let binding = self.current_binding(statement).await?;
         let (guard, now) = (self.guard.clone(), self.now());
         let data = self.data();
-        guard.run(data.account_for_view_reads(now)).await?;
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         data.writes += 1;
         match guard.run(data.workspace.write(&binding, input, now)).await {
             // A constraint may have been broken only by rows that are gone by now.
@@ -271,7 +271,7 @@ impl Session {
                 let refusal = self.worker.submit(validation).await.err();
                 Err(self.refused(refusal.ok_or(error)?).await)
             }
-            result => result,
+            result => result.map_err(expired),
         }
     }
 
@@ -280,7 +280,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let (guard, now) = (self.guard.clone(), self.now());
         let data = self.data();
-        guard.run(data.account_for_view_reads(now)).await?;
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
         let notices = draft.stage(ddl)?;
         data.workspace.transaction.set_catalog(draft.catalog().clone());

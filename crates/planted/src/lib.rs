@@ -1,0 +1,44 @@
+//! Bugs that can be planted on purpose, to show that the simulator's checker would catch them.
+//!
+//! Without the feature `enabled`, [`Bug::is_planted`] is a constant and each hook is compiled away.
+//! With it, `weir` does not compile, and `WEIR_PLANTED_BUG` names the one bug that a process has.
+
+/// Whether this build can have planted bugs.
+pub const ENABLED: bool = cfg!(feature = "enabled");
+
+/// A way to break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A voter says that it has an entry before it has synced it.
+    AcknowledgeBeforeSync,
+    /// A fill is read one position late, so that a change is applied to it twice.
+    RepeatChangeAfterFill,
+    /// A fill is read one position early, so that it never gets a change.
+    SkipChangeAfterFill,
+    /// A voter trusts its disk when it starts, although that may be an old copy.
+    VoteAfterRollback,
+    /// A worker takes its last proof of freshness to be good for ever.
+    ReadWithoutProof,
+    /// The leader commits changes whatever has become of the rows that they were made from.
+    SkipConflictCheck,
+    /// A read disregards what its session has written and seen.
+    IgnoreSessionFloor,
+}
+
+impl Bug {
+    /// Whether this process has the bug.
+    #[cfg(not(feature = "enabled"))]
+    #[inline(always)]
+    pub fn is_planted(self) -> bool {
+        false
+    }
+
+    /// Whether this process has the bug.
+    #[cfg(feature = "enabled")]
+    pub fn is_planted(self) -> bool {
+        use std::{env, sync::LazyLock};
+        static CHOSEN: LazyLock<Option<String>> =
+            LazyLock::new(|| env::var("WEIR_PLANTED_BUG").ok());
+        CHOSEN.as_ref().is_some_and(|name| *name == format!("{self:?}"))
+    }
+}

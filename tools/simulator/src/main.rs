@@ -1,0 +1,109 @@
+//! A deterministic simulator: a whole cluster of real nodes, and its clients, on one thread.
+//!
+//! A seed decides the cluster, the clients' statements, every delay and every fault, and so a run
+//! of one binary replays exactly. A seed passes if no node panics, the checker finds every promise
+//! kept, and the cluster converges once the faults are over.
+
+// See `weir_worker`, on the order of the link.
+extern crate weir_store;
+
+mod convergence;
+mod entropy;
+mod faults;
+mod network;
+mod node;
+mod process;
+mod run;
+mod shape;
+mod sweep;
+mod world;
+
+use std::backtrace::Backtrace;
+use std::fmt;
+use std::num::{NonZero, ParseIntError};
+use std::ops::Range;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+use tracing_subscriber::fmt::format::Writer;
+
+use crate::faults::Fault;
+use crate::network::Name;
+use crate::process::{PANICKED, RUNNING};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Weir under simulated faults, and checks its promises.
+#[derive(Parser)]
+struct Flags {
+    /// One seed, to run with logs; or several, such as 7 100..200, to run in parallel processes.
+    #[arg(required = true, value_parser = parse_seeds)]
+    seeds: Vec<Range<u64>>,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long, short)]
+    jobs: Option<NonZero<usize>>,
+    /// What one seed logs, such as "info,weir_views=debug".
+    #[arg(long, default_value = "info,openraft=off")]
+    log: String,
+    /// Does only these faults, rather than a mix drawn from the seed.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Restarts a node that panics, and leaves it to the checker to tell whether harm was done.
+    #[arg(long)]
+    forgive_panics: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
+    match text.split_once("..") {
+        Some((from, to)) => Ok(from.parse()?..to.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+fn main() -> ExitCode {
+    let flags = Flags::parse();
+    let seeds: Vec<u64> = flags.seeds.iter().cloned().flatten().collect();
+    let outcome = match seeds[..] {
+        [seed] => flags.run(seed),
+        _ => flags.sweep(&seeds),
+    };
+    outcome
+        .inspect_err(|error| eprintln!("{error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+impl Flags {
+    fn run(&self, seed: u64) -> Result<()> {
+        let clock: fn(&mut Writer) -> fmt::Result = |line| line.write_str(&whereabouts());
+        let logs = tracing_subscriber::fmt().with_env_filter(&self.log).with_ansi(false);
+        logs.with_timer(clock).init();
+        let forgive = self.forgive_panics;
+        // Tokio would catch a task's panic, and let the rest of its node go on.
+        std::panic::set_hook(Box::new(move |panic| {
+            if forgive && RUNNING.get().1 != Name::Outside {
+                return PANICKED.set(true);
+            }
+            let (panic, trace) = (panic.to_string().replacen('\n', " ", 1), Backtrace::capture());
+            eprintln!("{} {panic}\n{trace}", whereabouts().trim());
+            std::process::exit(1);
+        }));
+        let summary = run::run(seed, &self.faults)?;
+        println!("seed {seed}: {summary}");
+        Ok(())
+    }
+
+    fn sweep(&self, seeds: &[u64]) -> Result<()> {
+        let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+        let faults = self.faults.iter().filter_map(Fault::to_possible_value);
+        let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
+        let flags = flags.chain(self.forgive_panics.then(|| "--forgive-panics".into()));
+        sweep::sweep(seeds, jobs.get(), &Vec::from_iter(flags))
+    }
+}
+
+fn whereabouts() -> String {
+    let (now, name) = RUNNING.get();
+    format!("{:>3}.{:03} s {:<8}", now / 1000, now % 1000, name.to_string())
+}

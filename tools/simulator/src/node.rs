@@ -1,0 +1,169 @@
+//! A machine of the cluster: its disk, and the real voter or worker that runs on it.
+
+use std::sync::{Arc, OnceLock};
+
+use weir_log::{SimulatedDisk, Voter};
+use weir_net::{Endpoint, Host};
+use weir_store::{Engine, MemoryEngine};
+use weir_worker::{Config, Worker};
+
+use crate::network::{Millis, Name, Network};
+use crate::process::{Process, Quirks};
+use crate::shape::Shape;
+
+const WORKER_MEMORY_BYTES: u64 = 64 << 20;
+
+/// Clones are the same disk.
+#[derive(Clone)]
+pub enum Disk {
+    Log(SimulatedDisk),
+    Store(MemoryEngine),
+}
+
+impl Disk {
+    pub fn empty(name: Name, seed: u64) -> Self {
+        match name {
+            Name::Voter(_) => Disk::Log(SimulatedDisk::new(seed)),
+            _ => Disk::Store(MemoryEngine::default()),
+        }
+    }
+
+    /// Another disk, with what a crash would leave on this one.
+    pub fn backup(&self) -> Self {
+        match self {
+            Disk::Log(disk) => Disk::Log(disk.copy()),
+            Disk::Store(engine) => Disk::Store(engine.copy_of_disk()),
+        }
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Disk::Store(engine) if engine.snapshot().get(b"any row").is_err())
+    }
+}
+
+#[derive(Clone)]
+enum Role {
+    Voter(Voter),
+    Worker(Worker),
+}
+
+struct Life {
+    /// Set once it has started.
+    role: Arc<OnceLock<Role>>,
+    process: Process,
+}
+
+pub struct Node {
+    name: Name,
+    network: Network,
+    pub quirks: Arc<Quirks>,
+    pub disk: Disk,
+    life: Option<Life>,
+    pub paused: bool,
+}
+
+impl Node {
+    /// A machine with an empty disk, on which nothing runs yet.
+    pub fn new(name: Name, network: &Network, quirks: Quirks, seed: u64) -> Self {
+        let (network, quirks, disk) = (network.clone(), Arc::new(quirks), Disk::empty(name, seed));
+        Self { name, network, quirks, disk, life: None, paused: false }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.life.is_some()
+    }
+
+    pub fn start(&mut self, shape: &Shape, seed: u64) {
+        assert!(!self.is_running());
+        self.network.power_on(self.name);
+        let process = Process::new(self.name, &self.network, &self.quirks, seed);
+        let started = boot(self.name, process.host().clone(), self.disk.clone(), shape.clone());
+        let role = Arc::new(OnceLock::new());
+        let slot = role.clone();
+        process.spawn(async move { _ = slot.set(started.await.expect("the node starts")) });
+        self.life = Some(Life { role, process });
+    }
+
+    /// Ends the process. What it had not synced is lost.
+    pub fn kill(&mut self) {
+        self.network.kill(self.name);
+        (self.life, self.paused) = (None, false);
+        if let Disk::Store(engine) = &self.disk {
+            engine.crash();
+        }
+    }
+
+    /// Like [`kill`](Self::kill), but its peers are not told.
+    pub fn power_off(&mut self) {
+        self.network.power_off(self.name);
+        self.kill();
+    }
+
+    /// Has a voter do what it does on SIGTERM, before it exits.
+    pub fn hand_over(&self) {
+        if let Some((process, Role::Voter(voter))) = self.role() {
+            let voter = voter.clone();
+            process.spawn(async move { voter.hand_over().await });
+        }
+    }
+
+    pub fn run(&mut self, now: Millis) {
+        if let Some(life) = self.life.as_mut().filter(|_| !self.paused) {
+            life.process.run(now);
+        }
+    }
+
+    /// What its `/ready` would say.
+    pub fn is_ready(&self) -> bool {
+        self.role().is_some_and(|(process, role)| {
+            process.inspect(|| match role {
+                Role::Voter(voter) => voter.is_ready(),
+                Role::Worker(worker) => worker.is_fresh(),
+            })
+        })
+    }
+
+    /// Whether it thinks that it leads the log.
+    pub fn leads(&self) -> bool {
+        self.role().is_some_and(|(process, _)| {
+            process.host().metrics_text().contains("weir_log_leading 1")
+        })
+    }
+
+    pub fn worker(&self) -> Option<&Worker> {
+        match self.role()? {
+            (_, Role::Worker(worker)) => Some(worker),
+            (_, Role::Voter(_)) => None,
+        }
+    }
+
+    fn role(&self) -> Option<(&Process, &Role)> {
+        let life = self.life.as_ref()?;
+        Some((&life.process, life.role.get()?))
+    }
+}
+
+/// What `weir node` does, less the flags and the files.
+async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Result<Role> {
+    let endpoint = Endpoint::bind(host.clone(), &name.address(), name.address()).await?;
+    let voters = shape.voter_addresses();
+    match disk {
+        Disk::Log(disk) => {
+            let memory = shape.voter_memory_bytes;
+            Ok(Role::Voter(Voter::start(host, endpoint, Box::new(disk), voters, memory).await?))
+        }
+        Disk::Store(engine) => {
+            let config = Config {
+                voters,
+                zone: format!("zone{}", shape.zone_of(name)),
+                memory_bytes: WORKER_MEMORY_BYTES,
+                view_memory_bytes: shape.view_memory_bytes,
+                threads: shape.lanes,
+            };
+            let sql = host.listen(&name.sql_address()).await?;
+            let worker = Worker::start(host, endpoint, Arc::new(engine), config)?;
+            tokio::spawn(weir_postgres::serve(sql, worker.clone()));
+            Ok(Role::Worker(worker))
+        }
+    }
+}

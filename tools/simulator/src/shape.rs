@@ -1,0 +1,54 @@
+//! The cluster that a seed draws.
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use weir_net::Address;
+
+use crate::network::{Millis, Name};
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub voters: usize,
+    /// With more than eight, the tree has relays.
+    pub workers: usize,
+    pub zones: usize,
+    /// The graphs of each worker.
+    pub lanes: usize,
+    /// Mostly so little that keys are evicted all the time.
+    pub view_memory_bytes: u64,
+    /// Sometimes so little that the leader forgets what it needs to check a write.
+    pub voter_memory_bytes: u64,
+    pub give_up_after_s: u64,
+    pub max_latency: Millis,
+    pub max_blocking: Millis,
+}
+
+impl Shape {
+    pub fn draw(random: &mut StdRng) -> Self {
+        Self {
+            voters: one_of(random, &[3, 3, 5]),
+            workers: one_of(random, &[3, 3, 4, 4, 5, 6, 7, 9, 10, 11, 12]),
+            zones: one_of(random, &[1, 2, 3, 3, 4]),
+            lanes: random.random_range(1..=3),
+            view_memory_bytes: one_of(random, &[1, 8 << 10, 32 << 10, 64 << 10, 16 << 20]),
+            voter_memory_bytes: one_of(random, &[256 << 10, 64 << 20, 64 << 20]),
+            give_up_after_s: one_of(random, &[2, 4, 8, 20]),
+            max_latency: one_of(random, &[1, 2, 5, 12]),
+            max_blocking: one_of(random, &[0, 0, 1, 4]),
+        }
+    }
+
+    pub fn voter_addresses(&self) -> Vec<Address> {
+        (0..self.voters).map(|number| Name::Voter(number).address()).collect()
+    }
+
+    pub fn zone_of(&self, name: Name) -> usize {
+        match name {
+            Name::Voter(number) | Name::Worker(number) => number % self.zones,
+            Name::Outside => self.zones,
+        }
+    }
+}
+
+pub fn one_of<T: Clone>(random: &mut StdRng, choices: &[T]) -> T {
+    choices.choose(random).expect("there are choices").clone()
+}

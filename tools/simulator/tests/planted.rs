@@ -1,0 +1,62 @@
+//! The checker can fail: each planted bug makes it report the promise that the bug breaks.
+//!
+//! Any change to the system changes what a seed does, so each test tries seeds until one shows the
+//! bug. The nodes' own assertions often notice first, but it is the checker that is on trial, so a
+//! node that panics is only restarted.
+
+use std::process::Command;
+
+use weir_checker::Kind::{self, Consistency, Stale, Unserializable, WrongAnswer};
+use weir_planted::Bug;
+
+const SEEDS: u64 = 40;
+const LOST_WRITE: &[Kind] = &[Unserializable, WrongAnswer, Stale, Consistency];
+
+fn is_caught(bug: Bug, faults: &str, expected: &[Kind]) {
+    let complaint = |seed: u64| {
+        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+        simulate.args([&seed.to_string(), "--log", "off", "--forgive-panics", "--faults", faults]);
+        let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        println!("{bug:?}, seed {seed}: {:.200}", complaint.lines().next().unwrap_or("passed"));
+        complaint
+    };
+    let is_expected =
+        |text: String| expected.iter().any(|kind| text.starts_with(&format!("{kind:?}:")));
+    assert!((0..SEEDS).map(complaint).any(is_expected));
+}
+
+#[test]
+fn acknowledging_before_the_sync() {
+    is_caught(Bug::AcknowledgeBeforeSync, "slow-the-log,lose-all-power", LOST_WRITE);
+}
+
+#[test]
+fn letting_a_rolled_back_voter_vote() {
+    is_caught(Bug::VoteAfterRollback, "outrun-and-roll-back,lose-all-power", LOST_WRITE);
+}
+
+#[test]
+fn applying_a_change_twice_after_a_fill() {
+    is_caught(Bug::RepeatChangeAfterFill, "step-a-clock", &[WrongAnswer]);
+}
+
+#[test]
+fn skipping_a_change_after_a_fill() {
+    is_caught(Bug::SkipChangeAfterFill, "step-a-clock", &[WrongAnswer]);
+}
+
+#[test]
+fn reading_without_a_proof_of_freshness() {
+    is_caught(Bug::ReadWithoutProof, "isolate", &[Stale]);
+}
+
+#[test]
+fn skipping_the_conflict_check() {
+    is_caught(Bug::SkipConflictCheck, "step-a-clock", &[Unserializable]);
+}
+
+#[test]
+fn ignoring_the_sessions_floor() {
+    is_caught(Bug::IgnoreSessionFloor, "congest", &[Consistency]);
+}

@@ -1,0 +1,37 @@
+//! A sample of seeds passes, as does every seed that ever failed, and a seed replays exactly.
+
+use std::process::Command;
+
+fn simulate(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(arguments).output().unwrap();
+    let (said, complaint) = (String::from_utf8(output.stdout).unwrap(), output.stderr);
+    assert!(
+        output.status.success(),
+        "{arguments:?}: {said}{}",
+        String::from_utf8_lossy(&complaint)
+    );
+    said
+}
+
+#[test]
+fn a_sample_passes() {
+    simulate(&["0..12"]);
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let entries = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let seeds: Vec<_> = entries.filter_map(|line| line.split_whitespace().next()).collect();
+    let summary = simulate(&seeds);
+    assert!(summary.contains(&format!("{0} of {0} seeds passed", seeds.len())), "{summary}");
+}
+
+/// The last line of a run has the digest of every byte that clients got, and when they got it.
+#[test]
+fn a_seed_replays_exactly_in_a_fresh_process() {
+    let digest = |log: &str| log.rsplit_once("digest ").unwrap().1.to_owned();
+    let (first, again) = (simulate(&["7"]), simulate(&["7"]));
+    assert_eq!(first, again);
+    assert_eq!(digest(&first), digest(&simulate(&["7", "--log", "off"])));
+    assert_ne!(digest(&first), digest(&simulate(&["8"])));
+}
