@@ -14,6 +14,7 @@ use crate::map::Weigh;
 use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
 use crate::output::{Answer, OutputId, Outputs};
+use crate::routes::key_of;
 use crate::upquery::{Upquery, UpqueryId};
 
 /// Operators, the keys that they hold, and the one position that those are true at.
@@ -34,6 +35,8 @@ pub struct Stats {
     pub bytes: usize,
     /// The keys held for reading.
     pub held_keys: usize,
+    /// Those of them that are frozen.
+    pub frozen_keys: usize,
     /// The operators running. One that views share counts once.
     pub operators: usize,
     /// The keys ever evicted.
@@ -71,7 +74,10 @@ impl Graph {
     pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {
         let id = self.outputs.next_id();
         let root = self.network.attach(operator, Reader::Output(id));
-        self.outputs.add(root, order.to_vec());
+        let reads_only_tables = !operator
+            .operators()
+            .any(|operator| matches!(operator, Operator::Exchange(_) | Operator::Window(_)));
+        self.outputs.add(root, order.to_vec(), reads_only_tables);
         if operator.operators().any(|operator| matches!(operator, Operator::Exchange(_))) {
             // All keys of a merge are narrowed from the same one, so holding any will do.
             let anchor = match &**operator {
@@ -114,7 +120,18 @@ impl Graph {
             {
                 for (row, diff) in [(&change.before, -1), (&change.after, 1)] {
                     let Some(row) = row else { continue };
-                    self.network.routes.find(table, row, self.shards, &mut leaves);
+                    for (fingerprint, key) in self.network.routes.keys(table, row, self.shards) {
+                        let holders = self.network.routes.holders(fingerprint);
+                        leaves.extend(holders.map(|leaf| (leaf, key.clone())));
+                        self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
+                            matters(
+                                change,
+                                table,
+                                self.network.get::<Leaf>(leaf).spec(),
+                                self.shards,
+                            )
+                        });
+                    }
                     if !leaves.is_empty() {
                         self.deliver(&unpack(table, row), diff, leaves.drain(..));
                     }
@@ -139,7 +156,7 @@ impl Graph {
 
     /// The answer for `key`, if it is held and complete.
     pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Answer> {
-        self.outputs.read(output, key)
+        self.outputs.read(output, key, &mut self.network)
     }
 
     /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.
@@ -208,7 +225,7 @@ impl Graph {
         waits.then_some((leaf, key))
     }
 
-    /// Evicts keys until [`Stats::bytes`] is at most `bytes`, or none that is left may go.
+    /// Freezes and evicts keys until [`Stats::bytes`] is at most `bytes`, or none that is left may go.
     pub fn evict_to(&mut self, bytes: usize) {
         self.evictions += self.outputs.evict_to(bytes, &mut self.network);
     }
@@ -239,12 +256,23 @@ impl Graph {
         Stats {
             bytes: self.network.weight() + self.outputs.weight(),
             held_keys: self.outputs.held_keys(),
+            frozen_keys: self.outputs.frozen.len(),
             operators: self.network.len(),
             evictions: self.evictions,
             upqueries: self.network.upqueries.issued(),
             upqueries_outstanding: self.network.upqueries.outstanding(),
         }
     }
+}
+
+/// Whether a change to `table` adds or takes away any of the rows that `leaf` selects.
+fn matters(change: &Change, table: &Table, leaf: &weir_plan::Leaf, shards: u16) -> bool {
+    let selected = |row: &Option<PackedRow>| {
+        let row = row.as_ref()?;
+        let outcome = leaf.selection.select(&unpack(table, row)).transpose()?;
+        Some((key_of(table, row, &leaf.by, shards), outcome))
+    };
+    leaf.table == table.id && selected(&change.before) != selected(&change.after)
 }
 
 /// A row with a value for every column, those added since it was written included.

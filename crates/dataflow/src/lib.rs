@@ -12,6 +12,9 @@
 //!    the rows and the failed expressions. A cell whose count is zero is complete, and equals its
 //!    query at the graph's position.
 //!
+//! A key that is not being changed needs no cells at all. It is *frozen*: only its answer is kept,
+//! until a change reaches something that it consulted.
+//!
 //! Only a leaf ever sees two positions, when it rolls a reply forward. The graph does no I/O, reads
 //! no clock and never waits.
 
@@ -20,6 +23,7 @@ mod compile;
 mod delta;
 mod eviction;
 mod explain;
+mod frozen;
 mod graph;
 mod map;
 mod network;

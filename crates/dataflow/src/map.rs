@@ -26,6 +26,11 @@ pub(crate) trait Slot: Weigh + Default {
 /// What the allocator adds to each block, for its header and for rounding.
 pub(crate) const BLOCK_OVERHEAD: usize = 16;
 
+/// What a block of `bytes` takes, in an allocator with four sizes for each power of two.
+pub(crate) fn block_size(bytes: usize) -> usize {
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).clamp(16, 4096))
+}
+
 /// A map that knows its weight and forgets vacant entries.
 #[derive(Debug, Default)]
 pub(crate) enum Map<K, V> {
@@ -221,6 +226,14 @@ impl<T: Eq + Hash + Clone + Weigh> Bag<T> {
         self.iter().map(|(item, count)| (item.clone(), *count))
     }
 }
+
+impl<A: Weigh, B: Weigh> Weigh for (A, B) {
+    fn weight(&self) -> usize {
+        self.0.weight() + self.1.weight()
+    }
+}
+
+impl Weigh for u32 {}
 
 impl Weigh for i64 {}
 

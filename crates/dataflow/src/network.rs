@@ -8,8 +8,9 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_plan::Operator;
-use weir_types::{HashMap, Key};
+use serde::{Deserialize, Serialize};
+use weir_plan::{Leaf, Operator};
+use weir_types::{HashMap, HashSet, Key};
 
 use crate::delta::{Batch, Update};
 use crate::map::Weigh;
@@ -19,7 +20,9 @@ use crate::routes::Routes;
 use crate::upquery::Upqueries;
 
 /// Never reused, and greater than the ids of the node's inputs, so it orders a round.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(crate) struct NodeId(u32);
 
 impl Weigh for NodeId {}
@@ -41,6 +44,9 @@ pub(crate) trait Node: Weigh + Any + Send {
 
     /// The contents of a held key: the sum of what was given and sent for it.
     fn contents(&self, key: &Key, network: &Network) -> Update;
+
+    /// Adds to `found` the keys of its inputs that a held key's contents depend on.
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>);
 
     /// Whether an update to an input's `key` matters, or `None` if only the node's readers know.
     fn wants(&self, port: Port, key: &Key) -> Option<bool>;
@@ -168,6 +174,22 @@ impl Network {
 
     pub fn contents(&self, id: NodeId, key: &Key) -> Update {
         self.node(id).contents(key, self)
+    }
+
+    /// The keys of leaves that a held key's contents depend on, each once.
+    pub fn leaves_under(&self, id: NodeId, key: &Key) -> Vec<(NodeId, &Leaf, Key)> {
+        let (mut leaves, mut seen) = (Vec::new(), HashSet::default());
+        let mut pending = vec![(id, key.clone())];
+        while let Some((id, key)) = pending.pop() {
+            if !seen.insert((id, key.clone())) {
+                continue;
+            }
+            match &*self.vertex(id).operator {
+                Operator::Leaf(leaf) => leaves.push((id, leaf, key)),
+                _ => self.node(id).consulted(&key, &mut pending),
+            }
+        }
+        leaves
     }
 
     /// The node `id`, which the caller knows to be an `N`.

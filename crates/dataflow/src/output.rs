@@ -2,6 +2,9 @@
 //!
 //! An answer is a shared, sorted slice. Changes to a long one wait in a backlog, and are merged in
 //! when it is next read or when they are many: no change sorts it again, and few copy it.
+//!
+//! A key is *live*, with cells that keep it up to date, while it is new, or often read, or known to
+//! be changing. After that it is [frozen](crate::frozen), and only after that evicted.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,16 +16,26 @@ use weir_types::{Key, Position, Result, Row};
 
 use crate::cell::Cells;
 use crate::delta::{Backlog, Delta, Update};
-use crate::eviction::{Clock, MAX_CREDIT, Plea};
+use crate::eviction::{Clock, Ghosts, Plea, Standing};
+use crate::frozen::{self, Frozen};
 use crate::map::{BLOCK_OVERHEAD, Weigh};
 use crate::network::{Network, NodeId};
+use crate::routes::Tripwire;
 
 /// A backlog is merged as soon as it has an entry for each this many rows of the answer.
 const ROWS_PER_DEFERRED_CHANGE: usize = 8;
 
+/// How many keys that were read only once stay live, even when there is memory for more.
+const LIVE_ON_PROBATION: usize = 4096;
+
+/// When memory is short, live keys get one part in this many of it.
+const LIVE_SHARE: usize = 3;
+
 /// Names an operator that was added to a graph. Never reused within it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OutputId(u32);
+
+impl Weigh for OutputId {}
 
 /// What a key is, and over which positions that is known to be so.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +108,8 @@ impl Weigh for Sorted {
 struct Output {
     root: NodeId,
     order: Vec<SortKey>,
+    /// Whether only a change to a table can change its rows.
+    can_freeze: bool,
     answers: Cells<Sorted>,
     watches: Cells<Backlog>,
 }
@@ -144,7 +159,10 @@ impl Weigh for Output {
 #[derive(Default)]
 pub(crate) struct Outputs {
     outputs: Vec<Option<Box<Output>>>,
-    clock: Clock,
+    /// The live keys.
+    clock: Clock<(OutputId, Key)>,
+    pub frozen: Frozen,
+    ghosts: Ghosts,
     completed: BTreeSet<(OutputId, Key)>,
     outputs_weight: usize,
     /// The position that every complete key is true at.
@@ -156,8 +174,9 @@ impl Outputs {
         OutputId(self.outputs.len().try_into().expect("fewer than 2^32 outputs"))
     }
 
-    pub fn add(&mut self, root: NodeId, order: Vec<SortKey>) {
-        let output = Output { root, order, answers: Cells::Empty, watches: Cells::Empty };
+    pub fn add(&mut self, root: NodeId, order: Vec<SortKey>, can_freeze: bool) {
+        let output =
+            Output { root, order, can_freeze, answers: Cells::Empty, watches: Cells::Empty };
         self.outputs.push(Some(Box::new(output)));
     }
 
@@ -165,7 +184,8 @@ impl Outputs {
     pub fn remove(&mut self, id: OutputId, network: &mut Network) -> Option<NodeId> {
         let output = *self.outputs[id.0 as usize].take()?;
         self.outputs_weight -= output.weight();
-        self.clock.forget(id);
+        self.clock.extract(|(owner, _)| *owner == id);
+        self.frozen.forget(id);
         for key in output.answers.keys().chain(output.watches.keys()) {
             network.release(output.root, key);
         }
@@ -173,10 +193,23 @@ impl Outputs {
     }
 
     pub fn held_keys(&self) -> usize {
-        self.clock.len()
+        self.clock.len() + self.frozen.len()
     }
 
-    pub fn read(&mut self, id: OutputId, key: &Key) -> Option<Answer> {
+    pub fn read(&mut self, id: OutputId, key: &Key, network: &mut Network) -> Option<Answer> {
+        if let Some(answer) = self.read_live(id, key) {
+            return Some(answer);
+        }
+        let unpacked = self.frozen.read(id, key)?;
+        if unpacked.is_hot {
+            // The frozen copy serves until the fill is done.
+            self.pin(id, key, network);
+            self.unpin(id, key);
+        }
+        Some(Answer { rows: Ok(unpacked.rows), since: unpacked.since, upto: self.position })
+    }
+
+    fn read_live(&mut self, id: OutputId, key: &Key) -> Option<Answer> {
         let cell = self.outputs[id.0 as usize].as_mut()?.answers.get_mut(key)?;
         if !cell.is_complete() {
             return None;
@@ -185,11 +218,11 @@ impl Outputs {
             self.change(id, |output| {
                 output.answers.update(key, |cell| cell.state.merge(Vec::new(), &output.order));
             });
-            return self.read(id, key);
+            return self.read_live(id, key);
         }
         // The reads that waited for a fill are no sign that the key will be wanted again.
         if cell.state.pins == 0 {
-            cell.state.credit = MAX_CREDIT.min(cell.state.credit + 1);
+            Plea::earn(&mut cell.state.credit);
         }
         let rows = cell.error().map_or_else(|| Ok(cell.state.rows.clone()), |e| Err(e.clone()));
         Some(Answer { rows, since: cell.state.since, upto: self.position })
@@ -212,7 +245,10 @@ impl Outputs {
             is_new
         });
         if is_new == Some(true) {
-            self.clock.admit(id, key);
+            let is_back = self.frozen.knows(id, key)
+                || self.ghosts.contains(frozen::hash(id, key.as_bytes()));
+            let standing = if is_back { Standing::Established } else { Standing::Probation };
+            self.clock.admit((id, key.clone()), standing);
         }
         self.announce_if_complete(id, key);
     }
@@ -252,13 +288,13 @@ impl Outputs {
     }
 
     pub fn is_complete(&self, id: OutputId, key: &Key) -> bool {
-        self.get(id).is_some_and(|output| output.is_complete(key))
+        self.get(id).is_some_and(|output| output.is_complete(key)) || self.frozen.holds(id, key)
     }
 
     pub fn take_completed(&mut self) -> Vec<(OutputId, Key)> {
         let completed = std::mem::take(&mut self.completed).into_iter();
         let stands = |(id, key): &(OutputId, Key)| {
-            self.get(*id).is_some_and(|output| output.is_awaited(key) && output.is_complete(key))
+            self.get(*id).is_some_and(|output| output.is_awaited(key)) && self.is_complete(*id, key)
         };
         completed.filter(stands).collect()
     }
@@ -284,31 +320,61 @@ impl Outputs {
         }
     }
 
-    /// Evicts keys until all state weighs at most `bytes` or only pinned keys remain. Counts them.
+    /// Makes all state weigh at most `bytes`, unless only pinned keys remain. Counts the evictions.
     pub fn evict_to(&mut self, bytes: usize, network: &mut Network) -> u64 {
+        while let Some((id, key)) =
+            self.clock.overflow(LIVE_ON_PROBATION, |key| plea(&mut self.outputs, key))
+        {
+            match self.freeze(id, &key, Standing::Probation, network) {
+                true => self.release(id, &key, network),
+                false => self.clock.admit((id, key), Standing::Established),
+            }
+        }
         let mut evicted = 0;
-        while self.weight() + network.weight() > bytes {
-            let Some((id, key)) = self.clock.victim(|id, key| {
-                let output = self.outputs[id.0 as usize].as_mut().expect("a queued output");
-                match &mut output.answers.get_mut(key).expect("a queued key").state {
-                    Sorted { pins: 1.., .. } => Plea::Pinned,
-                    Sorted { credit: 0, .. } => Plea::Idle,
-                    Sorted { credit, .. } => {
-                        *credit -= 1;
-                        Plea::Read
-                    }
+        while let weight = self.weight() + network.weight()
+            && weight > bytes
+        {
+            if weight - self.frozen.weight() > bytes / LIVE_SHARE
+                && let Some(((id, key), standing)) =
+                    self.clock.victim(|key| plea(&mut self.outputs, key))
+            {
+                if !self.freeze(id, &key, standing, network) {
+                    self.ghosts.add(frozen::hash(id, key.as_bytes()));
+                    evicted += 1;
                 }
-            }) else {
+                self.release(id, &key, network);
+            } else if let Some(had_answer) = self.frozen.evict(&mut self.ghosts) {
+                evicted += u64::from(had_answer);
+            } else {
                 break;
-            };
-            self.change(id, |output| {
-                output.answers.update(&key, |cell| cell.release());
-                network.release(output.root, &key);
-            });
-            evicted += 1;
+            }
         }
         self.clock.end_sweep();
+        self.ghosts.fit(self.held_keys());
         evicted
+    }
+
+    /// Makes a frozen copy of a live key, if it can have one.
+    fn freeze(&mut self, id: OutputId, key: &Key, standing: Standing, network: &Network) -> bool {
+        let Some(root) = self.get(id).filter(|output| output.can_freeze).map(|output| output.root)
+        else {
+            return false;
+        };
+        let Some(Answer { rows: Ok(rows), since, .. }) = self.read_live(id, key) else {
+            return false;
+        };
+        let leaves = network.leaves_under(root, key).into_iter();
+        let tripwires: Vec<_> =
+            leaves.map(|(id, leaf, key)| Tripwire::on(id, leaf, &key)).collect();
+        self.frozen.insert((id, key), (&rows, since), &tripwires, standing);
+        true
+    }
+
+    fn release(&mut self, id: OutputId, key: &Key, network: &mut Network) {
+        self.change(id, |output| {
+            output.answers.update(key, |cell| cell.release());
+            network.release(output.root, key);
+        });
     }
 
     fn announce_if_complete(&mut self, id: OutputId, key: &Key) {
@@ -330,8 +396,16 @@ impl Outputs {
     }
 }
 
+fn plea(outputs: &mut [Option<Box<Output>>], (id, key): &(OutputId, Key)) -> Plea {
+    let output = outputs[id.0 as usize].as_mut().expect("a queued output");
+    match &mut output.answers.get_mut(key).expect("a queued key").state {
+        Sorted { pins: 1.., .. } => Plea::Pinned,
+        Sorted { credit, .. } => Plea::spend(credit),
+    }
+}
+
 impl Weigh for Outputs {
     fn weight(&self) -> usize {
-        self.outputs_weight + self.clock.weight()
+        self.outputs_weight + self.clock.weight() + self.frozen.weight()
     }
 }

@@ -6,6 +6,7 @@
 
 use std::hash::BuildHasher;
 
+use serde::{Deserialize, Serialize};
 use weir_plan::{Flow, Leaf, LeafKey, Table};
 use weir_types::{FixedState, HashMap, Key, PackedRow, TableId};
 
@@ -19,12 +20,31 @@ pub(crate) struct Routes {
     held: Map<Fingerprint, Bag<NodeId>>,
 }
 
+/// A hash of a key, its table, and the way in which it keys that.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Fingerprint(u64);
+pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
     fn of(table: TableId, by: &LeafKey, key: &Key) -> Fingerprint {
         Fingerprint(FixedState::default().hash_one((table, by, key)))
+    }
+
+    /// A shorter one, for tripwires.
+    pub fn mark(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// Stands for one key of one leaf, and for the few others that have the same mark.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Tripwire {
+    pub mark: u32,
+    pub leaf: NodeId,
+}
+
+impl Tripwire {
+    pub fn on(id: NodeId, leaf: &Leaf, key: &Key) -> Tripwire {
+        Tripwire { mark: Fingerprint::of(leaf.table, &leaf.by, key).mark(), leaf: id }
     }
 }
 
@@ -59,26 +79,31 @@ impl Routes {
         self.ways.contains_key(&table)
     }
 
-    /// Adds to `found` each leaf that may hold a key of `row`, with that key.
-    pub fn find(
+    /// The key of `row` in each way in which its table is keyed.
+    pub fn keys(
         &self,
         table: &Table,
         row: &PackedRow,
         shards: u16,
-        found: &mut Vec<(NodeId, Key)>,
-    ) {
-        let missing = |column: usize| table.columns[column].missing.clone();
-        for (by, _) in &self.ways[&table.id] {
-            let key = match by {
-                LeafKey::Columns(columns) => row.key_or(columns, missing),
-                LeafKey::Shard(column) => {
-                    Flow::shard_key(row.key_or(&[*column], missing).shard(shards))
-                }
-            };
-            if let Some(leaves) = self.held.get(&Fingerprint::of(table.id, by, &key)) {
-                found.extend(leaves.keys().map(|&leaf| (leaf, key.clone())));
-            }
-        }
+    ) -> impl Iterator<Item = (Fingerprint, Key)> {
+        self.ways[&table.id].iter().map(move |(by, _)| {
+            let key = key_of(table, row, by, shards);
+            (Fingerprint::of(table.id, by, &key), key)
+        })
+    }
+
+    /// The leaves that may hold a key with this fingerprint.
+    pub fn holders(&self, fingerprint: Fingerprint) -> impl Iterator<Item = NodeId> {
+        self.held.get(&fingerprint).into_iter().flat_map(Bag::keys).copied()
+    }
+}
+
+/// The key under which a leaf that is keyed `by` something has `row`.
+pub(crate) fn key_of(table: &Table, row: &PackedRow, by: &LeafKey, shards: u16) -> Key {
+    let missing = |column: usize| table.columns[column].missing.clone();
+    match by {
+        LeafKey::Columns(columns) => row.key_or(columns, missing),
+        LeafKey::Shard(column) => Flow::shard_key(row.key_or(&[*column], missing).shard(shards)),
     }
 }
 

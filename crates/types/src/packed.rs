@@ -40,23 +40,34 @@ impl PackedRow {
     pub fn pack(values: &[Value]) -> Self {
         let text: usize = values.iter().filter_map(Value::as_str).map(str::len).sum();
         let mut out = Vec::with_capacity(text + 8 * values.len());
-        put_varint(&mut out, values.len() as u64);
+        Self::append(values, &mut out);
+        Self(out.into())
+    }
+
+    /// Adds the encoding of a row to `out`.
+    pub fn append(values: &[Value], out: &mut Vec<u8>) {
+        put_varint(out, values.len() as u64);
         for value in values {
             match value {
                 Value::Null => out.push(NULL),
                 Value::Bool(bool) => out.push(if *bool { TRUE } else { FALSE }),
-                Value::Int(int) => put_signed(&mut out, INT, *int),
-                Value::Date(date) => put_signed(&mut out, DATE, i64::from(*date)),
-                Value::Timestamp(micros) => put_signed(&mut out, TIMESTAMP, *micros),
-                Value::Text(text) => put_bytes(&mut out, TEXT, text.as_bytes()),
-                _ => put_bytes(
-                    &mut out,
-                    OTHER,
-                    &postcard::to_stdvec(value).expect("values serialize"),
-                ),
+                Value::Int(int) => put_signed(out, INT, *int),
+                Value::Date(date) => put_signed(out, DATE, i64::from(*date)),
+                Value::Timestamp(micros) => put_signed(out, TIMESTAMP, *micros),
+                Value::Text(text) => put_bytes(out, TEXT, text.as_bytes()),
+                _ => put_bytes(out, OTHER, &postcard::to_stdvec(value).expect("values serialize")),
             }
         }
-        Self(out.into())
+    }
+
+    /// Takes the first of some rows that were [appended](Self::append), unless there are no more.
+    pub fn split_off(bytes: &mut &[u8]) -> Option<Row> {
+        let mut columns = (!bytes.is_empty()).then(|| Columns::of(bytes))?;
+        let width = columns.len();
+        let row =
+            (0..width).map(|_| columns.next().expect("the width was counted").decode()).collect();
+        *bytes = columns.rest;
+        Some(row)
     }
 
     /// Takes back what [`as_bytes`](Self::as_bytes) gave.

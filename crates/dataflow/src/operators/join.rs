@@ -223,6 +223,12 @@ impl Node for Join {
         cell.contents(out.rows)
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        let partners = self.cells.get(key).expect("a held key").state.keys().flatten();
+        found.push((self.left, key.clone()));
+        found.extend(partners.map(|partner| (self.right, partner.clone())));
+    }
+
     fn wants(&self, port: Port, key: &Key) -> Option<bool> {
         Some(match port {
             0 => self.cells.contains(key),

@@ -129,6 +129,10 @@ impl Leaf {
         Leaf { id, spec, question, shape, cells: Cells::Empty }
     }
 
+    pub fn spec(&self) -> &weir_plan::Leaf {
+        &self.spec
+    }
+
     /// What a changed row of the table, whose key is `key`, means to this leaf, if anything.
     pub fn select(&self, key: &Key, row: &[Value]) -> Option<Result<Row>> {
         let cell = self.cells.get(key)?;
@@ -203,6 +207,8 @@ impl Node for Leaf {
         let cell = self.cells.get(key).expect("a held key");
         cell.contents(self.shape.result(&cell.state.held).rows)
     }
+
+    fn consulted(&self, _: &Key, _: &mut Vec<(NodeId, Key)>) {}
 
     fn wants(&self, _: Port, key: &Key) -> Option<bool> {
         Some(self.cells.contains(key))

@@ -88,6 +88,10 @@ impl Node for Narrow {
         cell.contents(cell.state.rows.get(&bucket).into_iter().flat_map(Bag::counts).collect())
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.push((self.input, self.locate(key).0));
+    }
+
     fn wants(&self, _: Port, coarse: &Key) -> Option<bool> {
         Some(self.cells.contains(coarse))
     }

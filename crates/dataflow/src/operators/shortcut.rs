@@ -121,6 +121,13 @@ impl Node for Shortcut {
         cell.contents(network.contents(shown, key).delta.rows)
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.push((self.paths.short, key.clone()));
+        if self.cells.get(key).expect("a held key").state == Choice::Full {
+            found.push((self.paths.full, key.clone()));
+        }
+    }
+
     fn wants(&self, port: Port, key: &Key) -> Option<bool> {
         Some(self.cells.get(key).is_some_and(|cell| port < 2 || cell.state == Choice::Full))
     }

@@ -7,7 +7,7 @@ use weir_types::{Key, Row};
 use crate::cell::Cell;
 use crate::delta::Update;
 use crate::map::{Bag, Weigh};
-use crate::network::{Inbox, Network, Node, Port};
+use crate::network::{Inbox, Network, Node, NodeId, Port};
 
 #[derive(Default)]
 pub(super) struct Source {
@@ -35,6 +35,8 @@ impl Node for Source {
     fn contents(&self, _: &Key, _: &Network) -> Update {
         self.cell.contents(self.cell.state.counts().collect())
     }
+
+    fn consulted(&self, _: &Key, _: &mut Vec<(NodeId, Key)>) {}
 
     fn wants(&self, _: Port, _: &Key) -> Option<bool> {
         Some(true)

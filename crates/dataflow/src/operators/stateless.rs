@@ -87,6 +87,10 @@ impl Node for Stateless {
         self.gather(|input| network.contents(input, key))
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.extend(self.inputs.iter().map(|&input| (input, key.clone())));
+    }
+
     fn wants(&self, _: Port, _: &Key) -> Option<bool> {
         None
     }

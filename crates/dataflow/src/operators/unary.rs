@@ -63,6 +63,10 @@ impl<F: Fold> Node for Unary<F> {
         cell.contents(self.fold.result(&cell.state).rows)
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.push((self.input, key.clone()));
+    }
+
     fn wants(&self, _: Port, key: &Key) -> Option<bool> {
         Some(self.cells.contains(key))
     }

@@ -132,6 +132,10 @@ impl Node for Window {
         cell.contents(out.rows)
     }
 
+    fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.push((self.input, key.clone()));
+    }
+
     fn wants(&self, _: Port, key: &Key) -> Option<bool> {
         Some(self.cells.contains(key))
     }

@@ -1,8 +1,8 @@
 //! The graph as a cache: what it shares, and what it evicts.
 
-use weir_dataflow::Graph;
+use weir_dataflow::{Graph, OutputId};
 
-use crate::site::{BY_AUTHOR, STORY_VOTES, Site, key};
+use crate::site::{BY_AUTHOR, STORY_VOTES, Site, WITH_KARMA, key};
 
 #[test]
 fn a_graph_can_move_between_threads() {
@@ -82,4 +82,53 @@ fn keys_that_were_hot_give_way_to_those_that_are() {
         }
         assert!(hot.clone().all(|author| site.is_complete(view, &[author])), "{hot:?}");
     }
+}
+
+/// A site at which story 1, by user 7, is frozen in `view`.
+fn frozen(query: &str) -> (Site, OutputId) {
+    let mut site = Site::new();
+    let view = site.view("id", query);
+    site.put("users", [[7, 100]]);
+    site.put("stories", [[1, 7, 0]]);
+    site.read(view, &[1]);
+    site.graph.evict_to(site.graph.stats().bytes - 1);
+    assert_eq!(site.graph.stats().frozen_keys, 1);
+    (site, view)
+}
+
+#[test]
+fn a_frozen_key_outlasts_every_change_but_one_to_what_it_consulted() {
+    let (mut site, view) = frozen(WITH_KARMA);
+    site.put("users", [[8, 0]]);
+    site.put("stories", [[2, 7, 0]]);
+    // The view does not read a story's score.
+    site.put("stories", [[1, 7, 5]]);
+    assert_eq!(site.hit(view, &[1]), [[1, 100]]);
+
+    site.put("users", [[7, 101]]);
+    assert!(!site.is_complete(view, &[1]));
+    assert_eq!(site.read(view, &[1]), [[1, 101]]);
+}
+
+#[test]
+fn a_key_that_was_changed_while_frozen_comes_back_live_and_stays_so_through_a_scan() {
+    let (mut site, view) = frozen(STORY_VOTES);
+    site.put("votes", [[5, 1]]);
+    site.read(view, &[1]);
+    for story in 2..5000 {
+        site.read(view, &[story]);
+        site.graph.evict_to(usize::MAX);
+    }
+    assert!(site.graph.stats().frozen_keys > 0);
+    site.put("votes", [[6, 1]]);
+    assert_eq!(site.hit(view, &[1]), [[1, 7, 2]]);
+}
+
+#[test]
+fn a_frozen_key_that_is_read_a_lot_comes_back_to_life_without_a_miss() {
+    let (mut site, view) = frozen(STORY_VOTES);
+    assert!((0..1000).all(|_| site.graph.read(view, &key(&[1])).is_some()));
+    site.serve();
+    site.put("votes", [[5, 1]]);
+    assert_eq!(site.hit(view, &[1]), [[1, 7, 1]]);
 }

@@ -3,7 +3,7 @@
 
 use std::time::Instant;
 
-use weir_dataflow::OutputId;
+use weir_dataflow::{OutputId, Stats};
 use weir_plan::Target;
 use weir_types::{Change, PackedRow, Position};
 
@@ -14,6 +14,9 @@ const VIEWS: [(&str, &str, &str); 3] = [
     ("row", "id", "SELECT * FROM stories"),
     ("row with count", "id", STORY_VOTES),
 ];
+
+/// What a typical allocator adds to each block.
+const OVERHEAD: i64 = 16;
 
 /// Fills keys from a made-up store in which every story exists and has one vote.
 fn fill(site: &mut Site, view: OutputId, keys: i64) {
@@ -32,16 +35,15 @@ fn fill(site: &mut Site, view: OutputId, keys: i64) {
         }
         assert_eq!(site.graph.take_completed().len(), 1);
         site.graph.unpin(view, &key(&[id]));
+        site.graph.evict_to(usize::MAX);
     }
 }
 
 #[test]
 fn the_bytes_reported_are_close_to_the_bytes_allocated_and_are_given_back() {
-    // What a typical allocator adds to each block.
-    const OVERHEAD: i64 = 16;
     for (name, key, query) in VIEWS {
         // Hash tables are nearly full at the first size, and have just doubled at the second.
-        for keys in [7000, 7500] {
+        for keys in [3500, 3750] {
             let mut site = Site::new();
             let view = site.view(key, query);
             let filled = allocation_counter::measure(|| fill(&mut site, view, keys));
@@ -61,7 +63,31 @@ fn the_bytes_reported_are_close_to_the_bytes_allocated_and_are_given_back() {
 }
 
 #[test]
-fn a_hit_allocates_nothing() {
+fn a_held_key_of_a_count_takes_at_most_150_bytes_and_frozen_keys_are_weighed_fairly() {
+    const KEYS: i64 = 100_000;
+    for (name, key, query) in VIEWS {
+        let mut site = Site::new();
+        let view = site.view(key, query);
+        let filled = allocation_counter::measure(|| fill(&mut site, view, KEYS));
+        let allocated = filled.bytes_current + OVERHEAD * filled.count_current;
+        let Stats { bytes, held_keys, .. } = site.graph.stats();
+        let reported = bytes as i64;
+        println!(
+            "{name}: {} bytes a key allocated, {} reported",
+            allocated / KEYS,
+            reported / KEYS
+        );
+        assert_eq!(held_keys, KEYS as usize);
+        assert!(allocated < reported * 23 / 20 && reported < allocated * 23 / 20);
+        assert!(name != "count" || allocated <= 150 * KEYS);
+
+        let evicted = allocation_counter::measure(|| site.graph.evict_to(0));
+        assert!(filled.bytes_current + evicted.bytes_current < 4096);
+    }
+}
+
+#[test]
+fn a_hit_on_a_live_key_allocates_nothing() {
     let mut site = Site::new();
     let view = site.view("id", STORY_VOTES);
     fill(&mut site, view, 10);
@@ -88,7 +114,7 @@ fn times() {
     let keys: Vec<_> = (0..KEYS).map(|n| key(&[scattered(n)])).collect();
     timed("a hit", &mut || assert!(keys.iter().all(|key| site.graph.read(view, key).is_some())));
     let table = site.store.catalog.table_named("votes").unwrap().id;
-    for (what, first) in [("a vote on a held story", 0), ("a vote on a hole", KEYS)] {
+    for (what, first) in [("a vote on a frozen story", 0), ("a vote on a hole", KEYS)] {
         let vote = |n| Some(PackedRow::pack(&row(&[1, first + scattered(n)])));
         let votes: Vec<_> =
             (0..KEYS).map(|n| Change { table, before: None, after: vote(n) }).collect();

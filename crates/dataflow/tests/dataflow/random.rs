@@ -136,6 +136,7 @@ struct Coverage {
     keyed_answers: usize,
     whole_answers: usize,
     failed_answers: usize,
+    frozen_keys: usize,
 }
 
 struct Run<'a> {
@@ -156,10 +157,7 @@ impl Run<'_> {
             70..88 => self.reply(),
             88..92 => self.wake(),
             92..95 => self.catch_up(),
-            95..98 => {
-                let budget = self.generator.below(self.graph.stats().bytes + 1);
-                self.graph.evict_to(budget);
-            }
+            95..98 => self.evict(0),
             98 => self.add_view(),
             _ => {
                 self.add_view();
@@ -167,6 +165,13 @@ impl Run<'_> {
                 self.views.remove(index).running.stop(&mut self.graph);
             }
         }
+    }
+
+    /// Squeezes the graph into a random size, of at least `quarters` of its own.
+    fn evict(&mut self, quarters: usize) {
+        let bytes = self.graph.stats().bytes;
+        self.graph.evict_to(bytes - self.generator.below(bytes * (4 - quarters) / 4 + 1));
+        self.coverage.frozen_keys += self.graph.stats().frozen_keys;
     }
 
     fn add_view(&mut self) {
@@ -277,6 +282,10 @@ impl Run<'_> {
         for view in &self.views {
             assert!(!matches!(&view.running, Running::Keyed { pins, .. } if !pins.is_empty()));
         }
+        // Mild pressure freezes keys without evicting them.
+        if self.generator.one_in(2) {
+            self.evict(3);
+        }
         (0..4).for_each(|_| self.read());
     }
 
@@ -321,6 +330,7 @@ fn random_views_agree_with_recomputation() {
     }
     println!("{coverage:?}");
     let runs = seeds.count();
-    let Coverage { keyed_answers, whole_answers, failed_answers } = coverage;
+    let Coverage { keyed_answers, whole_answers, failed_answers, frozen_keys } = coverage;
+    assert!(runs < 100 || frozen_keys > 5 * runs);
     assert!(runs < 100 || keyed_answers.min(whole_answers) > 5 * runs && failed_answers > runs / 5);
 }

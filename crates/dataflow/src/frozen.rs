@@ -1,0 +1,251 @@
+//! Frozen keys: answers that are held without the cells that they were computed from.
+//!
+//! Most held keys are never changed while they are held, and their cells weigh many times what their
+//! answers do. A frozen key keeps its rows, packed, and a *tripwire* on each leaf key that it
+//! consulted. While no change crosses one, the answer is exact. The first that does makes it a hole,
+//! and leaves a stub to say that this key had better keep its cells next time.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+use weir_types::{FixedState, Key, PackedRow, Position, Row};
+
+use crate::eviction::{Clock, Ghosts, Plea, Standing};
+use crate::map::{Weigh, block_size};
+use crate::network::NodeId;
+use crate::output::OutputId;
+use crate::routes::Tripwire;
+
+/// An index into the entries.
+type Place = u32;
+
+#[derive(Default)]
+pub(crate) struct Frozen {
+    entries: Vec<Entry>,
+    vacancies: Vec<Place>,
+    places: HashTable<Place>,
+    tripwires: BTreeSet<(Tripwire, Place)>,
+    clock: Clock<Place>,
+    stubs: usize,
+    records_weight: usize,
+}
+
+#[derive(Default)]
+struct Entry {
+    output: OutputId,
+    credit: u8,
+    /// How often it was read since it was frozen, modulo 256.
+    reads: u8,
+    is_stub: bool,
+    /// A [`Record`], and then the packed rows.
+    bytes: Box<[u8]>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    key: &'a [u8],
+    since: Position,
+    tripwires: &'a [u8],
+}
+
+/// What reading a frozen key gives.
+pub(crate) struct Unpacked {
+    pub rows: Arc<[Row]>,
+    pub since: Position,
+    /// Whether unpacking it again and again has by now cost more than a fill would.
+    pub is_hot: bool,
+}
+
+impl Entry {
+    fn record(&self) -> (Record<'_>, &[u8]) {
+        postcard::take_from_bytes(&self.bytes).expect("an entry starts with a record")
+    }
+
+    fn key(&self) -> &[u8] {
+        postcard::from_bytes(&self.bytes).expect("a record starts with a key")
+    }
+
+    fn hash(&self) -> u64 {
+        hash(self.output, self.key())
+    }
+}
+
+/// Identifies a key among those of all outputs.
+pub(crate) fn hash(output: OutputId, key: &[u8]) -> u64 {
+    FixedState::default().hash_one((output, key))
+}
+
+fn encode(key: &[u8], since: Position, tripwires: &[Tripwire], rows: &[Row]) -> Box<[u8]> {
+    let tripwires = &postcard::to_stdvec(tripwires).expect("tripwires serialize");
+    let mut bytes =
+        postcard::to_stdvec(&Record { key, since, tripwires }).expect("a record serializes");
+    rows.iter().for_each(|row| PackedRow::append(row, &mut bytes));
+    // An allocator may shrink a block without moving it, and so without freeing any of it.
+    bytes.as_slice().into()
+}
+
+impl Frozen {
+    /// How many keys have answers.
+    pub fn len(&self) -> usize {
+        self.places.len() - self.stubs
+    }
+
+    fn find(&self, output: OutputId, key: &Key) -> Option<Place> {
+        let is_it = |&place: &Place| {
+            let entry = &self.entries[place as usize];
+            entry.output == output && entry.key() == key.as_bytes()
+        };
+        self.places.find(hash(output, key.as_bytes()), is_it).copied()
+    }
+
+    /// Whether `key` has an answer.
+    pub fn holds(&self, output: OutputId, key: &Key) -> bool {
+        self.find(output, key).is_some_and(|place| !self.entries[place as usize].is_stub)
+    }
+
+    /// Whether `key` has an answer, or lately lost one to a change.
+    pub fn knows(&self, output: OutputId, key: &Key) -> bool {
+        self.find(output, key).is_some()
+    }
+
+    pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Unpacked> {
+        let place = self.find(output, key)?;
+        let entry = Some(&mut self.entries[place as usize]).filter(|entry| !entry.is_stub)?;
+        Plea::earn(&mut entry.credit);
+        entry.reads = entry.reads.wrapping_add(1);
+        let (record, mut rows) = entry.record();
+        let rows = std::iter::from_fn(|| PackedRow::split_off(&mut rows)).collect();
+        Some(Unpacked { rows, since: record.since, is_hot: entry.reads == 0 })
+    }
+
+    /// Holds an answer that is true now, until a change crosses one of `tripwires`.
+    pub fn insert(
+        &mut self,
+        (output, key): (OutputId, &Key),
+        (rows, since): (&[Row], Position),
+        tripwires: &[Tripwire],
+        standing: Standing,
+    ) {
+        let bytes = encode(key.as_bytes(), since, tripwires, rows);
+        let entry = Entry { output, bytes, ..Entry::default() };
+        let place = match self.find(output, key) {
+            Some(place) => {
+                self.replace(place, entry);
+                place
+            }
+            None => self.push(entry, standing),
+        };
+        self.tripwires.extend(tripwires.iter().map(|&tripwire| (tripwire, place)));
+    }
+
+    fn push(&mut self, entry: Entry, standing: Standing) -> Place {
+        let place = self.vacancies.pop().unwrap_or_else(|| {
+            let len = self.entries.len();
+            if len == self.entries.capacity() {
+                self.entries.reserve_exact(len / 8 + 4);
+            }
+            self.entries.push(Entry::default());
+            len.try_into().expect("fewer than 2^32 keys")
+        });
+        self.places.insert_unique(entry.hash(), place, |&at| self.entries[at as usize].hash());
+        self.replace(place, entry);
+        self.clock.admit(place, standing);
+        place
+    }
+
+    /// Gives back the entry that was at `place`, whose tripwires are gone.
+    fn replace(&mut self, place: Place, new: Entry) -> Entry {
+        self.records_weight += block_size(new.bytes.len());
+        self.stubs += usize::from(new.is_stub);
+        let old = std::mem::replace(&mut self.entries[place as usize], new);
+        self.records_weight -= block_size(old.bytes.len());
+        self.stubs -= usize::from(old.is_stub);
+        if !old.bytes.is_empty() {
+            let tripwires: Vec<Tripwire> =
+                postcard::from_bytes(old.record().0.tripwires).expect("a record has tripwires");
+            tripwires
+                .into_iter()
+                .for_each(|tripwire| _ = self.tripwires.remove(&(tripwire, place)));
+        }
+        old
+    }
+
+    /// Makes holes of the keys that have a tripwire on `mark` at a leaf that a change `matters` to.
+    pub fn trip(&mut self, mark: u32, mut matters: impl FnMut(NodeId) -> bool) {
+        let mut from = (Tripwire { mark, leaf: NodeId::default() }, 0);
+        while let Some(&(tripwire, _)) = self.tripwires.range(from..).next()
+            && tripwire.mark == mark
+        {
+            from = (tripwire, Place::MAX);
+            if matters(tripwire.leaf) {
+                while let Some(&(_, place)) = self.tripwires.range((tripwire, 0)..from).next() {
+                    let entry = &self.entries[place as usize];
+                    let bytes = encode(entry.key(), Position(0), &[], &[]);
+                    self.replace(place, Entry { is_stub: true, bytes, ..*entry });
+                }
+            }
+        }
+    }
+
+    /// Drops an entry, if there is any, and says whether it had an answer.
+    pub fn evict(&mut self, ghosts: &mut Ghosts) -> Option<bool> {
+        let plea = |&place: &Place| Plea::spend(&mut self.entries[place as usize].credit);
+        let (place, standing) = self.clock.victim(plea)?;
+        let entry = self.remove(place);
+        if standing == Standing::Probation {
+            ghosts.add(entry.hash());
+        }
+        self.compact();
+        Some(!entry.is_stub)
+    }
+
+    /// Drops every entry of `output`.
+    pub fn forget(&mut self, output: OutputId) {
+        for place in self.clock.extract(|&place| self.entries[place as usize].output == output) {
+            self.remove(place);
+        }
+        self.compact();
+    }
+
+    fn remove(&mut self, place: Place) -> Entry {
+        let entry = self.replace(place, Entry::default());
+        let found = self.places.find_entry(entry.hash(), |&at| at == place);
+        found.expect("an entry has a place").remove();
+        self.vacancies.push(place);
+        entry
+    }
+
+    /// Renumbers the entries, if most places are vacant.
+    fn compact(&mut self) {
+        if self.vacancies.len() * 2 <= self.entries.len() {
+            return;
+        }
+        let mut old = std::mem::replace(&mut self.entries, Vec::with_capacity(self.places.len()));
+        let mut moved_to = vec![0; old.len()];
+        self.places = HashTable::with_capacity(self.places.len());
+        for place in self.clock.iter_mut() {
+            let (entry, new) =
+                (std::mem::take(&mut old[*place as usize]), self.entries.len() as Place);
+            self.places.insert_unique(entry.hash(), new, |_| unreachable!("there is room"));
+            self.entries.push(entry);
+            moved_to[std::mem::replace(place, new) as usize] = new;
+        }
+        let tripwires = std::mem::take(&mut self.tripwires).into_iter();
+        self.tripwires.extend(tripwires.map(|(wire, place)| (wire, moved_to[place as usize])));
+        self.vacancies = Vec::new();
+        self.clock.end_sweep();
+    }
+}
+
+impl Weigh for Frozen {
+    fn weight(&self) -> usize {
+        // A B-tree's nodes are taken to be two thirds full, and a few are inner ones.
+        let tripwires = self.tripwires.len() * size_of::<(Tripwire, Place)>() * 7 / 4;
+        let places = self.places.allocation_size() + self.vacancies.capacity() * size_of::<Place>();
+        let entries = self.entries.capacity() * size_of::<Entry>() + self.records_weight;
+        tripwires + places + entries + self.clock.weight()
+    }
+}
