@@ -3,8 +3,10 @@
 //! A caller opens with [`GREETING`]. After that each side sends frames:
 //!
 //! ```text
-//! length: u32 | crc32 of the rest: u32 | Header | body        (header and body in postcard)
+//! length: u32 | !length: u32 | crc32 of the rest: u32 | Header | body     (the last two in postcard)
 //! ```
+//!
+//! The length is checked by itself, since the wait for a frame that is falsely long might never end.
 
 use std::io;
 
@@ -18,7 +20,7 @@ pub const GREETING: &[u8; 8] = b"weir/001";
 /// No request or reply may be longer than this.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
-const PREFIX_BYTES: usize = 8;
+const PREFIX_BYTES: usize = 12;
 const READ_BYTES: usize = 16 << 10;
 
 /// What a frame is. `call` pairs a reply with its request.
@@ -46,8 +48,9 @@ pub fn encode(header: &Header, body: &impl Serialize) -> Vec<u8> {
     let mut frame =
         postcard::to_extend(&(header, body), frame).expect("every message can be encoded");
     let (prefix, content) = frame.split_at_mut(PREFIX_BYTES);
-    prefix[..4].copy_from_slice(&u32::try_from(content.len()).unwrap_or(u32::MAX).to_le_bytes());
-    prefix[4..].copy_from_slice(&crc32fast::hash(content).to_le_bytes());
+    let length = u32::try_from(content.len()).unwrap_or(u32::MAX);
+    let words = [length, !length, crc32fast::hash(content)];
+    prefix.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
     frame
 }
 
@@ -69,7 +72,11 @@ impl Frames {
     /// The next frame, if all of it has arrived.
     pub fn next(&mut self) -> io::Result<Option<(Header, Bytes)>> {
         let Some(mut prefix) = self.0.get(..PREFIX_BYTES) else { return Ok(None) };
-        let (length, checksum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
+        let [length, inverse, checksum] = std::array::from_fn(|_| prefix.get_u32_le());
+        if length != !inverse {
+            return Err(damaged("a frame's length is damaged"));
+        }
+        let length = length as usize;
         if length > MAX_FRAME_BYTES {
             return Err(damaged("a frame is too long"));
         }
@@ -120,12 +127,12 @@ mod tests {
     }
 
     #[test]
-    fn no_flipped_bit_yields_a_frame() {
+    fn any_flipped_bit_is_noticed_without_more_bytes() {
         let frame = encode(&Header::Reply { call: 7 }, &"answer");
         for bit in 0..frame.len() * 8 {
             let mut frames = Frames(BytesMut::from(&frame[..]));
             frames.0[bit / 8] ^= 1 << (bit % 8);
-            assert!(!matches!(frames.next(), Ok(Some(_))), "bit {bit}");
+            assert!(frames.next().is_err(), "bit {bit}");
         }
     }
 }
