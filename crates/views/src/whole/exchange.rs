@@ -19,6 +19,7 @@ const MAX_INTERVALS: usize = 4096;
 
 pub struct Exchange {
     position: Option<Position>,
+    steady_since: Position,
     shards: Vec<Shard>,
     feeds: BTreeMap<FeedId, Feed>,
 }
@@ -47,7 +48,7 @@ impl Feed {
 impl Exchange {
     pub fn new(shard_count: u16) -> Self {
         let shards = (0..shard_count).map(|_| Shard::default()).collect();
-        Self { position: None, shards, feeds: BTreeMap::new() }
+        Self { position: None, steady_since: Position(0), shards, feeds: BTreeMap::new() }
     }
 
     /// The number of the bulletin that `feed` should send next, if the feed is known.
@@ -81,7 +82,14 @@ impl Exchange {
         for ShardId(shard) in bulletin.retired {
             self.shards[usize::from(shard)].owed.remove(&bulletin.feed);
         }
-        feed.intervals.extend(bulletin.exacts);
+        for exact in bulletin.exacts {
+            match feed.intervals.back_mut() {
+                Some(last) if exact.changes.is_empty() && last.upto.next() == exact.since => {
+                    last.upto = exact.upto
+                }
+                _ => feed.intervals.push_back(exact),
+            }
+        }
         while feed.intervals.len() > MAX_INTERVALS {
             feed.intervals.pop_front();
             owe(&mut self.shards, bulletin.feed, &mut feed.intervals[0]);
@@ -99,10 +107,12 @@ impl Exchange {
             }
         }
         let mut lines = Vec::new();
+        self.steady_since = Position(0);
         for shard in &mut self.shards {
             let is_exact = |id: &FeedId| self.feeds[id].exact_by(position) == Some(position);
             let (&chosen, owed) =
                 shard.owed.iter_mut().find(|(id, _)| is_exact(id)).expect("some feed is exact");
+            self.steady_since = self.steady_since.max(self.feeds[&chosen].intervals[0].since);
             let paid = std::mem::take(owed);
             for (line, diff) in paid.iter() {
                 for (_, owed) in shard.owed.iter_mut().filter(|(id, _)| **id != chosen) {
@@ -113,6 +123,12 @@ impl Exchange {
             }
         }
         Some((position, lines))
+    }
+
+    /// From here up to the last position returned, every shard is known to have stayed the same.
+    /// Before that, the lines say nothing of the positions that were passed over.
+    pub fn steady_since(&self) -> Position {
+        self.steady_since
     }
 
     fn newest_common_position(&self) -> Option<Position> {

@@ -57,6 +57,10 @@ struct Merged {
     output: OutputId,
     /// What reads have added to the graph since it was last trimmed.
     cached_bytes: usize,
+    /// Just before here the graph passed over positions. A row may have changed there and changed
+    /// back, so no answer is known to be true any earlier.
+    unbroken_since: Position,
+    reads_clock: bool,
 }
 
 impl Merged {
@@ -66,7 +70,7 @@ impl Merged {
             self.graph.pin(self.output, key);
             let answer = self.graph.read(self.output, key).expect("a merge has no holes");
             self.graph.unpin(self.output, key);
-            answer
+            Answer { since: answer.since.max(self.unbroken_since), ..answer }
         };
         let answer = combine(keys.iter().map(read).collect()).expect("a graph has one position");
         self.graph.take_completed();
@@ -78,7 +82,11 @@ impl Merged {
         answer
     }
 
-    fn advance(&mut self, step: &Step, lines: Vec<(Line, i64)>) {
+    fn advance(&mut self, step: &Step, lines: Vec<(Line, i64)>, steady_since: Position) {
+        let steady_since = if self.reads_clock { step.position } else { steady_since };
+        if steady_since > self.graph.position().next() {
+            self.unbroken_since = steady_since;
+        }
         let mut deltas = BTreeMap::<usize, Delta>::new();
         for ((partition, outcome), diff) in lines {
             let delta = deltas.entry(partition).or_default();
@@ -96,10 +104,13 @@ impl Merger {
     pub fn new(reader: &Reader, merge: &Arc<Operator>, shard_count: u16) -> Arc<Self> {
         let mut graph = Graph::new(Position(0), 0, shard_count);
         let output = graph.add(merge, &reader.order);
+        let reads_clock = merge.operators().any(|operator| matches!(operator, Operator::Window(_)));
+        let merged =
+            Merged { graph, output, cached_bytes: 0, unbroken_since: Position(0), reads_clock };
         Arc::new(Self {
             reader: reader.id,
             is_keyed: !reader.key.is_empty(),
-            merged: Mutex::new(Merged { graph, output, cached_bytes: 0 }),
+            merged: Mutex::new(merged),
             position: watch::Sender::new(None),
         })
     }
@@ -134,9 +145,10 @@ impl Merger {
             // The entry gives the time. If it has left the window, a later one will do.
             let Some(step) = step_at(&context, position).await else { continue };
             let (merger, lines) = (self.clone(), std::mem::take(&mut lines));
+            let steady_since = inlets.exchange.steady_since();
             context
                 .compute(lines.len() > HEAVY_ROWS, move || {
-                    merger.merged.lock().advance(&step, lines)
+                    merger.merged.lock().advance(&step, lines, steady_since)
                 })
                 .await;
             self.position.send_replace(Some(position));

@@ -109,3 +109,26 @@ fn a_stalled_copy_holds_nothing_back() {
     assert_eq!(exchange.advance().unwrap().0, Position(2));
     assert!(exchange.advance().is_none());
 }
+
+#[test]
+fn a_row_that_changed_and_changed_back_was_not_steady() {
+    let source = Source { id: FeedId(0), shard: ShardId(0), position: Position(1), number: 0 };
+    let mut exchange = Exchange::new(1);
+    exchange.adopt(source.id, source.snapshot());
+    let mut advance = |number, diffs: &[(u64, i64)]| {
+        let exact = |&(at, diff)| Exact {
+            since: Position(at),
+            upto: Position(at),
+            changes: Vec::from_iter((diff != 0).then(|| (source.shard, source.line(), diff))),
+        };
+        let (reader, feed, from) = (ReaderId(1), source.id, "a:1".into());
+        let exacts = diffs.iter().map(exact).collect();
+        exchange.receive(Bulletin { reader, feed, from, number, retired: vec![], exacts });
+        let (position, lines) = exchange.advance().unwrap();
+        (exchange.steady_since().0, position.0, lines.len())
+    };
+    assert_eq!(advance(1, &[(2, 0), (3, 0)]), (1, 3, 1));
+    assert_eq!(advance(2, &[(4, -1), (5, 1), (6, 0)]), (5, 6, 0));
+    // Nothing is known of a position at which the feed was not exact.
+    assert_eq!(advance(3, &[(8, 0)]), (8, 8, 0));
+}
