@@ -23,7 +23,11 @@ pub struct MemorySnapshot {
     catalog: Arc<Catalog>,
     rows: Arc<BTreeMap<(TableId, Key), Row>>,
     shared: Arc<Counters>,
+    /// Makes the rows of system tables, which are otherwise empty.
+    pub system_rows: Option<SystemRows>,
 }
+
+type SystemRows = fn(TableId, &Catalog) -> Vec<Row>;
 
 #[derive(Default)]
 struct Counters {
@@ -115,6 +119,10 @@ impl Snapshot for MemorySnapshot {
             self.answer(&lookup, resume.as_ref().map_or(&[], Bytes::as_ref), PAGE_ROWS)
         };
         Ok(lookups.into_iter().map(page).collect())
+    }
+
+    async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+        Ok(self.system_rows.map_or_else(Vec::new, |rows| rows(table, catalog)))
     }
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {

@@ -2,8 +2,8 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_plan::{Found, Lookup};
-use weir_types::{Result, SequenceId};
+use weir_plan::{Catalog, Found, Lookup};
+use weir_types::{Error, Result, Row, SequenceId, TableId};
 
 /// The database at one position, and the two sources of values that belong to no position.
 #[async_trait]
@@ -17,6 +17,11 @@ pub trait Snapshot: Send + Sync {
     /// For each lookup, the answer for one bounded stretch of its rows in the index's order: the
     /// first, or the one that begins where an earlier page said.
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>>;
+
+    /// The rows of a system table, for a statement that sees `catalog`. Only a worker has any.
+    async fn system_rows(&self, _table: TableId, _catalog: &Catalog) -> Result<Vec<Row>> {
+        Err(Error::unsupported("a system table in this place"))
+    }
 
     /// `count` draws of a sequence, numbered from zero, that nobody else ever gets.
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>>;

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use tokio::sync::OnceCell;
 use weir_expr::{Aggregate, Expr};
 use weir_plan::{Cut, Index, JoinKind, Selection, Table, TableFunction};
-use weir_types::{Row, Value};
+use weir_types::{Row, TableId, Value};
 
 use crate::run::Partners;
 
 pub(crate) enum Step {
     Scan(Scan),
+    /// The rows of a system table.
+    System(TableId),
     /// Rows that the caller supplied.
     Given(Arc<[Row]>),
     /// Rows written out, one after another.

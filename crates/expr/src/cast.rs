@@ -24,6 +24,7 @@ impl CastContext {
         Some(match (from, to) {
             (Unknown, _) => Self::Implicit,
             (Array(from), Array(to)) => Self::required(from, to)?,
+            (Int2Vector, Array(to)) => Self::required(&Int2, to)?,
             _ if from.oid() == to.oid() => Self::Implicit,
             _ if let (Some(from), Some(to)) = (number_rank(from), number_rank(to)) => {
                 if from < to {
@@ -34,11 +35,11 @@ impl CastContext {
             }
             (Text | Varchar(_) | Bpchar(_), Text | Varchar(_) | Bpchar(_) | Name)
             | (Name | Char, Text)
-            | (Int2 | Int4 | Int8 | Oid | RegClass | RegType, Oid)
-            | (Int2 | Int4 | Int8 | Oid, RegClass | RegType)
+            | (Int2 | Int4 | Int8 | Oid | RegClass | RegNamespace | RegType, Oid)
+            | (Int2 | Int4 | Int8 | Oid, RegClass | RegNamespace | RegType)
             | (Date | Timestamp, Timestamp | TimestampTz)
             | (Time, Interval) => Self::Implicit,
-            (Oid | RegClass | RegType, Int4 | Int8)
+            (Oid | RegClass | RegNamespace | RegType, Int4 | Int8)
             | (Timestamp | TimestampTz, Date | Time | Timestamp)
             | (Interval, Time)
             | (Json | Jsonb, Json | Jsonb)
@@ -93,10 +94,11 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
     use Type::*;
     match (from, to) {
         (Array(from), Array(to)) => is_identity(from, to),
+        (Int2Vector, Array(to)) => is_identity(&Int2, to),
         (Varchar(Some(from)), Varchar(Some(to))) => from <= to,
         (Int2, Int4 | Int8)
-        | (Int4 | Oid | RegClass | RegType, Int8)
-        | (Oid | RegClass | RegType, Oid | RegClass | RegType)
+        | (Int4 | Oid | RegClass | RegNamespace | RegType, Int8)
+        | (Oid | RegClass | RegNamespace | RegType, Oid | RegClass | RegNamespace | RegType)
         | (Float4, Float8)
         | (Numeric(_), Numeric(None))
         | (Bpchar(_), Bpchar(None))
@@ -117,6 +119,7 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
     let converted = match (&value, from, to) {
         (Value::Null, ..) => return Ok(value),
         _ if method == Method::Document => return weir_types::Json::of(&value, from)?.into_value(),
+        (_, Int2Vector, Array(_)) => return convert(value, &Type::array(Int2), to, method),
         (Value::Array(elements), Array(from), Array(to)) => {
             let mut size = 0;
             let elements = elements.iter().map(|element| {

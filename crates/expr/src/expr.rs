@@ -209,6 +209,15 @@ impl Expr {
         Self::Call(Function::known("+(int8, int8)"), vec![self, other])
     }
 
+    /// A time or a timestamp, rounded to this many digits after the point.
+    #[must_use]
+    pub fn rounded_time(self, digits: u8) -> Self {
+        let digits = Self::literal(i32::from(digits));
+        let mut call = Self::Call(Function::known("time rounded(T, int4)"), vec![self, digits]);
+        call.fold_node();
+        call
+    }
+
     /// `self - other`, for integers, as a `bigint`.
     #[must_use]
     pub fn minus(self, other: Self) -> Self {

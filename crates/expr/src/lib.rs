@@ -22,6 +22,7 @@ mod sum;
 
 pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, AggregateFunction, Split};
+pub use builtins::quote_ident;
 pub use cast::{Cast, CastContext};
 pub use eval::{Context, Effects};
 pub use expr::{Comparison, Expr};

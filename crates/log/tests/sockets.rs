@@ -54,6 +54,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         primary: PRIMARY,
         checks: vec![],
         foreign_keys: vec![],
+        comment: None,
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {
@@ -64,6 +65,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         unique: true,
         ready: true,
         implicit: false,
+        constraint: false,
     };
     let commands = vec![Command::Declare {
         base: 0,

@@ -13,6 +13,12 @@ use crate::{ForeignKey, Index, Reader, Sequence, Table, View};
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
 const FIRST_ID: u32 = 16384;
+const SYSTEM_IDS: std::ops::Range<u32> = 1200..FIRST_ID;
+
+/// Whether `table` is a system table: one that no catalog holds, and whose rows are not stored.
+pub fn is_system_table(table: TableId) -> bool {
+    SYSTEM_IDS.contains(&table.0)
+}
 
 /// Anything with a name. All kinds share one namespace, as in PostgreSQL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ mod plan;
 mod table_function;
 mod write;
 
-pub use catalog::{Catalog, Edit, Ids, Object, ObjectId};
+pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Shortcut, Window};
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,

@@ -21,6 +21,8 @@ pub struct Table {
     pub checks: Vec<Check>,
     /// Its references to other tables.
     pub foreign_keys: Vec<ForeignKey>,
+    /// What `COMMENT ON` said of it.
+    pub comment: Option<String>,
 }
 
 impl Table {
@@ -42,6 +44,8 @@ pub struct Column {
     pub name: String,
     /// Its type.
     pub ty: Type,
+    /// For `timestamp(p)` and its kin, the digits after the point that a value is rounded to.
+    pub precision: Option<u8>,
     /// Whether NULL is refused.
     pub not_null: bool,
     /// What an `INSERT` that omits it writes, already of type `ty`. None means NULL.
@@ -52,6 +56,8 @@ pub struct Column {
     pub missing: Value,
     /// Whether it has been dropped, and only holds its place.
     pub dropped: bool,
+    /// What `COMMENT ON` said of it.
+    pub comment: Option<String>,
 }
 
 impl Column {
@@ -65,7 +71,26 @@ impl Column {
             identity: None,
             missing: Value::Null,
             dropped: false,
+            precision: None,
+            comment: None,
         }
+    }
+
+    /// `value`, which is of its type, as it is to be stored.
+    pub fn rounded(&self, value: Expr) -> Expr {
+        match self.precision {
+            Some(digits) => value.rounded_time(digits),
+            None => value,
+        }
+    }
+
+    /// What was given to [`Column::rounded`].
+    pub fn unrounded<'a>(&self, value: &'a Expr) -> &'a Expr {
+        value
+            .children()
+            .next()
+            .filter(|&given| self.rounded(given.clone()) == *value)
+            .unwrap_or(value)
     }
 
     /// What holds its place once it is dropped. Old rows still read the same.
@@ -135,6 +160,8 @@ pub struct Index {
     pub columns: Vec<usize>,
     /// Whether two rows may not share a key without NULLs.
     pub unique: bool,
+    /// Whether it was declared as a constraint rather than as an index.
+    pub constraint: bool,
     /// Whether its backfill is done. Until then it is maintained, but must not be read.
     pub ready: bool,
     /// Whether Weir made it, for a view, rather than a user.
@@ -166,6 +193,8 @@ pub struct View {
     pub materialized: bool,
     /// The ways to read it.
     pub readers: Vec<Reader>,
+    /// What `COMMENT ON` said of it.
+    pub comment: Option<String>,
     /// Whether it has been published. Until then SQL cannot see it.
     pub ready: bool,
 }
@@ -192,6 +221,8 @@ pub struct Sequence {
     pub id: SequenceId,
     /// Its name.
     pub name: String,
+    /// The integer type that it was declared with.
+    pub ty: Type,
     /// Its first value.
     pub start: i64,
     /// The step between values, never zero.

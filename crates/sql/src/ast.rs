@@ -37,7 +37,9 @@ pub(crate) fn names(nodes: &[Node]) -> Result<Vec<&str>> {
 /// The name of a built-in function, operator or type, without its schema.
 pub(crate) fn builtin_name(nodes: &[Node]) -> Result<&str> {
     match names(nodes)?[..] {
-        [name] | ["pg_catalog", name] => Ok(name),
+        [name] | ["pg_catalog", name] | ["information_schema", name @ "_pg_expandarray"] => {
+            Ok(name)
+        }
         ref parts => Err(Error::unsupported(format!("the name {}", parts.join(".")))),
     }
 }

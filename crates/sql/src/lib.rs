@@ -21,3 +21,4 @@ pub use bind::{Arguments, Environment, bind};
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
 pub use statement::{Bound, Isolation, Statement, TransactionModes};
+pub use system::SystemTable;

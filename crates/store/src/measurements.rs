@@ -54,11 +54,21 @@ impl Bench {
             primary: BY_ID,
             checks: vec![],
             foreign_keys: vec![],
+            comment: None,
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);
-            Index { id, name, table: VOTES, columns, unique: false, ready: true, implicit: false }
-                .into()
+            Index {
+                id,
+                name,
+                table: VOTES,
+                columns,
+                unique: false,
+                ready: true,
+                implicit: false,
+                constraint: false,
+            }
+            .into()
         };
         let edits = vec![table.into(), index(BY_ID, 0), index(BY_STORY, 1)];
         for command in [

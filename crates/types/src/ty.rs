@@ -54,8 +54,14 @@ pub enum Type {
     Name,
     /// `"char"`, the one-byte type of the system catalogs, held as text.
     Char,
-    /// `regclass`, held and shown as an oid.
+    /// `regclass`, held as an oid.
     RegClass,
+    /// `regnamespace`, held as an oid.
+    RegNamespace,
+    /// `int2vector`, an array of the system catalogs that is indexed from zero.
+    Int2Vector,
+    /// An array's element and its place, held as an array of the two. It is the only `record`.
+    Numbered(Box<Type>),
     /// `regtype`, held as an oid.
     RegType,
     /// The result of a function that returns nothing, held as empty text.
@@ -77,7 +83,7 @@ pub struct Precision {
 struct Entry(Type, u32, u32, i16, &'static str, &'static str);
 
 #[rustfmt::skip]
-static SCALARS: [Entry; 26] = [
+static SCALARS: [Entry; 28] = [
     Entry(Type::Unknown, 705, 0, -2, "unknown", "unknown"),
     Entry(Type::Bool, 16, 1000, 1, "bool", "boolean"),
     Entry(Type::Int2, 21, 1005, 2, "int2", "smallint"),
@@ -103,8 +109,12 @@ static SCALARS: [Entry; 26] = [
     Entry(Type::Char, 18, 1002, 1, "char", "\"char\""),
     Entry(Type::RegClass, 2205, 2210, 4, "regclass", "regclass"),
     Entry(Type::RegType, 2206, 2211, 4, "regtype", "regtype"),
+    Entry(Type::RegNamespace, 4089, 4090, 4, "regnamespace", "regnamespace"),
+    Entry(Type::Int2Vector, 22, 1006, -1, "int2vector", "int2vector"),
     Entry(Type::Void, 2278, 0, 4, "void", "void"),
 ];
+
+static RECORD: Entry = Entry(Type::Unknown, 2249, 2287, -1, "record", "record");
 
 /// PostgreSQL counts the header of a variable-length value into most modifiers.
 const HEADER: i32 = 4;
@@ -113,6 +123,16 @@ impl Type {
     /// An array of `element`.
     pub fn array(element: Type) -> Self {
         Self::Array(Box::new(element))
+    }
+
+    /// Every type that has a name and is not an array.
+    pub fn scalars() -> impl Iterator<Item = Self> {
+        SCALARS.iter().map(|entry| entry.0.clone())
+    }
+
+    /// Whether its values are oids that only a catalog can put names to.
+    pub fn names_object(&self) -> bool {
+        matches!(self, Self::RegClass | Self::RegNamespace)
     }
 
     /// The element type, if this is an array.
@@ -175,6 +195,7 @@ impl Type {
     pub fn base(&self) -> Self {
         match self {
             Self::Array(element) => Self::array(element.base()),
+            Self::Numbered(_) => self.clone(),
             _ => self.entry().0.clone(),
         }
     }
@@ -192,6 +213,7 @@ impl Type {
     fn entry(&self) -> &'static Entry {
         match self {
             Self::Array(element) => element.entry(),
+            Self::Numbered(_) => &RECORD,
             _ => SCALARS
                 .iter()
                 .find(|e| discriminant(&e.0) == discriminant(self))

@@ -231,6 +231,7 @@ macro_rules! conversions {
 conversions! {
     bool => Bool,
     i32 => Int,
+    u32 => Int,
     i64 => Int,
     f64 => Float,
     Numeric => Numeric,

@@ -19,6 +19,7 @@ mod sequences;
 mod session;
 mod settings;
 mod statement;
+mod system;
 mod worker;
 mod workspace;
 mod writes;

@@ -91,6 +91,7 @@ static DEFINITIONS: &[Definition] = &[
     // No statement waits for a lock, so any limit is met.
     quiet("lock_timeout", "0", Domain::Duration),
     quiet("max_identifier_length", "63", Domain::Fixed),
+    quiet("max_index_keys", "32", Domain::Fixed),
     quiet("search_path", "\"$user\", public", Domain::SearchPath),
     reported("server_encoding", "UTF8", Domain::Fixed),
     reported("server_version", concat!("18.0 (Weir ", env!("CARGO_PKG_VERSION"), ")"), Domain::Fixed),

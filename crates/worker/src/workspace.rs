@@ -8,10 +8,10 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Found, Lookup, Target};
+use weir_plan::{Catalog, Found, Lookup, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
-use weir_types::{Result, SequenceId};
+use weir_types::{Result, Row, SequenceId, TableId};
 
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
@@ -130,6 +130,10 @@ impl Snapshot for StoreAt {
         let priority = self.priority(lookups.first().map(|(lookup, _)| lookup));
         let pages = self.worker.shards().pages(self.step.position, lookups, priority).await?;
         Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+    }
+
+    async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
+        Ok(crate::system::rows(table, &self.step, catalog))
     }
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {

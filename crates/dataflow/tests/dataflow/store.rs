@@ -50,6 +50,7 @@ impl Store {
             primary: IndexId(id.0 + 1),
             checks: Vec::new(),
             foreign_keys: Vec::new(),
+            comment: None,
         };
         self.catalog.apply(&[table.into()]);
         self.create_index(id, primary, "pkey");
@@ -166,6 +167,15 @@ fn new_index(
 ) -> Edit {
     let name = format!("{}_{suffix}", catalog.table(table).unwrap().name);
     let unique = suffix == "pkey";
-    Index { id, name, table, columns: columns.to_vec(), unique, ready: true, implicit: !unique }
-        .into()
+    Index {
+        id,
+        name,
+        table,
+        columns: columns.to_vec(),
+        unique,
+        ready: true,
+        implicit: !unique,
+        constraint: false,
+    }
+    .into()
 }

@@ -10,7 +10,7 @@ mod join;
 use std::sync::Arc;
 
 use weir_expr::{Aggregate, Context, Expr};
-use weir_plan::{Cut, Plan, Reduce, Top};
+use weir_plan::{Cut, Plan, Reduce, Top, is_system_table};
 use weir_types::{Error, Result, Row, SqlState};
 
 use self::access::{pins, pushable};
@@ -63,6 +63,9 @@ impl<'a> Planner<'a> {
     fn plan(&mut self, plan: &Plan, wanted: &[Binding], outermost: bool) -> Result<Planned> {
         self.fuel = self.fuel.saturating_sub(1);
         match plan {
+            Plan::Table { id, .. } if is_system_table(*id) => {
+                Ok(Planned::leaf(Step::System(*id), 100))
+            }
             Plan::Table { id, width } => access::scan(self.scope, *id, *width, wanted),
             Plan::View { .. } => {
                 let rows = self.view.clone().expect("views are inlined, or their rows given");

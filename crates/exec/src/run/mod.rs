@@ -36,6 +36,10 @@ pub(crate) type Probe = Option<Arc<[Row]>>;
 pub(crate) fn run<'a>(step: &'a Step, scope: &'a Scope, probe: Probe) -> Batches<'a> {
     match step {
         Step::Scan(scan) => scan::found(scan, scope, &probe).map_ok(|found| found.rows).boxed(),
+        Step::System(table) => deferred(async move {
+            let rows = scope.shared.snapshot.system_rows(*table, &scope.catalog).await?;
+            Ok(batches(rows.into_iter().map(Ok)))
+        }),
         Step::Given(rows) => batches(rows.iter().cloned().map(Ok)),
         Step::Values { exprs, rows } => deferred(async move {
             scope.stock(exprs, 1).await?;

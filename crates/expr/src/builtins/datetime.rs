@@ -59,6 +59,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("age(timestamptz, timestamptz) -> interval", |a| ok(age(a.timestamp(0), a.timestamp(1))?)),
     strict("timezone(text, timestamptz) -> timestamp", |a| moment(Zone::named(a.text(0))?.to_local(a.timestamp(1)))),
     strict("timezone(text, timestamp) -> timestamptz", |a| moment(Zone::named(a.text(0))?.to_utc(a.timestamp(1)))),
+    strict("time rounded(T, int4) -> T", round_time),
     strict("isfinite(date) -> bool", |a| ok(is_finite_date(a.date(0)))),
     strict("isfinite(timestamp) -> bool", |a| ok(is_finite(a.timestamp(0)))),
     strict("isfinite(timestamptz) -> bool", |a| ok(is_finite(a.timestamp(0)))),
@@ -79,6 +80,20 @@ pub(super) static TABLE: &[Builtin] = &[
 
 fn moment(micros: Result<i64>) -> Result<Value> {
     micros.map(Value::Timestamp)
+}
+
+/// A time or a timestamp, to some digits after the point. Halves go away from the year 2000.
+fn round_time(a: Args) -> Result<Value> {
+    let unit = 10_i128.pow(6 - a.int(1).clamp(0, 6) as u32);
+    let round = |micros: i128| (micros + micros.signum() * (unit / 2)) / unit * unit;
+    match a.first() {
+        Value::Timestamp(micros) if is_finite(micros) => {
+            let epoch = Civil { year: 2000, month: 1, day: 1 }.days();
+            moment(datetime::timestamp(epoch, round(i128::from(micros) - i128::from(epoch * DAY))))
+        }
+        Value::Int(micros) => ok(round(micros.into()) as i64),
+        other => Ok(other),
+    }
 }
 
 fn overflow(message: &str) -> Error {

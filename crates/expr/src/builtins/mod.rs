@@ -5,6 +5,7 @@
 
 mod array;
 mod calendar;
+mod catalog;
 mod datetime;
 mod json;
 mod math;
@@ -18,6 +19,7 @@ use weir_types::{Error, Interval, Json, Numeric, Result, SqlState, Value};
 use crate::Context;
 use crate::function::{Builtin, lenient, volatile};
 pub(crate) use math::checked_float;
+pub use string::quote_ident;
 
 #[rustfmt::skip]
 static GENERAL: &[Builtin] = &[
@@ -35,6 +37,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
     let tables = [
         GENERAL,
         array::TABLE,
+        catalog::TABLE,
         datetime::TABLE,
         json::TABLE,
         math::TABLE,

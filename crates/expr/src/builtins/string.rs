@@ -208,7 +208,8 @@ const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both
     references returning select session_user some symmetric table then to trailing true union unique user using \
     variadic when where window with";
 
-fn quote_ident(name: &str) -> String {
+/// An identifier, in quotes if it needs them.
+pub fn quote_ident(name: &str) -> String {
     let plain = name.starts_with(|c: char| !c.is_ascii_digit())
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'));
     if plain && !RESERVED.split(' ').any(|word| word == name) {

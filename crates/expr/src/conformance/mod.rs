@@ -165,7 +165,15 @@ fn operands_for(function: Function, index: usize) -> Vec<Operand> {
 #[test]
 fn functions_give_the_same_values() {
     let mut cases = Cases::default();
-    for function in Function::all().filter(|function| !function.is_volatile()) {
+    // The rest of those that SQL cannot name are checked through the statements that lower to them.
+    let has_syntax = |name: &str| {
+        !name.contains(' ')
+            || name.starts_with("array ")
+            || name.starts_with("rows of ")
+            || name.ends_with(" ANY")
+            || name.ends_with(" ALL")
+    };
+    for function in Function::all().filter(|f| !f.is_volatile() && has_syntax(f.name())) {
         let signature = function.signature();
         for count in (0..=7)
             .filter(|&count| signature.takes(count) && (count <= 4 || !signature.takes(usize::MAX)))

@@ -177,6 +177,10 @@ impl Resolver {
     pub fn subscript(&mut self, value: Typed, index: Typed) -> Result<Typed> {
         match &value.1 {
             Type::Jsonb => self.operator("->", vec![value, index]),
+            Type::Int2Vector => {
+                let index = self.operator("+", vec![index, (Expr::literal(1), Type::Int4)])?;
+                self.subscript((value.0, Type::array(Type::Int2)), index)
+            }
             Type::Array(_) => {
                 let index = self.cast(index, &Type::Int4, CastContext::Assignment)?;
                 self.function("array element", vec![value, (index, Type::Int4)])
@@ -239,6 +243,7 @@ impl Resolver {
     ) -> Result<Expr> {
         let element = match &array.1 {
             Type::Array(element) => element,
+            Type::Int2Vector => &Type::Int2,
             Type::Unknown => &Type::Unknown,
             _ => {
                 let message = "op ANY/ALL (array) requires array on right side";

@@ -24,7 +24,7 @@ pub(super) enum Category {
 impl Category {
     pub fn of(ty: &Type) -> Self {
         match ty {
-            Type::Oid | Type::RegClass | Type::RegType => Self::Number,
+            Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => Self::Number,
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Self::Moment,
             Type::Array(_) => Self::Array,
             _ if ty.is_string() => Self::String,

@@ -22,12 +22,21 @@ const NEW_INDEX: IndexId = IndexId(20_020);
 
 fn table(id: TableId, primary: IndexId) -> Table {
     let columns = ["user", "story", "weight"].map(|name| Column::new(name, Type::Int8)).into();
-    Table { id, name: format!("t{id}"), columns, primary, checks: vec![], foreign_keys: vec![] }
+    Table {
+        id,
+        name: format!("t{id}"),
+        columns,
+        primary,
+        checks: vec![],
+        foreign_keys: vec![],
+        comment: None,
+    }
 }
 
 fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
     let (name, columns) = (format!("i{id}"), columns.to_vec());
-    Index { id, name, table, columns, unique, ready: true, implicit: false }.into()
+    Index { id, name, table, columns, unique, ready: true, implicit: false, constraint: false }
+        .into()
 }
 
 fn row(values: [i64; 3]) -> PackedRow {

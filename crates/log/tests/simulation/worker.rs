@@ -168,6 +168,7 @@ fn schema() -> Vec<Edit> {
     let columns = ["id", "count"].map(|name| Column::new(name, Type::Int8)).into();
     let (checks, foreign_keys) = Default::default();
     let table = Table {
+        comment: None,
         id: TABLE,
         name: "counters".into(),
         columns,
@@ -183,6 +184,7 @@ fn schema() -> Vec<Edit> {
         unique: true,
         ready: true,
         implicit: false,
+        constraint: false,
     };
     vec![table.into(), primary.into()]
 }

@@ -9,8 +9,9 @@ use weir_expr::{Aggregate, CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{Numbering, Object, TableFunctionKind};
 use weir_types::{Error, Result, Type, Value};
 
-use super::Binder;
 use super::deferred::{Kind, WindowFunction};
+use super::introspect::internal;
+use super::{Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::Symbol;
 
@@ -30,6 +31,10 @@ const ARRAY_BACKED: [&str; 6] = [
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         let name = ast::builtin_name(&call.funcname)?;
+        // Built-ins with such names trust the binder for their arguments.
+        if name.contains(' ') {
+            bail!(UNDEFINED_FUNCTION, "function \"{name}\" does not exist");
+        }
         refuse(call.agg_within_group, "WITHIN GROUP")?;
         refuse(call.func_variadic, "VARIADIC")?;
         if let Some(window) = &call.over {
@@ -43,12 +48,18 @@ impl Binder<'_> {
         }
         refuse(is_missing_aggregate(name), &format!("the aggregate {name}"))?;
         reject_aggregate_syntax(name, call)?;
-        let args = self.exprs(&call.args)?;
+        let mut args = self.exprs(&call.args)?;
+        // Only its subscripts set an `int2vector` apart from an array.
+        for (_, ty) in args.iter_mut().filter(|(_, ty)| *ty == Type::Int2Vector) {
+            if name != "generate_subscripts" {
+                *ty = Type::array(Type::Int2);
+            }
+        }
+        if let Some(value) = self.catalog_function(name, &args)? {
+            return Ok(value);
+        }
         if let Some((kind, args, ty)) = self.table_function(name, &args)? {
             return Ok((self.defer(Kind::SetFunction(kind), args)?, ty));
-        }
-        if let Some(value) = self.system_function(name, &args)? {
-            return Ok(value);
         }
         match self.session_function(name, &args)? {
             Some(value) => Ok(value),
@@ -177,8 +188,15 @@ impl Binder<'_> {
                 (Series, vec![ty.clone(); types.len()], ty)
             }
             ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
-
-            // No table is a partition.
+            ("generate_subscripts", [Type::Int2Vector, _]) if args[1].0 == Expr::literal(1) => {
+                let subscripts = internal("vector subscripts(int2vector)", [args[0].0.clone()]);
+                return Ok(Some((Unnest, vec![subscripts], Type::Int4)));
+            }
+            ("_pg_expandarray", [Type::Array(element)]) => {
+                let pairs = internal("numbered elements(T[])", [args[0].0.clone()]);
+                return Ok(Some((Unnest, vec![pairs], Type::Numbered(element.clone()))));
+            }
+            // No table is partitioned.
             ("pg_partition_ancestors", [_]) => {
                 return Ok(Some((Unnest, vec![Expr::NULL], Type::RegClass)));
             }
@@ -207,15 +225,20 @@ impl Binder<'_> {
             SvfopLocaltimestamp => Type::Timestamp,
             SvfopCurrentDate => Type::Date,
             SvfopLocaltime => Type::Time,
+            SvfopCurrentTimestampN => Type::TimestampTz,
+            SvfopLocaltimestampN => Type::Timestamp,
+            SvfopLocaltimeN => Type::Time,
             SvfopCurrentRole | SvfopCurrentUser | SvfopUser | SvfopSessionUser => {
                 return Ok((Expr::literal(self.setting("session_authorization")?), Type::Name));
             }
             SvfopCurrentCatalog => return Ok((Expr::literal("weir"), Type::Name)),
             SvfopCurrentSchema => return Ok((Expr::literal("public"), Type::Name)),
             SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("CURRENT_TIME")),
-            _ => return Err(Error::unsupported("a precision on the current time")),
+            SqlvalueFunctionOpUndefined => return Err(ast::malformed()),
         };
-        Ok((self.resolver.cast((Expr::Now, Type::TimestampTz), &ty, CastContext::Explicit)?, ty))
+        let now = self.resolver.cast((Expr::Now, Type::TimestampTz), &ty, CastContext::Explicit)?;
+        let digits = u8::try_from(function.typmod).ok().filter(|_| ty != Type::Date);
+        Ok((digits.into_iter().fold(now, Expr::rounded_time), ty))
     }
 
     fn session_function(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
@@ -271,11 +294,16 @@ impl Binder<'_> {
     }
 
     fn setting(&mut self, name: &str) -> Result<Option<String>> {
+        Ok(self.session()?.setting(name))
+    }
+
+    /// The session, for a statement that is then bound anew for each execution.
+    pub(super) fn session(&mut self) -> Result<&dyn Environment> {
         let Some(environment) = self.environment else {
             return Err(Error::unsupported("a function of the session in a definition"));
         };
         self.reads_settings = true;
-        Ok(environment.setting(name))
+        Ok(environment)
     }
 
     /// The object that a string such as `'public."Votes"'` names.

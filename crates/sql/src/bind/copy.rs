@@ -38,6 +38,7 @@ impl Binder<'_> {
             }
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
         };
+        let rows = self.with_names_for_oids(rows)?;
         Ok(Statement::CopyOut { query: self.finish(rows)?, format })
     }
 
@@ -46,7 +47,7 @@ impl Binder<'_> {
         let (mut row, mut fields) = (defaults(table), Vec::new());
         for number in listed_columns(table, &ast::names(&copy.attlist)?)? {
             let column = &table.columns[number];
-            row[number] = Expr::Column(fields.len());
+            row[number] = column.rounded(Expr::Column(fields.len()));
             fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
         }
         Ok(CopyIn { table: table.id, fields, row, format })

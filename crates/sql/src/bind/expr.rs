@@ -80,7 +80,8 @@ impl Binder<'_> {
     /// `value`, converted for storing in `column`.
     pub(super) fn assign(&mut self, value: Typed, column: &Column) -> Result<Expr> {
         let from = value.1.base();
-        self.resolver.cast(value, &column.ty, CastContext::Assignment).map_err(|error| {
+        let value = self.cast(value, &column.ty, CastContext::Assignment);
+        value.map(|value| column.rounded(value)).map_err(|error| {
             if error.code != SqlState::CANNOT_COERCE {
                 return error;
             }
@@ -147,8 +148,15 @@ impl Binder<'_> {
     }
 
     fn type_cast(&mut self, cast: &TypeCast) -> Result<Typed> {
-        let ty = types::type_name(cast.type_name.as_ref().ok_or_else(ast::malformed)?)?;
+        let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;
         let operand = ast::required(&cast.arg)?;
+        // The system tables hold functions by name, which a `regproc` is compared with.
+        if ast::builtin_name(&name.names)? == "regproc"
+            && let Some(function) = ast::constant_text(operand)
+        {
+            return Ok((Expr::literal(function.trim_start_matches("pg_catalog.")), Type::Name));
+        }
+        let ty = types::type_name(name)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
             let mut elements = Vec::new();
             for value in self.exprs(&array.elements)? {
@@ -157,16 +165,9 @@ impl Binder<'_> {
             }
             return Ok((Expr::Array(elements), ty));
         }
-        let mut value = self.expr(operand)?;
-        if ty == Type::RegClass
-            && let Some(oid) = self.name_to_regclass(&value)?
-        {
-            return Ok((oid, ty));
-        }
-        if value.1 == Type::RegClass && ty.is_string() {
-            value = (self.regclass_to_name(&value)?, Type::Text);
-        }
-        Ok((self.resolver.cast(value, &ty, CastContext::Explicit)?, ty))
+        let value = self.expr(operand)?;
+        let value = self.cast(value, &ty, CastContext::Explicit)?;
+        Ok((types::time_precision(name).into_iter().fold(value, Expr::rounded_time), ty))
     }
 
     fn collate(&mut self, collate: &CollateClause) -> Result<Typed> {
@@ -217,8 +218,12 @@ impl Binder<'_> {
         ast::refuse(several, "an array of more than one dimension")?;
         for step in &indirection.indirection {
             let NodeEnum::AIndices(indices) = ast::node(step)? else {
-                return Err(Error::unsupported("selecting a field of a composite value"));
+                value = Self::field(value, &ast::constant_text(step).unwrap_or_default())?;
+                continue;
             };
+            if indices.is_slice && value.1 == Type::Int2Vector {
+                return Err(Error::unsupported("a slice of an int2vector"));
+            }
             let from = indices.lidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
             let to = indices.uidx.as_deref().map(|bound| self.expr(bound)).transpose()?;
             value = match to {

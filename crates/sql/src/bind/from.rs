@@ -126,8 +126,8 @@ impl<'a> Binder<'a> {
         {
             return Source::of_rows(rows, name, alias);
         }
-        if let Some(rows) = self.system_rows(relation)? {
-            return Source::of_rows(rows, name, alias);
+        if let Some(source) = self.system_item(relation)? {
+            return Ok(source);
         }
         let object = self.object(relation)?;
         self.uses.insert(object.id());

@@ -9,6 +9,7 @@ mod expr;
 mod from;
 mod group;
 mod insert;
+mod introspect;
 mod join;
 mod name;
 mod operator;
@@ -16,7 +17,6 @@ mod query;
 mod scope;
 mod select;
 mod subquery;
-mod system;
 mod types;
 mod update;
 
@@ -32,7 +32,7 @@ use self::deferred::Deferred;
 pub(crate) use self::from::relation_name;
 use self::query::Cte;
 use self::scope::Scope;
-pub(crate) use self::types::type_name;
+pub(crate) use self::types::{time_precision, type_name};
 use crate::ast::{self, bail, cast};
 use crate::ddl::Ddl;
 use crate::limits::Budget;
@@ -42,6 +42,11 @@ use crate::{Bound, Parsed, Statement};
 pub trait Environment {
     /// The value of a setting, as `SHOW` gives it. `session_authorization` is the user's name.
     fn setting(&self, name: &str) -> Option<String>;
+
+    /// The settings that `SHOW ALL` lists, with their values.
+    fn settings(&self) -> Vec<(&'static str, String)> {
+        Vec::new()
+    }
 }
 
 /// Binds a statement. `params` are the types that the client declared for the first parameters;
@@ -140,6 +145,7 @@ impl<'a> Binder<'a> {
         Ok(match node {
             NodeEnum::SelectStmt(select) => {
                 let rows = self.query(select)?;
+                let rows = self.with_names_for_oids(rows)?;
                 Statement::Query { query: self.finish(rows)?, locking: self.locking }
             }
             NodeEnum::InsertStmt(insert) => {

@@ -13,7 +13,9 @@ fn own_name(node: &Node) -> Option<&str> {
     match node.node.as_ref()? {
         NodeEnum::ColumnRef(reference) => last_word(&reference.fields),
         NodeEnum::FuncCall(call) => last_word(&call.funcname),
-        NodeEnum::AIndirection(indirection) => own_name(indirection.arg.as_ref()?),
+        NodeEnum::AIndirection(indirection) => {
+            last_word(&indirection.indirection).or_else(|| own_name(indirection.arg.as_ref()?))
+        }
         NodeEnum::TypeCast(cast) => own_name(cast.arg.as_ref()?),
         NodeEnum::CollateClause(collate) => own_name(collate.arg.as_ref()?),
         NodeEnum::CaseExpr(case) => own_name(case.defresult.as_ref()?),

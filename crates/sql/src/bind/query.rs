@@ -94,20 +94,30 @@ impl Binder<'_> {
         Ok(rows)
     }
 
+    /// `rows` with each `regclass` as its name, which the protocol could not look up.
+    pub(super) fn with_names_for_oids(&mut self, mut rows: Rows) -> Result<Rows> {
+        let width = rows.plan.width();
+        let mut exprs = crate::algebra::columns(0..width);
+        for (at, column) in rows.columns.iter_mut().enumerate().filter(|(_, c)| c.ty.names_object())
+        {
+            // The order is still the oids'.
+            rows.order
+                .iter_mut()
+                .filter(|key| key.column == at)
+                .for_each(|key| key.column = exprs.len());
+            exprs.push(Expr::Column(at));
+            exprs[at] =
+                self.name_of((Expr::Column(at), std::mem::replace(&mut column.ty, Type::Text)))?;
+        }
+        if exprs.len() > width {
+            rows.plan = rows.plan.project(exprs);
+        }
+        Ok(rows)
+    }
+
     /// The outermost query, ready to run.
     pub(super) fn finish(&mut self, rows: Rows) -> Result<Query> {
-        let Rows { mut plan, order, mut columns } = self.settle(rows)?;
-        // Only the binder has the catalog at hand to show a `regclass` by name.
-        if columns.iter().any(|column| column.ty == Type::RegClass) {
-            let mut exprs = crate::algebra::columns(0..plan.width());
-            for (expr, column) in exprs.iter_mut().zip(&mut columns) {
-                if column.ty == Type::RegClass {
-                    *expr = self.regclass_to_name(&(expr.clone(), Type::RegClass))?;
-                    column.ty = Type::Text;
-                }
-            }
-            plan = plan.project(exprs);
-        }
+        let Rows { plan, order, columns } = self.settle(rows)?;
         let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
         Ok(Query { plan: optimize(plan, &self.budget)?, order, columns: columns.collect() })
     }

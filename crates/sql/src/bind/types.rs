@@ -21,8 +21,6 @@ pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
     if MISSING.split_whitespace().any(|missing| missing == word) {
         return Err(Error::unsupported(format!("the type {word}")));
     }
-    // psql casts to this in a query that has no rows here. A schema is shown by its oid.
-    let word = if word == "regnamespace" { "oid" } else { word };
     let Some(base) = Type::from_name(word) else {
         bail!(UNDEFINED_OBJECT, "type \"{word}\" does not exist");
     };
@@ -30,13 +28,24 @@ pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
     let Some(modifiers) = modifiers.collect::<Option<Vec<i32>>>() else {
         bail!(SYNTAX_ERROR, "type modifiers must be simple constants or identifiers");
     };
+    refuse(
+        time_precision(name).is_some_and(|digits| digits < 6) && !name.array_bounds.is_empty(),
+        "an array of rounded times",
+    )?;
     let ty = modified(base, &modifiers)?;
     Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
 }
 
+/// The `p` of `timestamp(p)` or `time(p)`. It is no part of the type: whoever asks must round.
+pub(crate) fn time_precision(name: &TypeName) -> Option<u8> {
+    let base = Type::from_name(ast::builtin_name(&name.names).ok()?)?;
+    let digits: u32 = ast::constant_text(name.typmods.first()?)?.parse().ok()?;
+    matches!(base, Type::Time | Type::Timestamp | Type::TimestampTz).then_some(digits.min(6) as u8)
+}
+
 fn modified(base: Type, modifiers: &[i32]) -> Result<Type> {
     Ok(match (&base, modifiers) {
-        (_, []) | (Type::Time | Type::Timestamp | Type::TimestampTz, [6]) => base,
+        (_, []) | (Type::Time | Type::Timestamp | Type::TimestampTz, [0..=i32::MAX]) => base,
         (Type::Varchar(_), &[length]) => Type::Varchar(Some(string_length(length, "varchar")?)),
         (Type::Bpchar(_), &[length]) => Type::Bpchar(Some(string_length(length, "char")?)),
         (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,

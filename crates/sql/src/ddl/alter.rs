@@ -128,7 +128,10 @@ impl Editor {
         check_collation(definition)?;
         refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
         let from = &table.columns[number].ty;
-        let to = column_type(definition.type_name.as_ref().ok_or_else(ast::malformed)?)?;
+        let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
+        let to = column_type(name)?;
+        let same_precision = bind::time_precision(name) == table.columns[number].precision;
+        refuse(!same_precision, "changing the precision of a column of times")?;
         refuse(!widens(from, &to), &format!("changing a column from {from} to {to}"))?;
         let views = views_on_column(&self.catalog, table.id, number);
         self.change_beneath(&views, true, |editor| {

@@ -97,7 +97,16 @@ impl Editor {
         let name = if node.conname.is_empty() { chosen } else { node.conname.clone() };
         self.claim(&name, false)?;
         let table = table.id;
-        self.put(Index { id, name, table, columns, unique: true, ready: true, implicit: false });
+        self.put(Index {
+            id,
+            name,
+            table,
+            columns,
+            unique: true,
+            ready: true,
+            implicit: false,
+            constraint: true,
+        });
         Ok(())
     }
 

@@ -65,6 +65,7 @@ impl Editor {
             unique,
             ready: true,
             implicit: false,
+            constraint: false,
         });
         Ok(())
     }
@@ -94,7 +95,16 @@ impl Editor {
 
     fn put_implicit(&mut self, id: IndexId, table: TableId, columns: Vec<usize>) {
         let name = self.choose_name(&name_parts(&self.table(table), &columns), "auto");
-        self.put(Index { id, name, table, columns, unique: false, ready: true, implicit: true });
+        self.put(Index {
+            id,
+            name,
+            table,
+            columns,
+            unique: false,
+            ready: true,
+            implicit: true,
+            constraint: false,
+        });
     }
 }
 

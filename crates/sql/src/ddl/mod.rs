@@ -5,6 +5,7 @@
 //! is ready, and every constraint is taken to hold. Getting there on live data is a migration's job.
 
 mod alter;
+mod comment;
 mod constraint;
 mod dependents;
 mod drop;
@@ -46,6 +47,7 @@ impl Ddl {
     pub(crate) fn new(node: &NodeEnum, text: &str) -> Option<Ddl> {
         let tag = match node {
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
+            NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
             NodeEnum::IndexStmt(_) => "CREATE INDEX",
             NodeEnum::ViewStmt(_) => "CREATE VIEW",
@@ -94,6 +96,7 @@ impl Ddl {
         let mut editor = Editor::new(catalog, now, compile);
         match &*self.node {
             NodeEnum::CreateStmt(create) => editor.create_table(create),
+            NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
             NodeEnum::IndexStmt(create) => editor.create_index(create),
             NodeEnum::ViewStmt(create) => editor.create_view(create),

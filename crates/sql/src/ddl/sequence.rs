@@ -72,7 +72,7 @@ fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Resul
     } else if !(min..=max).contains(&start) {
         Err(invalid(format!("START value ({start}) must be between {min} and {max}")))
     } else {
-        Ok(Sequence { id, name, start, increment, min, max, owner: None })
+        Ok(Sequence { id, name, ty, start, increment, min, max, owner: None })
     }
 }
 

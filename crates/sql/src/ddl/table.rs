@@ -34,6 +34,7 @@ impl Editor {
             primary,
             checks: Vec::new(),
             foreign_keys: Vec::new(),
+            comment: None,
         });
         let mut constraints = Vec::new();
         for element in &create.table_elts {
@@ -67,6 +68,7 @@ impl Editor {
         let serial = serial_type(type_name)?;
         let ty = serial.clone().map_or_else(|| column_type(type_name), Ok)?;
         let mut column = Column::new(&definition.colname, ty);
+        column.precision = bind::time_precision(type_name);
         if serial.is_some() {
             self.generate(&table, &mut column, &[])?;
         }

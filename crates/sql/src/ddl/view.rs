@@ -93,6 +93,7 @@ impl Editor {
             uses,
             materialized: key.is_some(),
             readers: Vec::new(),
+            comment: old.as_ref().and_then(|old| old.comment.clone()),
             ready: true,
         };
         if let Some(old) = &old {

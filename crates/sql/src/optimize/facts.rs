@@ -4,7 +4,7 @@
 //! keys are trusted: the others can be dropped.
 
 use weir_expr::{Comparison, Expr};
-use weir_plan::{Catalog, JoinKind, Plan};
+use weir_plan::{Catalog, JoinKind, Plan, is_system_table};
 use weir_types::TableId;
 
 use super::pushdown;
@@ -55,6 +55,7 @@ fn origin(plan: &Plan, column: usize) -> Option<(&Plan, usize)> {
 
 pub(crate) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bool {
     match plan {
+        Plan::Table { id, .. } if is_system_table(*id) => false,
         Plan::Table { id, .. } => primary_key(*id, catalog).contains(&column),
         Plan::Filter { predicate, .. } if predicate.is_null_rejecting(&|c| c == column) => true,
         _ => origin(plan, column).is_some_and(|(input, c)| is_never_null(input, c, catalog)),
@@ -68,6 +69,7 @@ pub(crate) fn has_at_most_one_row(plan: &Plan, catalog: &Catalog) -> bool {
 /// Whether at most one row has any given values in the `fixed` columns.
 fn is_unique(plan: &Plan, mut fixed: Vec<usize>, catalog: &Catalog) -> bool {
     match plan {
+        Plan::Table { id, .. } if is_system_table(*id) => false,
         Plan::Table { id, .. } => primary_key(*id, catalog).iter().all(|c| fixed.contains(c)),
         Plan::Constant { rows, .. } => rows.len() <= 1,
         Plan::Filter { input, predicate } => {

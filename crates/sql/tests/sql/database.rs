@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use weir_exec::{MemorySnapshot, Written};
 use weir_expr::Context;
 use weir_plan::{Catalog, OutputColumn, Query};
-use weir_sql::{Bound, Environment, Statement};
+use weir_sql::{Bound, Environment, Statement, SystemTable};
 use weir_types::{Notice, Result, Row};
 
 /// What a client can see of a statement that succeeded.
@@ -65,6 +65,8 @@ impl Database {
     }
 
     async fn execute(&mut self, statement: &Statement) -> Result<Written> {
+        self.snapshot.system_rows =
+            Some(|table, catalog| SystemTable::with_id(table).unwrap().rows(catalog).unwrap());
         let (mut transaction, context) = (self.snapshot.begin(), Context::default());
         let written = match statement {
             Statement::Query { query, .. } => {

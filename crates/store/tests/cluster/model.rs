@@ -197,12 +197,30 @@ impl Writer {
 
     fn table(&self) -> Edit {
         let (name, columns) = ("t".into(), self.contents.columns.clone());
-        Table { id: TABLE, name, columns, primary: BY_ID, checks: vec![], foreign_keys: vec![] }
-            .into()
+        Table {
+            id: TABLE,
+            name,
+            columns,
+            primary: BY_ID,
+            checks: vec![],
+            foreign_keys: vec![],
+            comment: None,
+        }
+        .into()
     }
 }
 
 fn index(id: IndexId, column: usize, ready: bool) -> Edit {
     let (name, columns) = (format!("i{id}"), vec![column]);
-    Index { id, name, table: TABLE, columns, unique: id == BY_ID, ready, implicit: false }.into()
+    Index {
+        id,
+        name,
+        table: TABLE,
+        columns,
+        unique: id == BY_ID,
+        ready,
+        implicit: false,
+        constraint: false,
+    }
+    .into()
 }

@@ -26,7 +26,7 @@ impl Value {
             Type::Int2 => Self::Int(i16::from_be_bytes(exactly(bytes)?).into()),
             Type::Int4 => Self::Int(i32::from_be_bytes(exactly(bytes)?).into()),
             Type::Int8 => Self::Int(i64::from_be_bytes(exactly(bytes)?)),
-            Type::Oid | Type::RegClass | Type::RegType => {
+            Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => {
                 Self::Int(u32::from_be_bytes(exactly(bytes)?).into())
             }
             Type::Float4 => Self::Float(f32::from_be_bytes(exactly(bytes)?).into()),
@@ -64,7 +64,9 @@ impl Value {
                 utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?,
             )?,
             Type::Array(element) => parse_array(element, bytes)?.into(),
+            Type::Int2Vector => parse_array(&Type::Int2, bytes)?.into(),
             Type::Unknown
+            | Type::Numbered(_)
             | Type::Text
             | Type::Varchar(_)
             | Type::Bpchar(_)
@@ -81,9 +83,10 @@ impl Value {
             (Self::Null, _) => {}
             (Self::Bool(bool), _) => out.put_u8((*bool).into()),
             (Self::Int(int), Type::Int2) => out.put_i16(*int as i16),
-            (Self::Int(int), Type::Int4 | Type::Oid | Type::RegClass | Type::RegType) => {
-                out.put_i32(*int as i32)
-            }
+            (
+                Self::Int(int),
+                Type::Int4 | Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType,
+            ) => out.put_i32(*int as i32),
             (Self::Int(int), _) => out.put_i64(*int),
             (Self::Float(float), Type::Float4) => out.put_f32(*float as f32),
             (Self::Float(float), _) => out.put_f64(*float),
@@ -105,6 +108,7 @@ impl Value {
                 out.put_u8(JSONB_VERSION);
                 self.write_text(ty, out);
             }
+            (Self::Array(elements), Type::Int2Vector) => write_array(&Type::Int2, elements, out),
             (Self::Array(elements), _) => write_array(ty.element().unwrap_or(ty), elements, out),
         }
     }

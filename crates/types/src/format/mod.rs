@@ -52,7 +52,9 @@ impl Value {
         let fits = |int: &i64| match ty {
             Type::Int2 => i16::try_from(*int).is_ok(),
             Type::Int4 => i32::try_from(*int).is_ok(),
-            Type::Oid | Type::RegClass | Type::RegType => u32::try_from(*int).is_ok(),
+            Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => {
+                u32::try_from(*int).is_ok()
+            }
             _ => true,
         };
         let out_of_range =

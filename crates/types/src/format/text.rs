@@ -20,9 +20,13 @@ impl Value {
             Type::RegType if let Some(named) = Type::from_name(text) => {
                 Self::Int(named.oid().into())
             }
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::RegClass | Type::RegType => {
-                parse_int(ty, text)?
-            }
+            Type::Int2
+            | Type::Int4
+            | Type::Int8
+            | Type::Oid
+            | Type::RegClass
+            | Type::RegNamespace
+            | Type::RegType => parse_int(ty, text)?,
             Type::Float4 | Type::Float8 => Self::Float(parse_float(ty, text)?),
             Type::Numeric(_) => Self::Numeric(text.parse()?),
             Type::Unknown
@@ -41,6 +45,12 @@ impl Value {
             Type::Json => text.parse::<Json>().map(|_| text.into())?,
             Type::Jsonb => text.parse::<Json>()?.into(),
             Type::Array(element) => array::parse(element, text)?.into(),
+            Type::Int2Vector => {
+                crate::check_size(text.len() * size_of::<Value>())?;
+                let words = text.split_ascii_whitespace();
+                Self::Array(words.map(|word| parse_int(&Type::Int2, word)).collect::<Result<_>>()?)
+            }
+            Type::Numbered(_) => return Err(Error::unsupported("input of a record")),
         };
         value.fit(ty, false)
     }
@@ -99,6 +109,12 @@ impl Value {
             ),
             (Self::Interval(interval), _) => write!(out, "{interval}"),
             (Self::Json(json), _) => write!(out, "{json}"),
+            (Self::Array(all), Type::Int2Vector) => {
+                out.write_str(&all.iter().map(Value::to_string).collect::<Vec<_>>().join(" "))
+            }
+            (Self::Array(pair), Type::Numbered(element)) => {
+                write!(out, "({},{})", pair[0].to_text(element), pair[1])
+            }
             (Self::Array(elements), _) => array::write(out, ty.element().unwrap_or(ty), elements),
         }
     }

@@ -34,6 +34,10 @@ impl Environment for VisibleSettings {
             name => self.values.get(name)?.to_owned(),
         })
     }
+
+    fn settings(&self) -> Vec<(&'static str, String)> {
+        settings::names().filter_map(|name| Some((name, self.setting(name)?))).collect()
+    }
 }
 
 pub(super) fn show_columns(name: Option<&str>) -> Vec<OutputColumn> {

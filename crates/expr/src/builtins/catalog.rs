@@ -1,0 +1,69 @@
+//! What the binder makes functions of the catalog from. None can be called from SQL, and none
+//! knows a catalog: the binder passes in what they need of it.
+
+use weir_types::{Precision, Result, Type, Value, check_size};
+
+use super::{Args, ok};
+use crate::function::{Builtin, lenient, strict};
+
+#[rustfmt::skip]
+pub(super) static TABLE: &[Builtin] = &[
+    strict("entry for(T, T[], T[]) -> T", |a| ok(a.array(1).binary_search(&a.values[0]).ok().and_then(|at| a.array(2).get(at)).cloned())),
+    strict("name parts(text) -> text[]", name_parts),
+    strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| vec![x.clone(), n.into()].into()).collect::<Vec<Value>>())),
+    strict("vector subscripts(int2vector) -> int4[]", |a| ok((0..a.array(0).len() as i64).map(Value::Int).collect::<Vec<_>>())),
+    strict("type named(text) -> regtype", |a| ok(Type::from_name(a.text(0)).map(|ty| ty.oid()))),
+    lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))))),
+    strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
+];
+
+/// The identifiers in a qualified name, unquoted or folded.
+fn name_parts(a: Args) -> Result<Value> {
+    let (mut parts, mut part, mut quoted) = (Vec::new(), String::new(), false);
+    let mut chars = a.text(0).trim_ascii().chars().peekable();
+    while let Some(char) = chars.next() {
+        match char {
+            '"' if quoted && chars.next_if_eq(&'"').is_some() => part.push('"'),
+            '"' => quoted = !quoted,
+            '.' if !quoted => parts.push(std::mem::take(&mut part).into()),
+            _ => part.push(if quoted { char } else { char.to_ascii_lowercase() }),
+        }
+        check_size(parts.len() * size_of::<Value>())?;
+    }
+    parts.push(Value::from(part));
+    ok(parts)
+}
+
+/// `format_type`.
+fn type_name(oid: i64, modifier: Option<i64>) -> String {
+    let Some(ty) = u32::try_from(oid).ok().and_then(Type::from_oid) else {
+        return if oid == 0 { "-" } else { "???" }.to_owned();
+    };
+    let size = modifier.and_then(|modifier| u32::try_from(modifier - 4).ok());
+    let name = match (ty.element().unwrap_or(&ty), modifier) {
+        (Type::Varchar(_), _) => Type::Varchar(size).to_string(),
+        (Type::Bpchar(_), Some(_)) if size.is_none() => "bpchar".to_owned(),
+        (Type::Bpchar(_), _) => Type::Bpchar(size).to_string(),
+        (Type::Numeric(_), _) => {
+            // The scale is in the low eleven bits, with its sign.
+            let precision = |size: u32| Precision {
+                precision: (size >> 16) as u16,
+                scale: (size << 5) as i16 >> 5,
+            };
+            Type::Numeric(size.map(precision)).to_string()
+        }
+        (time @ (Type::Time | Type::Timestamp | Type::TimestampTz), Some(digits @ 0..)) => {
+            time.to_string().replacen(' ', &format!("({digits}) "), 1)
+        }
+        (other, _) => other.to_string(),
+    };
+    if ty.element().is_some() { name + "[]" } else { name }
+}
+
+/// A size in the largest unit of which there are at least ten.
+fn pretty_size(bytes: i64) -> String {
+    let rounded = |power: u32| (bytes.unsigned_abs() + (1 << (10 * power) >> 1)) >> (10 * power);
+    let power = (0..5).find(|&power| rounded(power) < 10 << 10).unwrap_or(5);
+    let unit = ["bytes", "kB", "MB", "GB", "TB", "PB"][power as usize];
+    format!("{}{} {unit}", if bytes < 0 { "-" } else { "" }, rounded(power))
+}

@@ -1,0 +1,43 @@
+//! `COMMENT ON`. A comment lives in what it describes, and so is renamed and dropped with it.
+
+use pg_query::protobuf::{CommentStmt, ObjectType, RangeVar};
+use weir_plan::{Object, View};
+use weir_types::{Error, Result};
+
+use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
+use crate::ast::{self, bail, cast};
+
+impl Editor {
+    pub(super) fn comment(&mut self, statement: &CommentStmt) -> Result<()> {
+        let kind = match statement.objtype() {
+            ObjectType::ObjectTable | ObjectType::ObjectColumn => "table",
+            ObjectType::ObjectView => "view",
+            ObjectType::ObjectMatview => "materialized view",
+            _ => return Err(Error::unsupported("COMMENT on other than a table, column or view")),
+        };
+        let mut names = ast::names(&cast!(ast::required(&statement.object)?, List).items)?;
+        let column =
+            if statement.objtype() == ObjectType::ObjectColumn { names.pop() } else { None };
+        let mut parts = names.into_iter().rev().map(str::to_owned);
+        let Some(relname) = parts.next() else {
+            bail!(SYNTAX_ERROR, "column name must be qualified")
+        };
+        let [schemaname, catalogname] = [(); 2].map(|()| parts.next().unwrap_or_default());
+        let relation = RangeVar { catalogname, schemaname, relname, ..RangeVar::default() };
+        let comment = Some(statement.comment.clone()).filter(|text| !text.is_empty());
+        match (self.relation(subject(Some(&relation))?)?, column) {
+            (Object::View(_), Some(_)) => {
+                return Err(Error::unsupported("COMMENT on a view's column"));
+            }
+            (Object::Table(table), Some(name)) => {
+                let column = column_of(&table, name)?;
+                self.edit_table(table.id, |table| table.columns[column].comment = comment);
+            }
+            (object, _) if kind_of(&object) != kind => return Err(wrong_kind(object.name(), kind)),
+            (Object::Table(table), _) => self.edit_table(table.id, |table| table.comment = comment),
+            (Object::View(view), _) => self.put(View { comment, ..View::clone(&view) }),
+            (Object::Index(_) | Object::Sequence(_), _) => unreachable!("it is of another kind"),
+        }
+        Ok(())
+    }
+}

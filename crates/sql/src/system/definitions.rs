@@ -1,0 +1,213 @@
+//! Defaults, constraints and indexes as SQL, spelled as PostgreSQL's `pg_get_*` functions spell them,
+//! because ORMs take these strings apart with regular expressions.
+//!
+//! They are written from the bound form, so they follow every renaming. Constants have been folded.
+
+use weir_expr::{Comparison, Expr, quote_ident};
+use weir_plan::{Catalog, Column, ReferentialAction, Table, View};
+use weir_types::{Type, Value};
+
+use super::objects::{Constraint, Key, Rule};
+
+/// The default that a user gave to a column. An identity column is not said to have one.
+pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
+    let expr = column.default.as_ref().filter(|_| column.identity.is_none())?;
+    // The conversions on the way into the column were not written.
+    let (expr, ty) = match column.unrounded(expr) {
+        Expr::Cast(cast, operand) => (&**operand, &cast.from),
+        expr => (expr, &column.ty),
+    };
+    Some(Writer { catalog, columns: &[], pretty: false }.operand(expr, Some(ty)))
+}
+
+pub(crate) fn check(expr: &Expr, table: &Table, catalog: &Catalog, pretty: bool) -> String {
+    let writer = Writer { catalog, columns: &table.columns, pretty };
+    writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None)
+}
+
+pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: bool) -> String {
+    let list = |table: &Table, columns: &[usize]| {
+        let names: Vec<_> = columns.iter().map(|&c| quote_ident(&table.columns[c].name)).collect();
+        names.join(", ")
+    };
+    let (table, (_, kind)) = (constraint.table, constraint.kind());
+    if let Rule::Check(rule) = constraint.rule {
+        return format!("{kind} ({})", check(&rule.expr, table, catalog, pretty));
+    }
+    let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
+    if let Rule::Foreign { key, parent, index } = constraint.rule {
+        text +=
+            &format!(" REFERENCES {}({})", quote_ident(&parent.name), list(parent, &index.columns));
+        for (event, what) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
+            if what != ReferentialAction::NoAction {
+                text += &format!(" ON {event} {}", action(what).1);
+            }
+        }
+    }
+    text
+}
+
+/// An action's letter in `pg_constraint`, and its words.
+pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) {
+    match action {
+        ReferentialAction::NoAction => ("a", "NO ACTION"),
+        ReferentialAction::Restrict => ("r", "RESTRICT"),
+        ReferentialAction::Cascade => ("c", "CASCADE"),
+        ReferentialAction::SetNull => ("n", "SET NULL"),
+        ReferentialAction::SetDefault => ("d", "SET DEFAULT"),
+    }
+}
+
+pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
+    let columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
+    format!(
+        "CREATE {}INDEX {} ON {}{} USING btree ({})",
+        if key.unique { "UNIQUE " } else { "" },
+        quote_ident(name),
+        if pretty { "" } else { "public." },
+        quote_ident(key.on.name()),
+        columns.join(", ")
+    )
+}
+
+pub(crate) fn view(view: &View) -> String {
+    format!(" {};", view.sql)
+}
+
+/// How tightly an expression holds together.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Binding {
+    Or,
+    And,
+    Not,
+    Comparison,
+    Atom,
+}
+
+struct Writer<'a> {
+    catalog: &'a Catalog,
+    columns: &'a [Column],
+    /// Whether to leave out the parentheses that plainly are not needed.
+    pretty: bool,
+}
+
+impl Writer<'_> {
+    fn operand(&self, expr: &Expr, ty: Option<&Type>) -> String {
+        self.within(Binding::Atom, expr, ty)
+    }
+
+    /// `expr`, for a place that needs it to bind as tightly as `least`. A constant is of type `ty`.
+    fn within(&self, least: Binding, expr: &Expr, ty: Option<&Type>) -> String {
+        let (binding, text) = self.bare(expr, ty);
+        let enough = if self.pretty { least } else { Binding::Atom };
+        if binding >= enough { text } else { format!("({text})") }
+    }
+
+    fn list(&self, exprs: &[Expr], least: Binding, ty: Option<&Type>, between: &str) -> String {
+        exprs.iter().map(|expr| self.within(least, expr, ty)).collect::<Vec<_>>().join(between)
+    }
+
+    fn infix(&self, a: &Expr, symbol: &str, b: &Expr) -> String {
+        format!(
+            "{} {symbol} {}",
+            self.operand(a, self.type_of(b)),
+            self.operand(b, self.type_of(a))
+        )
+    }
+
+    /// The type of `expr`, if that is plain to see.
+    fn type_of<'e>(&'e self, expr: &'e Expr) -> Option<&'e Type> {
+        match expr {
+            Expr::Column(column) => Some(&self.columns[*column].ty),
+            Expr::Cast(cast, _) => Some(&cast.to),
+            Expr::Now => Some(&Type::TimestampTz),
+            _ => None,
+        }
+    }
+
+    fn bare(&self, expr: &Expr, ty: Option<&Type>) -> (Binding, String) {
+        use Binding::{And, Atom, Not, Or};
+        let test = |text| (Binding::Comparison, text);
+        match expr {
+            Expr::Column(column) => (Atom, quote_ident(&self.columns[*column].name)),
+            Expr::Literal(Value::Array(all)) if !self.columns.is_empty() && !all.is_empty() => {
+                let all: Vec<_> = all.iter().cloned().map(Expr::Literal).collect();
+                self.bare(&Expr::Array(all), ty)
+            }
+            Expr::Literal(value) => (Atom, literal(value, ty)),
+            Expr::NextValue(id) => {
+                let name = self.catalog.sequence(*id).map(|sequence| quote_ident(&sequence.name));
+                let name = literal(&name.into(), Some(&Type::RegClass));
+                (Atom, format!("nextval({name})"))
+            }
+            Expr::Now | Expr::Param(_) | Expr::Fail(_) => (Atom, expr.to_string()),
+            Expr::Compare(comparison, a, b) => test(self.infix(a, comparison.symbol(), b)),
+            Expr::NotDistinct(a, b) => test(self.infix(a, "IS NOT DISTINCT FROM", b)),
+            Expr::Any(comparison, value, array) => test(self.any(value, *comparison, "ANY", array)),
+            Expr::IsNull(operand) => test(format!("{} IS NULL", self.operand(operand, None))),
+            Expr::Not(operand) => match &**operand {
+                Expr::IsNull(inner) => test(format!("{} IS NOT NULL", self.operand(inner, None))),
+                Expr::Any(comparison, value, array) => {
+                    test(self.any(value, comparison.negated(), "ALL", array))
+                }
+                _ => (Not, format!("NOT {}", self.within(Not, operand, None))),
+            },
+            Expr::And(all) => (And, self.list(all, And, None, " AND ")),
+            Expr::Or(all) => (Or, self.list(all, Or, None, " OR ")),
+            Expr::Case { branches, otherwise } => {
+                let mut text = "CASE".to_owned();
+                for (when, then) in branches {
+                    let (when, then) = (self.within(Or, when, None), self.within(Or, then, ty));
+                    text += &format!(" WHEN {when} THEN {then}");
+                }
+                (Atom, format!("{text} ELSE {} END", self.within(Or, otherwise, ty)))
+            }
+            Expr::Coalesce(all) => (Atom, format!("COALESCE({})", self.list(all, Or, ty, ", "))),
+            Expr::Array(all) => {
+                (Atom, format!("ARRAY[{}]", self.list(all, Or, ty.and_then(Type::element), ", ")))
+            }
+            Expr::Cast(cast, operand) => {
+                (Atom, format!("{}::{}", self.operand(operand, Some(&cast.from)), cast.to))
+            }
+            Expr::Call(function, args) => match (function.name(), &args[..]) {
+                (name, _) if name.starts_with(char::is_alphabetic) => {
+                    (Atom, format!("{name}({})", self.list(args, Or, None, ", ")))
+                }
+                (symbol, [a, b]) => {
+                    test(format!("{} {symbol} {}", self.operand(a, None), self.operand(b, None)))
+                }
+                (symbol, _) => test(format!("{symbol} {}", self.list(args, Atom, None, ""))),
+            },
+        }
+    }
+
+    fn any(&self, value: &Expr, comparison: Comparison, word: &str, array: &Expr) -> String {
+        let array = self.operand(array, self.type_of(value).cloned().map(Type::array).as_ref());
+        format!("{} {} {word} ({array})", self.operand(value, None), comparison.symbol())
+    }
+}
+
+fn literal(value: &Value, ty: Option<&Type>) -> String {
+    let own = match value {
+        Value::Text(_) => Some(&Type::Text),
+        Value::Interval(_) => Some(&Type::Interval),
+        Value::Int(_) => Some(&Type::Int4),
+        _ => None,
+    };
+    let ty = ty.or(own).map_or(Type::Unknown, Type::base);
+    let text = value.to_text(&ty);
+    let is_number = matches!(value, Value::Int(_) | Value::Float(_) | Value::Numeric(_));
+    match value {
+        Value::Null | Value::Bool(_) => value.to_string(),
+        _ if is_number && text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.') => text,
+        _ => {
+            let quoted = format!("'{}'", text.replace('\'', "''"));
+            match ty {
+                Type::Unknown => quoted,
+                // A bare `character` would mean `character(1)`.
+                Type::Bpchar(_) => format!("{quoted}::bpchar"),
+                ty => format!("{quoted}::{ty}"),
+            }
+        }
+    }
+}

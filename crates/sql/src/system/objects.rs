@@ -1,0 +1,180 @@
+//! A catalog as PostgreSQL would see it: relations and constraints, each with an oid.
+//!
+//! Only what a user made and can use is shown. A tool that compares schemas would otherwise try to
+//! drop the indexes that Weir builds for itself.
+
+use weir_plan::{Catalog, Check, Column, ForeignKey, Index, Object, Table, View};
+use weir_types::Type;
+
+use super::{Schema, TABLES};
+
+/// Checks and foreign keys have no ids, so they are numbered from here in each version of a catalog.
+const FIRST_CONSTRAINT_OID: u32 = 1 << 30;
+
+/// A row of `pg_class`.
+pub(crate) struct Relation<'a> {
+    pub oid: u32,
+    pub schema: Schema,
+    pub name: &'a str,
+    pub kind: Kind<'a>,
+    pub comment: Option<&'a str>,
+}
+
+pub(crate) enum Kind<'a> {
+    Table(&'a Table),
+    View(&'a View),
+    Index(Key<'a>),
+    Sequence,
+    System(&'static super::SystemTable),
+}
+
+/// An index of a table, or a reader that `CREATE INDEX` gave to a view.
+pub(crate) struct Key<'a> {
+    pub on: &'a Object,
+    pub columns: &'a [usize],
+    pub unique: bool,
+    pub primary: bool,
+}
+
+impl Key<'_> {
+    pub fn described(&self) -> Vec<Column> {
+        let all = columns_of(self.on);
+        self.columns.iter().map(|&c| Column::new(&all[c].name, all[c].ty.clone())).collect()
+    }
+}
+
+fn columns_of(object: &Object) -> Vec<Column> {
+    match object {
+        Object::Table(table) => table.columns.clone(),
+        Object::View(view) => view_columns(view),
+        Object::Index(_) | Object::Sequence(_) => Vec::new(),
+    }
+}
+
+fn view_columns(view: &View) -> Vec<Column> {
+    view.query.columns.iter().map(|column| Column::new(&column.name, column.ty.clone())).collect()
+}
+
+impl Relation<'_> {
+    /// Its `relkind`.
+    pub fn letter(&self) -> &'static str {
+        match self.kind {
+            Kind::View(view) if view.materialized => "m",
+            Kind::View(_) => "v",
+            Kind::System(_) if self.schema == Schema::Information => "v",
+            Kind::Table(_) | Kind::System(_) => "r",
+            Kind::Index(_) => "i",
+            Kind::Sequence => "S",
+        }
+    }
+
+    /// Its columns that have not been dropped, each with its `attnum`.
+    pub fn columns(&self) -> impl Iterator<Item = (i64, Column)> + use<> {
+        let columns = match &self.kind {
+            Kind::Table(table) => table.columns.clone(),
+            Kind::View(view) => view_columns(view),
+            Kind::Index(key) => key.described(),
+            Kind::Sequence => vec![Column::new("last_value", Type::Int8)],
+            Kind::System(table) => {
+                table.columns.iter().map(|c| Column::new(c.name, c.ty.clone())).collect()
+            }
+        };
+        (1..).zip(columns).filter(|(_, column)| !column.dropped)
+    }
+}
+
+pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
+    let mut relations = Vec::new();
+    let mut add = |oid, name, kind, comment| {
+        relations.push(Relation { oid, schema: Schema::Public, name, kind, comment });
+    };
+    for object in catalog.objects() {
+        let (oid, name) = (object.id().oid(), object.name());
+        match object {
+            Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
+            Object::Sequence(_) => add(oid, name, Kind::Sequence, None),
+            Object::Index(index) if index.ready && !index.implicit => {
+                let on = catalog.object(weir_plan::ObjectId::Table(index.table));
+                let on = on.expect("an index has a table");
+                let primary = matches!(on, Object::Table(table) if table.primary == index.id);
+                let key = Key { on, columns: &index.columns, unique: index.unique, primary };
+                add(oid, name, Kind::Index(key), None);
+            }
+            Object::View(view) if view.ready => {
+                add(oid, name, Kind::View(view), view.comment.as_deref());
+                for reader in &view.readers {
+                    let Some(name) = &reader.name else { continue };
+                    let key =
+                        Key { on: object, columns: &reader.key, unique: false, primary: false };
+                    add(reader.id.0, name, Kind::Index(key), None);
+                }
+            }
+            Object::Index(_) | Object::View(_) => {}
+        }
+    }
+    relations.extend(TABLES.iter().map(|table| Relation {
+        oid: table.id.0,
+        schema: table.schema,
+        name: table.name,
+        kind: Kind::System(table),
+        comment: None,
+    }));
+    relations
+}
+
+/// A row of `pg_constraint`.
+pub(crate) struct Constraint<'a> {
+    pub oid: u32,
+    pub name: &'a str,
+    pub table: &'a Table,
+    pub rule: Rule<'a>,
+}
+
+pub(crate) enum Rule<'a> {
+    Primary(&'a Index),
+    Unique(&'a Index),
+    Check(&'a Check),
+    Foreign { key: &'a ForeignKey, parent: &'a Table, index: &'a Index },
+}
+
+impl Constraint<'_> {
+    /// Its `contype`, and its kind in the standard's words.
+    pub fn kind(&self) -> (&'static str, &'static str) {
+        match self.rule {
+            Rule::Primary(_) => ("p", "PRIMARY KEY"),
+            Rule::Unique(_) => ("u", "UNIQUE"),
+            Rule::Check(_) => ("c", "CHECK"),
+            Rule::Foreign { .. } => ("f", "FOREIGN KEY"),
+        }
+    }
+
+    /// The columns of its table that it constrains.
+    pub fn columns(&self) -> Vec<usize> {
+        match self.rule {
+            Rule::Primary(index) | Rule::Unique(index) => index.columns.clone(),
+            Rule::Check(check) => check.expr.columns().into_iter().collect(),
+            Rule::Foreign { key, .. } => key.columns.clone(),
+        }
+    }
+}
+
+pub(crate) fn constraints(catalog: &Catalog) -> Vec<Constraint<'_>> {
+    let mut constraints = Vec::new();
+    for table in catalog.tables() {
+        let keys = catalog.indexes_of(table.id).iter().filter(|i| i.ready && i.constraint);
+        let keys = keys.map(|index| match index.id == table.primary {
+            true => (&index.name, Rule::Primary(index)),
+            false => (&index.name, Rule::Unique(index)),
+        });
+        let checks = table.checks.iter().map(|check| (&check.name, Rule::Check(check)));
+        let foreign = table.foreign_keys.iter().filter_map(|key| {
+            let index = catalog.index(key.references)?;
+            Some((&key.name, Rule::Foreign { key, parent: catalog.table(index.table)?, index }))
+        });
+        for (name, rule) in keys.chain(checks).chain(foreign) {
+            let oid = FIRST_CONSTRAINT_OID + constraints.len() as u32;
+            constraints.push(Constraint { oid, name, table, rule });
+        }
+    }
+    constraints
+}
