@@ -11,7 +11,7 @@ use weir_net::Address;
 use weir_types::Position;
 
 use super::window::Slot;
-use super::{Shared, Step};
+use super::{IN_TOUCH, Shared, Step};
 use crate::encoded::{Encoded, process};
 use crate::protocol::{Fetch, Fetched};
 
@@ -21,6 +21,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A parent is left if it lacks an entry that was committed this long ago.
 const LAGGING: Duration = Duration::from_millis(300);
+
+const LEVELLING_PAUSE: Duration = Duration::from_millis(100);
+const LEVELLING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Shared {
     pub(super) async fn fetch_entries(self: Arc<Self>) {
@@ -32,6 +35,32 @@ impl Shared {
                 }
             })
             .await;
+        }
+    }
+
+    /// While the log is out of reach, asks one random worker after another for what it has more.
+    ///
+    /// When the voters fail, each worker's stream stops at a position of its own. Reads with a
+    /// raised bound go on, but only if a gateway, its keys' homes and its shards agree on one.
+    pub(super) async fn level_with_peers(self: Arc<Self>) {
+        loop {
+            sleep(LEVELLING_PAUSE).await;
+            if self.proofs.any_within(IN_TOUCH) {
+                continue;
+            }
+            self.window.make_room().await;
+            let head = self.window.head();
+            let members = head.state.placement.workers.values();
+            let peers: Vec<_> = members.filter(|m| m.address != *self.endpoint.address()).collect();
+            let Some(chosen) = (self.host.random() as usize).checked_rem(peers.len()) else {
+                continue;
+            };
+            let request = Fetch { after: head.position };
+            let reply =
+                self.endpoint.call(&peers[chosen].address, request, LEVELLING_TIMEOUT).await;
+            if let Ok(Fetched::Entries { entries, .. }) = reply {
+                self.receive(head, entries).await;
+            }
         }
     }
 

@@ -125,6 +125,7 @@ impl Stream {
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
         tokio::spawn(shared.clone().fetch_entries());
+        tokio::spawn(shared.clone().level_with_peers());
         tokio::spawn(shared.clone().forward_submissions(queue));
         Self(shared)
     }

@@ -135,8 +135,10 @@ impl Window {
         }
     }
 
-    pub fn extend(&self, slots: Vec<Slot>) {
+    /// Adds the slots that are new. They must follow some position that was once the head.
+    pub fn extend(&self, mut slots: Vec<Slot>) {
         self.steps.send_modify(|steps| {
+            slots.retain(|slot| slot.step.position > steps.head().position);
             steps.bytes += slots.iter().map(Slot::bytes).sum::<usize>();
             steps.slots.extend(slots);
         });
@@ -144,7 +146,11 @@ impl Window {
 
     /// Jumps forward, over entries that no one has any more.
     pub fn restart(&self, position: Position, time: i64, state: Arc<ClusterState>) {
-        self.steps.send_replace(Steps::starting_at(position, time, state));
+        self.steps.send_modify(|steps| {
+            if position > steps.head().position {
+                *steps = Steps::starting_at(position, time, state);
+            }
+        });
     }
 }
 

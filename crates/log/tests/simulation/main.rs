@@ -38,6 +38,18 @@ fn one_voter_is_a_cluster_and_survives_a_restart() {
     cluster.converge();
 }
 
+#[test]
+fn workers_come_to_one_position_without_the_voters() {
+    let mut cluster = Cluster::running(3, 3, 4);
+    cluster.voters().iter().for_each(|voter| cluster.cut(voter, "w0", false));
+    cluster.run_for(SECOND / 2);
+    cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+    cluster.run_for(5 * SECOND);
+    let record = cluster.record();
+    let positions: Vec<_> = record.saved.values().map(|(position, _)| *position).collect();
+    assert_eq!(positions, [record.received(); 4]);
+}
+
 /// No read may be refused, and no write left in doubt, when `victim` is killed or frozen.
 fn goes_unnoticed(workers: usize, victim: fn(&mut Cluster) -> String) {
     for seed in seeds(0..4) {
