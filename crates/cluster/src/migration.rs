@@ -45,6 +45,19 @@ pub enum Cursor {
     Done,
 }
 
+/// How far the backfill of one index has come. The counts are estimates, for people to watch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backfill {
+    /// The rows of the table that the slowest worker has covered.
+    pub rows: u64,
+    /// All the rows of the table, once there is enough to go by.
+    pub expected_rows: Option<u64>,
+    /// The recent rate.
+    pub rows_per_second: u64,
+    /// Whether reads may rely on the index. A replica that still lacks rows declines them.
+    pub done: bool,
+}
+
 /// A migration that is declared, and neither published nor aborted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunningMigration {

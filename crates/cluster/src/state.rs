@@ -4,6 +4,7 @@
 //! command cannot fail.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,11 +41,17 @@ pub struct Settings {
     pub max_staleness: Duration,
     /// How long a worker may stay silent before its shards go to others.
     pub give_up_after: Duration,
+    /// The most rows of its table that the backfill of an index may cover in a second.
+    pub max_backfill_rate: Option<NonZeroU32>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { max_staleness: Duration::from_secs(1), give_up_after: Duration::from_secs(60) }
+        Self {
+            max_staleness: Duration::from_secs(1),
+            give_up_after: Duration::from_secs(60),
+            max_backfill_rate: None,
+        }
     }
 }
 
@@ -55,6 +62,8 @@ pub enum Setting {
     MaxStaleness(Duration),
     /// See [`Settings::give_up_after`].
     GiveUpAfter(Duration),
+    /// See [`Settings::max_backfill_rate`].
+    MaxBackfillRate(Option<NonZeroU32>),
 }
 
 impl ClusterState {
@@ -111,6 +120,11 @@ impl ClusterState {
         self.migrations.values().find_map(|running| running.cursors.get(&index)).map(Vec::as_slice)
     }
 
+    /// Whether `index` is declared, and reads cannot rely on it yet.
+    pub fn is_backfilling(&self, index: IndexId) -> bool {
+        self.cursors(index).is_some_and(|all| all.iter().any(|cursor| *cursor != Cursor::Done))
+    }
+
     /// Moves to the state after `entry`.
     pub fn apply(&mut self, entry: &Entry) {
         entry.commands.iter().for_each(|command| self.apply_command(command));
@@ -151,6 +165,7 @@ impl ClusterState {
             }
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
+            Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
         }
     }
 

@@ -20,7 +20,7 @@ use crate::fetch::{Extent, Fetch};
 use crate::messages::{Declined, Keep, Question};
 use crate::routing::Routing;
 use crate::server::Server;
-use crate::{Page, Priority};
+use crate::{Backfills, Page, Priority};
 
 /// How often a long scan tells the workers to keep its position.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -34,6 +34,7 @@ pub struct Shared {
     pub endpoint: Endpoint,
     pub stream: Stream,
     pub local: Arc<Server>,
+    backfills: Backfills,
     pub routing: Mutex<Routing>,
     /// Positions being scanned, each with when it was first seen or last kept.
     scans: Mutex<BTreeMap<Position, Instant>>,
@@ -43,11 +44,18 @@ pub struct Shared {
 }
 
 impl Shards {
-    pub(crate) fn new(host: &Host, endpoint: Endpoint, stream: Stream, local: Arc<Server>) -> Self {
+    pub(crate) fn new(
+        host: &Host,
+        endpoint: Endpoint,
+        stream: Stream,
+        local: Arc<Server>,
+        backfills: Backfills,
+    ) -> Self {
         Self(Arc::new(Shared {
             endpoint,
             stream,
             local,
+            backfills,
             routing: Mutex::default(),
             scans: Mutex::default(),
             shards_asked: host
@@ -57,6 +65,11 @@ impl Shards {
             hedges: host
                 .metric("store_hedges", "Batches that were slow, and went to another replica too"),
         }))
+    }
+
+    /// This worker's part in filling new indexes.
+    pub fn backfills(&self) -> &Backfills {
+        &self.0.backfills
     }
 
     /// The whole answer to each lookup, in order, true at exactly `at`.

@@ -12,8 +12,9 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use weir_plan::Target;
-use weir_types::{Position, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
+use crate::backfill::Debts;
 use crate::engine::Snapshot;
 use crate::keys::Schema;
 
@@ -32,11 +33,20 @@ pub struct Version {
     pub shard_count: u16,
     /// The shards that are whole, in order.
     pub shards: Arc<[ShardId]>,
+    /// The indexes of those shards that lack older rows.
+    pub debts: Arc<Debts>,
+    /// Those of them that the log does not call complete yet, so that no reader expects them to be.
+    pub backfilling: Vec<IndexId>,
 }
 
 impl Version {
     pub fn holds(&self, shard: ShardId) -> bool {
         self.shards.binary_search(&shard).is_ok()
+    }
+
+    /// Whether a reader would miss rows that it has a right to expect.
+    pub fn falls_short(&self, index: IndexId, shard: ShardId) -> bool {
+        self.debts.lacks(index, shard) && !self.backfilling.contains(&index)
     }
 
     pub fn holds_target(&self, target: &Target) -> bool {
@@ -87,6 +97,13 @@ pub struct History {
 impl History {
     pub fn at(&self, position: Position) -> Result<Arc<Version>, Absent> {
         self.versions.read().at(position).cloned()
+    }
+
+    /// The last position, and the store there.
+    pub fn latest(&self) -> (Position, Arc<Version>) {
+        let versions = self.versions.read();
+        let span = versions.recent.back().expect("the writer publishes when it starts");
+        (versions.applied, span.version.clone())
     }
 
     /// Like [`at`](Self::at), but gives the follower a while to get there.

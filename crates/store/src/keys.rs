@@ -50,6 +50,8 @@ pub struct Layout {
     pub table: Arc<Table>,
     /// The columns of its keys.
     pub columns: Vec<usize>,
+    /// Whether it keeps each row in the same shard as the primary key does.
+    pub is_sharded_like_table: bool,
 }
 
 impl Layout {
@@ -91,7 +93,8 @@ impl Schema {
             let mut columns = index.columns.clone();
             let primary = &catalog.primary_key(&table).columns;
             columns.extend(primary.iter().filter(|column| !index.columns.contains(column)));
-            let layout = Layout { index: index.id, table, columns };
+            let is_sharded_like_table = columns.first() == primary.first();
+            let layout = Layout { index: index.id, table, columns, is_sharded_like_table };
             schema.by_table.entry(index.table).or_default().push(layout.clone());
             schema.by_index.insert(index.id, layout);
             schema.ids.push(index.id);

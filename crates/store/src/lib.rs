@@ -6,8 +6,8 @@
 //! positions that it really holds, whatever the placement says.
 
 mod admission;
+mod backfill;
 mod client;
-
 pub mod engine;
 mod fetch;
 mod history;
@@ -25,6 +25,7 @@ mod store;
 mod writer;
 
 pub use admission::Priority;
+pub use backfill::Backfills;
 pub use client::Shards;
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;

@@ -31,6 +31,8 @@ pub struct Page {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RawPage {
     pub rows: Vec<(Bytes, Bytes)>,
+    /// The indexes that were passed over, because they lack rows here.
+    pub lacking: Vec<IndexId>,
     pub resume: Option<Bytes>,
 }
 
@@ -73,6 +75,7 @@ impl Budget {
 #[derive(Debug)]
 pub enum ReadError {
     NotHeld,
+    Incomplete(IndexId, ShardId),
     NoSuchIndex(IndexId),
     Engine(EngineError),
 }
@@ -93,6 +96,9 @@ impl Version {
         let shard = lookup.target.shard(self.shard_count);
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
+        }
+        if self.falls_short(lookup.index, shard) {
+            return Err(ReadError::Incomplete(lookup.index, shard));
         }
         let layout = self.schema.index(lookup.index).ok_or(ReadError::NoSuchIndex(lookup.index))?;
         let (prefix, is_whole_key) = match &lookup.target {
@@ -140,6 +146,10 @@ impl Version {
         for &index in self.schema.ids() {
             let prefix = &keys::shard_prefix(index, shard)[..];
             if from > prefix && !from.starts_with(prefix) {
+                continue;
+            }
+            if self.debts.lacks(index, shard) {
+                page.lacking.push(index);
                 continue;
             }
             self.rows.scan(prefix, from.max(prefix), &mut |key, row| {

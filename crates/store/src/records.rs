@@ -9,15 +9,16 @@ use serde::de::DeserializeOwned;
 use weir_cluster::ClusterState;
 use weir_types::{Position, ShardId};
 
+use crate::backfill::Debts;
 use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::keys;
 
 /// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
-/// and the rest changes with every page of a backfill.
+/// and the rest changes more often.
 #[derive(Clone, Copy)]
 enum Record {
     Format,
@@ -26,6 +27,7 @@ enum Record {
     Catalog,
     Placement,
     OtherState,
+    Debts,
 }
 
 impl Record {
@@ -50,6 +52,7 @@ pub struct Records {
     pub position: Position,
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
+    pub debts: Arc<Debts>,
 }
 
 impl Records {
@@ -70,6 +73,7 @@ impl Records {
             position: Record::Position.read(snapshot)?,
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
+            debts: Record::Debts.read(snapshot)?,
         }))
     }
 
@@ -79,6 +83,7 @@ impl Records {
         position: Position,
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
+        debts: &Arc<Debts>,
         batch: &mut Batch,
     ) {
         let first = written.is_none();
@@ -91,6 +96,10 @@ impl Records {
         if first || old.holdings != *holdings {
             Record::Holdings.write(holdings, batch);
             old.holdings.clone_from(holdings);
+        }
+        if first || !Arc::ptr_eq(&old.debts, debts) {
+            Record::Debts.write(debts, batch);
+            old.debts = debts.clone();
         }
         if first || !Arc::ptr_eq(&old.state, state) {
             if first || old.state.catalog.version() != state.catalog.version() {

@@ -16,6 +16,7 @@ use weir_types::Position;
 
 use crate::Priority;
 use crate::admission::Admission;
+use crate::backfill::{Pull, Rows};
 use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
 use crate::messages::{Answers, CopyPage, Declined, Question};
@@ -120,6 +121,22 @@ impl Server {
         self.in_turn(Priority::Backfill, read).await?
     }
 
+    /// Reads a page for a backfill at the last position: for every shard, or for the asker's.
+    pub async fn rows_for(self: Arc<Self>, pull: Pull, for_all: bool) -> Result<Rows, Declined> {
+        if self.history.wait_for(pull.not_before, PATIENCE).await.err() == Some(Absent::Behind) {
+            return Err(Declined::Behind);
+        }
+        let read = move |server: &Self| {
+            let (at, version) = server.history.latest();
+            let wanted = |shard| for_all || pull.shards.binary_search(&shard).is_ok();
+            let rows =
+                version.rows_for(at, &pull, wanted).map_err(|error| server.decline(error))?;
+            server.rows_scanned.inc_by(rows.scanned);
+            Ok(rows)
+        };
+        self.in_turn(Priority::Backfill, read).await?
+    }
+
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
         self.history.wait_for(at, PATIENCE).await.map_err(|absent| match absent {
             Absent::Behind => Declined::Behind,
@@ -167,6 +184,13 @@ impl Server {
     fn decline(&self, error: ReadError) -> Declined {
         match error {
             ReadError::NotHeld => Declined::NotHeld,
+            // This position will never do, but once the rows are here a later one will.
+            ReadError::Incomplete(index, shard)
+                if !self.history.latest().1.debts.lacks(index, shard) =>
+            {
+                Declined::Forgotten
+            }
+            ReadError::Incomplete(..) => Declined::NotHeld,
             ReadError::NoSuchIndex(index) => Declined::NoSuchIndex(index),
             ReadError::Engine(error) => {
                 match error {

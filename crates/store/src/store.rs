@@ -17,7 +17,7 @@ use crate::messages::{Ask, CopyPage, Inventory, Keep, Run};
 use crate::records::Records;
 use crate::server::Server;
 use crate::writer::{Condition, Writer};
-use crate::{Shards, repair};
+use crate::{Backfills, Shards, repair};
 
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
@@ -53,11 +53,18 @@ impl Store {
         let follower = stream.follower();
         let history = Arc::new(History::default());
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads));
-        let writer =
-            Writer::new(self.engine.clone(), history, endpoint.address().clone(), self.records);
+        let writer = Writer::new(
+            self.engine.clone(),
+            history.clone(),
+            endpoint.address().clone(),
+            self.records,
+        );
         stream.report(writer.progress());
         let replica = Arc::new(Replica {
             engine: self.engine,
+            history,
+            rows_backfilled: host
+                .metric("store_rows_backfilled", "Rows of tables covered for new indexes"),
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
             rebuilds: host
@@ -69,9 +76,10 @@ impl Store {
         serve(&endpoint, &server, &replica);
         tokio::spawn(replica.clone().follow(follower));
         tokio::spawn(replica.clone().keep_durable(server.clone()));
-        tokio::spawn(replica.clone().expire_history(server.history.clone()));
-        tokio::spawn(repair::run(replica));
-        Shards::new(&host, endpoint, stream, server)
+        tokio::spawn(replica.clone().expire_history());
+        tokio::spawn(repair::run(replica.clone()));
+        let backfills = Backfills::start(replica, server.clone());
+        Shards::new(&host, endpoint, stream, server, backfills)
     }
 }
 
@@ -101,8 +109,10 @@ pub struct Replica {
     pub stream: Stream,
     pub writer: Arc<tokio::sync::Mutex<Writer>>,
     pub rows_copied: Counter,
+    pub rows_backfilled: Counter,
     pub rebuilds: Counter,
-    engine: Arc<dyn Engine>,
+    pub engine: Arc<dyn Engine>,
+    pub history: Arc<History>,
 }
 
 impl Replica {
@@ -187,13 +197,13 @@ impl Replica {
         }
     }
 
-    async fn expire_history(self: Arc<Self>, history: Arc<History>) {
+    async fn expire_history(self: Arc<Self>) {
         let retained: Gauge = self.host.metric("store_snapshots", "Snapshots retained for reads");
         loop {
             sleep(Duration::from_secs(1)).await;
-            let expiring = history.clone();
+            let expiring = self.history.clone();
             self.host.blocking(move || expiring.expire()).await;
-            retained.set(history.len() as i64);
+            retained.set(self.history.len() as i64);
         }
     }
 }

@@ -12,6 +12,7 @@ use weir_cluster::{ClusterState, Entry, Progress};
 use weir_net::Address;
 use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
 
+use crate::backfill::{Intake, Rows, Ticket};
 use crate::engine::{Batch, Engine, EngineError, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
@@ -37,6 +38,7 @@ pub struct Writer {
     state: Arc<ClusterState>,
     schema: Arc<Schema>,
     holdings: Holdings,
+    intake: Intake,
     /// For each shard with a page on its way: the keys that the stream has written since.
     overtaken: BTreeMap<ShardId, HashSet<Vec<u8>>>,
     written: Option<Records>,
@@ -53,7 +55,7 @@ impl Writer {
         address: Address,
         written: Option<Records>,
     ) -> Self {
-        let Records { position, state, holdings } = written.clone().unwrap_or_default();
+        let Records { position, state, holdings, debts } = written.clone().unwrap_or_default();
         let writer = Self {
             engine,
             history,
@@ -62,6 +64,7 @@ impl Writer {
             schema: Arc::new(Schema::of(&state.catalog)),
             state,
             holdings: Holdings::recovered(holdings),
+            intake: Intake::recovered(debts, position),
             overtaken: BTreeMap::new(),
             written,
             durable: position,
@@ -79,6 +82,10 @@ impl Writer {
 
     pub fn holdings(&self) -> &Holdings {
         &self.holdings
+    }
+
+    pub fn intake(&self) -> &Intake {
+        &self.intake
     }
 
     pub fn progress(&self) -> Progress {
@@ -122,7 +129,11 @@ impl Writer {
                 }
             }
         }
-        if batch.is_empty() && !catalog_changed && !moved {
+        let mut lacking = self.intake.debts().indexes();
+        let now_relied_on =
+            lacking.any(|index| old.is_backfilling(index) && !state.is_backfilling(index));
+        drop(lacking);
+        if batch.is_empty() && !catalog_changed && !moved && !now_relied_on {
             return self.history.extend(position);
         }
         self.commit(batch);
@@ -154,6 +165,7 @@ impl Writer {
         self.engine.wipe().unwrap_or_else(|error| panic!("{error}"));
         self.schema = Arc::new(Schema::of(&self.state.catalog));
         (self.holdings, self.overtaken, self.written, self.durable) = Default::default();
+        self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.condition = Condition::Sound;
         let mut batch = Batch::default();
         self.follow_placement(&ClusterState::default(), &mut batch);
@@ -180,6 +192,14 @@ impl Writer {
         };
         let rows = page.rows.iter().filter(|(key, _)| current(key));
         let batch = rows.map(|(key, row)| Write::Put(key, row)).collect();
+        for layout in page.lacking.iter().filter_map(|&index| self.schema.index(index)) {
+            self.intake.owe(
+                layout,
+                [shard].into(),
+                self.state.placement.shard_count(),
+                self.position,
+            );
+        }
         let whole = page.resume.is_none();
         self.holdings.set(shard, page.resume.map_or(Holding::Whole, Holding::Copying));
         self.commit(batch);
@@ -187,6 +207,19 @@ impl Writer {
             tracing::info!(%shard, "copied a shard");
             self.publish();
         }
+    }
+
+    /// Stores some of the rows of a page of a backfill, and says whether the page is still of use.
+    pub fn take(&mut self, ticket: Ticket, page: &mut Rows) -> bool {
+        let mut batch = Batch::default();
+        let taken = self.condition != Condition::Stale
+            && self.intake.take(ticket, page, self.position, &mut batch)
+            && self.commit(batch);
+        if taken && page.is_drained() && self.intake.remainder(ticket.index, ticket.pass).is_none()
+        {
+            self.publish();
+        }
+        taken
     }
 
     /// Records the present position for a flush to make durable, unless there is no need.
@@ -207,6 +240,13 @@ impl Writer {
         let schema = Schema::of(&self.state.catalog);
         for &dropped in self.schema.ids().iter().filter(|&&index| schema.index(index).is_none()) {
             batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
+            self.intake.drop_index(dropped);
+        }
+        let declared = schema.ids().iter().filter(|&&index| self.schema.index(index).is_none());
+        for &index in declared.filter(|&&index| self.state.is_backfilling(index)) {
+            let layout = schema.index(index).expect("the schema lists it");
+            let shards = self.holdings.all().keys().copied().collect();
+            self.intake.owe(layout, shards, self.state.placement.shard_count(), self.position);
         }
         self.schema = Arc::new(schema);
     }
@@ -222,6 +262,7 @@ impl Writer {
         for &shard in before.difference(&after) {
             self.holdings.remove(shard);
             self.overtaken.remove(&shard);
+            self.intake.drop_shard(shard, self.position);
             for &index in self.schema.ids() {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, shard)));
             }
@@ -258,6 +299,7 @@ impl Writer {
         if let Some(overtaken) = self.overtaken.get_mut(&shard) {
             overtaken.insert(key.clone());
         }
+        self.intake.note(layout.index, &key, self.position);
         Some(key)
     }
 
@@ -269,6 +311,7 @@ impl Writer {
                 self.position,
                 &self.state,
                 self.holdings.all(),
+                self.intake.debts(),
                 &mut batch,
             );
             if let Err(error) = self.engine.write(&batch) {
@@ -283,7 +326,13 @@ impl Writer {
     }
 
     fn publish(&self) {
+        let debts = self.intake.debts();
         let version = Version {
+            backfilling: debts
+                .indexes()
+                .filter(|&index| self.state.is_backfilling(index))
+                .collect(),
+            debts: debts.clone(),
             rows: self.engine.snapshot(),
             schema: self.schema.clone(),
             shard_count: self.state.placement.shard_count(),

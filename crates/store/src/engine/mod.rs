@@ -29,6 +29,10 @@ pub trait Engine: Send + Sync {
     fn write(&self, batch: &Batch) -> Result<(), EngineError>;
     /// Whether a write might have to wait for the disk.
     fn is_congested(&self) -> bool;
+    /// Whether it is so far behind with its own work that writes which can wait, should.
+    fn is_backlogged(&self) -> bool {
+        self.is_congested()
+    }
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.

@@ -25,6 +25,9 @@ const MIB: u64 = 1 << 20;
 /// One being written, one being flushed, and one so that a slow flush does not stop writes.
 const MEMTABLES: u64 = 3;
 
+/// Files waiting for their first compaction. Every read looks in each, and at 20 writes are slowed.
+const BACKLOG_FILES: u64 = 12;
+
 /// How often a write to a full disk is tried again.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 
@@ -179,6 +182,15 @@ impl Engine for RocksEngine {
             properties::BACKGROUND_ERRORS,
         ];
         signs.iter().any(|&sign| generation.db.property_int_value(sign) != Ok(Some(0)))
+    }
+
+    fn is_backlogged(&self) -> bool {
+        let generation = self.generation();
+        let reaches =
+            |sign, limit| generation.db.property_int_value(sign).is_ok_and(|n| n >= Some(limit));
+        reaches(properties::NUM_IMMUTABLE_MEM_TABLE, MEMTABLES - 1)
+            || reaches(properties::ACTUAL_DELAYED_WRITE_RATE, 1)
+            || reaches(&properties::num_files_at_level(0), BACKLOG_FILES)
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {

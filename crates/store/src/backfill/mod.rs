@@ -1,0 +1,145 @@
+//! Fills a new index with the rows that are older than it, from the table's shards.
+//!
+//! From its declaration the stream maintains an index like any other. Each worker also records on
+//! its own disk that its shards of the index *lack* the older rows, and pulls them: one *pass* over
+//! the table, a page at a time, each read at some position by any replica of the table's shard.
+//!
+//! # Why a finished pass leaves an exact index
+//!
+//! A worker remembers which keys the stream has written since a position `s`. It takes a page read
+//! at `q` only while `s <= q <=` its own position, and skips those keys.
+//!
+//! - *No stale row.* A key that is not skipped has not been written since `q`, so its row is current
+//!   when it is stored. From then on the stream keeps it so.
+//! - *No missing row.* A row either is in the page that covers its primary key, or was written after
+//!   that page's `q`. If it is skipped or written later, the stream has stored it, because the shard
+//!   has been here since before `s`.
+//! - *Crashes.* The cursors are written in the same batches as the rows and the position. Whatever
+//!   a crash or an old disk leaves is a state that this worker was once in, and it goes on from there.
+//! - *Copies.* A peer that lacks an index of a shard leaves it out of a copy and says so, and the new
+//!   replica then lacks it too.
+//!
+//! Nothing above depends on the log's record of progress, on how much of the log is kept, or on any
+//! other replica of the index. The log only says when reads may rely on an index. From then on a
+//! replica that still lacks rows declines to answer, and goes on pulling.
+
+mod convoy;
+mod intake;
+mod pull;
+mod scan;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use weir_cluster::Backfill;
+use weir_net::Request;
+use weir_types::{IndexId, Position, ShardId};
+
+use self::convoy::Convoys;
+pub use self::intake::{Debts, Intake, Ticket};
+pub use self::scan::{Pull, Rows};
+use crate::server::Server;
+use crate::store::Replica;
+
+/// How long a worker holds back its account of a backfill, in the hope of finishing.
+const SURVEY_HOLD: Duration = Duration::from_millis(700);
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A worker's part in backfills. Clones share everything.
+#[derive(Clone)]
+pub struct Backfills(Arc<Parts>);
+
+struct Parts {
+    replica: Arc<Replica>,
+    convoys: Convoys,
+    /// The bits of an `f32`.
+    share: AtomicU32,
+}
+
+/// Asks how far a worker has come with an index that was declared by the position `since`.
+#[derive(Serialize, Deserialize)]
+struct Survey {
+    index: IndexId,
+    since: Position,
+}
+
+/// How far one worker has come with one index.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Account {
+    /// The shards that have every row.
+    complete: Vec<ShardId>,
+    /// The rows of the table that its pass has covered, and a guess at them all.
+    rows: Option<(u64, Option<u64>)>,
+}
+
+impl Request for Survey {
+    const METHOD: &'static str = "store.survey";
+    type Reply = Account;
+}
+
+impl Backfills {
+    pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
+        let convoys = Convoys::new(server, replica.stream.clone());
+        let this = Self(Arc::new(Parts { replica, convoys, share: 1f32.to_bits().into() }));
+        let (source, surveyed) = (this.clone(), this.clone());
+        this.0.replica.endpoint.serve(move |pull: Pull| {
+            let source = source.clone();
+            async move { source.0.convoys.answer(pull).await }
+        });
+        this.0.replica.endpoint.serve(move |survey| surveyed.clone().account(survey));
+        tokio::spawn(this.clone().run());
+        this
+    }
+
+    /// Sets the part of its time, up to 1, that this worker may spend storing each backfill.
+    pub fn set_share(&self, share: f32) {
+        self.0.share.store(share.to_bits(), Ordering::Relaxed);
+    }
+
+    /// How far the slowest worker has come with a declared index. It is done once every shard has
+    /// a live replica, and all of those have every row. Takes under a second, less if it is done.
+    pub async fn survey(&self, index: IndexId) -> Backfill {
+        let Replica { stream, endpoint, .. } = &*self.0.replica;
+        let head = stream.head();
+        let (placement, since) = (&head.state.placement, head.position);
+        let ask = async |&worker| {
+            let call =
+                endpoint.call(placement.address(worker), Survey { index, since }, SURVEY_TIMEOUT);
+            (worker, call.await.unwrap_or_default())
+        };
+        let accounts: BTreeMap<_, _> =
+            join_all(placement.up_workers().iter().map(ask)).await.into_iter().collect();
+        let done = placement.shards().all(|(shard, _)| {
+            let mut live = placement.live_replicas(shard).peekable();
+            live.peek().is_some() && live.all(|worker| accounts[&worker].complete.contains(&shard))
+        });
+        let counts = accounts.values().filter_map(|account| account.rows);
+        let rows = counts.clone().map(|(rows, _)| rows).min().unwrap_or(0);
+        Backfill {
+            rows,
+            expected_rows: counts.filter_map(|(_, all)| all).max(),
+            rows_per_second: 0,
+            done,
+        }
+    }
+
+    async fn account(self, Survey { index, since }: Survey) -> Account {
+        let Replica { writer, history, .. } = &*self.0.replica;
+        let mut passes = writer.lock().await.intake().subscribe();
+        let finished = async {
+            let _ = history.wait_for(since, SURVEY_HOLD).await;
+            let _ = passes.wait_for(|passes| !passes.contains_key(&index)).await;
+        };
+        let _ = timeout(SURVEY_HOLD, finished).await;
+        let writer = writer.lock().await;
+        let (progress, intake) = (writer.progress(), writer.intake());
+        let serving = progress.serving.into_iter().filter(|_| progress.applied >= since);
+        let complete = serving.filter(|&shard| !intake.debts().lacks(index, shard)).collect();
+        Account { complete, rows: intake.rows_covered(index) }
+    }
+}

@@ -1,0 +1,180 @@
+//! Carries out this worker's passes, each at its own pace, so that none waits behind another.
+//!
+//! A pass pulls from every other worker at once, and from each a shard at a time, in order. That
+//! keeps all workers on the same pages, and all sources busy.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use weir_cluster::Placement;
+use weir_net::Address;
+use weir_types::{IndexId, ShardId};
+
+use super::intake::Remainder;
+use super::scan::Pull;
+use super::{Backfills, Rows, Ticket};
+
+const MAX_PAGE_ROWS: u64 = 16 << 10;
+const MIN_PAGE_ROWS: u64 = 16;
+
+/// Enough to overlap the reading of one page from this disk with the storing of another.
+const LOCAL_LANES: u16 = 2;
+
+/// Longer than a convoy waits for its stragglers.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const BACKLOG_POLL: Duration = Duration::from_millis(10);
+const MAX_REST: Duration = Duration::from_millis(200);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One pass, and what its lanes share.
+struct Pass<'a> {
+    backfills: &'a Backfills,
+    remainder: Remainder,
+    /// Whether it has no use for other workers' scans.
+    is_local: bool,
+    /// Held while a page is stored. It guards the rest that is owed, too short yet to be slept.
+    turn: Mutex<Duration>,
+}
+
+impl Backfills {
+    /// Runs for the life of the node.
+    pub(super) async fn run(self) {
+        let mut open = self.0.replica.writer.lock().await.intake().subscribe();
+        let mut tasks: BTreeMap<(IndexId, u64), JoinHandle<()>> = BTreeMap::new();
+        loop {
+            let passes = open.borrow_and_update().clone();
+            let ended = tasks.extract_if(.., |(index, pass), _| passes.get(index) != Some(pass));
+            ended.for_each(|(_, task)| task.abort());
+            for (index, pass) in passes {
+                let start = || tokio::spawn(self.clone().carry_out(index, pass));
+                tasks.entry((index, pass)).or_insert_with(start);
+            }
+            let _ = timeout(UPKEEP_INTERVAL, open.changed()).await;
+            self.0.convoys.expire();
+        }
+    }
+
+    async fn carry_out(self, index: IndexId, number: u64) {
+        let remainder = self.0.replica.writer.lock().await.intake().remainder(index, number);
+        let Some(remainder) = remainder else { return };
+        let placement = self.0.replica.stream.head().state.placement.clone();
+        let has_all = placement.shards().count() == remainder.shards.len();
+        let is_local = remainder.in_place || has_all;
+        let mut lanes: BTreeMap<u32, Vec<Ticket>> = BTreeMap::new();
+        for &source in &remainder.sources {
+            let home = placement.shard_home(source).filter(|_| !is_local);
+            let lane = home.map_or(u32::from(source.0 % LOCAL_LANES), |worker| worker.0);
+            lanes.entry(lane).or_default().push(Ticket { index, pass: number, source });
+        }
+        let pass = Pass { backfills: &self, remainder, is_local, turn: Mutex::default() };
+        join_all(lanes.into_values().map(|tickets| pass.lane(tickets))).await;
+    }
+}
+
+impl Pass<'_> {
+    async fn lane(&self, tickets: Vec<Ticket>) {
+        let replica = &self.backfills.0.replica;
+        let mut max_rows = MAX_PAGE_ROWS;
+        for ticket in tickets {
+            let mut failures = 0;
+            loop {
+                let next = replica.writer.lock().await.intake().next_page(ticket);
+                let Some((from, not_before)) = next else { break };
+                let pull = Pull {
+                    asker: replica.endpoint.address().clone(),
+                    index: ticket.index,
+                    shards: self.remainder.shards.clone(),
+                    source: ticket.source,
+                    from,
+                    not_before,
+                    max_rows: max_rows.min(self.max_rate().map_or(u64::MAX, |rate| rate / 8 + 1)),
+                };
+                let Some(page) = self.fetch(pull, failures).await else {
+                    failures += 1;
+                    sleep(RETRY_AFTER).await;
+                    continue;
+                };
+                if self.store(ticket, page).await {
+                    max_rows = (max_rows + max_rows / 8).min(MAX_PAGE_ROWS);
+                } else {
+                    // So much was written while it waited that it can no longer be trusted.
+                    max_rows = (max_rows / 2).max(MIN_PAGE_ROWS);
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    /// Asks this disk or the shard's home, and after a failure each replica in turn.
+    async fn fetch(&self, pull: Pull, failures: usize) -> Option<Rows> {
+        let parts = &self.backfills.0;
+        if self.is_local && failures == 0 {
+            return parts.convoys.alone(pull).await.ok();
+        }
+        let placement = parts.replica.stream.head().state.placement.clone();
+        let address = source_address(&placement, pull.source, failures)?;
+        if *address == pull.asker {
+            return parts.convoys.answer(pull).await.ok();
+        }
+        parts.replica.endpoint.call(address, pull, CALL_TIMEOUT).await.ok()?.ok()
+    }
+
+    /// Stores a page a batch at a time, resting in between. Says whether all of it could be used.
+    async fn store(&self, ticket: Ticket, mut page: Rows) -> bool {
+        let parts = &self.backfills.0;
+        let replica = &parts.replica;
+        let _ = replica.history.wait_for(page.at, CALL_TIMEOUT).await;
+        let mut owed = self.turn.lock().await;
+        let began = Instant::now();
+        loop {
+            // A write that the engine stalled would hold up the stream as well.
+            while replica.engine.is_backlogged() {
+                sleep(BACKLOG_POLL).await;
+            }
+            let start = Instant::now();
+            let usable;
+            (usable, page) =
+                replica.write(move |writer| (writer.take(ticket, &mut page), page)).await;
+            let share = f32::from_bits(parts.share.load(Ordering::Relaxed));
+            *owed += start.elapsed().mul_f32(1.0 / share - 1.0).min(MAX_REST);
+            if *owed >= Duration::from_millis(1) {
+                sleep(std::mem::take(&mut *owed)).await;
+            }
+            if !usable {
+                return false;
+            }
+            if page.is_drained() {
+                break;
+            }
+        }
+        replica.rows_backfilled.inc_by(page.scanned);
+        // The limit is read again and again, because it may be lifted.
+        while let Some(rate) = self.max_rate() {
+            let due = Duration::from_secs_f64(page.scanned as f64 / rate as f64);
+            let Some(early) = due.checked_sub(began.elapsed()).filter(|d| !d.is_zero()) else {
+                break;
+            };
+            sleep(early.min(MAX_REST)).await;
+        }
+        true
+    }
+
+    /// The most rows that this pass may cover in a second: its part of the cluster's limit.
+    fn max_rate(&self) -> Option<u64> {
+        let state = &self.backfills.0.replica.stream.head().state;
+        let all = u64::from(state.placement.shard_count());
+        let own = if self.remainder.in_place { self.remainder.shards.len() as u64 } else { all };
+        state.settings.max_backfill_rate.map(|rate| (u64::from(rate.get()) * own).div_ceil(all))
+    }
+}
+
+fn source_address(placement: &Placement, source: ShardId, failures: usize) -> Option<&Address> {
+    let live: Vec<_> = placement.live_replicas(source).collect();
+    Some(placement.address(live[failures.checked_rem(live.len())?]))
+}
