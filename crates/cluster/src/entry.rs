@@ -3,12 +3,11 @@
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::{Edit, Read};
-use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, ShardId};
+use weir_types::{Change, Error, IndexId, Position, SequenceId};
 
-use crate::{Adjustment, Cursor, Migration, MigrationId, Setting};
+use crate::{Adjustment, Backfill, Migration, MigrationId, Setting};
 
-/// Everything that happens at one position: first the commands, then the changes, then the
-/// backfill.
+/// Everything that happens at one position: first the commands, then the changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     /// Microseconds since the Unix epoch. It never decreases along the log.
@@ -17,8 +16,6 @@ pub struct Entry {
     pub commands: Vec<Command>,
     /// The changes of the accepted transactions, in order.
     pub changes: Vec<Change>,
-    /// Older rows for indexes that are being built.
-    pub backfill: Vec<BackfillPage>,
     /// The submissions that took effect here.
     pub ids: Vec<SubmissionId>,
 }
@@ -27,7 +24,7 @@ impl Entry {
     /// Whether [`ClusterState::apply`](crate::ClusterState::apply) has anything to do. Most
     /// entries leave the state alone, so consecutive positions can share one copy of it.
     pub fn alters_state(&self) -> bool {
-        !self.commands.is_empty() || !self.backfill.is_empty()
+        !self.commands.is_empty()
     }
 }
 
@@ -53,33 +50,13 @@ pub struct Submission {
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
     pub changes: Vec<Change>,
-    /// Rows scanned at the snapshot for an index that is being built.
-    pub backfill: Option<BackfillPage>,
 }
 
 impl Submission {
     /// A submission that reads and does nothing yet.
     pub fn new(id: SubmissionId, snapshot: Position) -> Self {
-        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![], backfill: None }
+        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![] }
     }
-}
-
-/// A stretch of one shard of a table, on its way into a new index.
-///
-/// The leader drops the rows whose primary key was written after the scan, which the stream has
-/// put in the index already. So the rest are current, and every replica just inserts them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct BackfillPage {
-    /// The index being built.
-    pub index: IndexId,
-    /// The shard of the table's primary index that was scanned.
-    pub source: ShardId,
-    /// Where the scan began. It must be where the previous page ended.
-    pub from: Cursor,
-    /// Where the scan ended.
-    pub to: Cursor,
-    /// Whole rows of the table.
-    pub rows: Vec<PackedRow>,
 }
 
 /// A change to the cluster's state.
@@ -114,6 +91,8 @@ pub enum Command {
         /// What remains to be done. Its id is [`MigrationId::declared_on`] `base`.
         migration: Option<Migration>,
     },
+    /// Records the progress of a backfill that is not done.
+    Backfill(IndexId, Backfill),
     /// Completes a migration whose backfill is done.
     Publish(MigrationId),
     /// Undoes a migration, for the given reason.

@@ -16,8 +16,8 @@ mod state;
 mod status;
 
 pub use controller::Controller;
-pub use entry::{BackfillPage, Command, Entry, Submission, SubmissionId};
-pub use migration::{Backfill, Cursor, Migration, MigrationId, RunningMigration};
+pub use entry::{Command, Entry, Submission, SubmissionId};
+pub use migration::{Backfill, Migration, MigrationId, RunningMigration};
 pub use placement::{Adjustment, FANOUT, Member, Placement, Replica, WorkerId};
 pub use report::{Progress, Report};
 pub use state::{ClusterState, Setting, Settings};

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::Edit;
@@ -34,17 +33,6 @@ pub struct Migration {
     pub holder: Option<Address>,
 }
 
-/// How far the scan of one shard has come.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cursor {
-    /// Nothing is scanned yet.
-    Start,
-    /// The scan resumes at this cursor of the store's.
-    At(Bytes),
-    /// Every row is scanned.
-    Done,
-}
-
 /// How far the backfill of one index has come. The counts are estimates, for people to watch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backfill {
@@ -63,18 +51,18 @@ pub struct Backfill {
 pub struct RunningMigration {
     /// What was declared.
     pub migration: Migration,
-    /// For each index being built, the progress through each shard of its table.
-    pub cursors: BTreeMap<IndexId, Vec<Cursor>>,
+    /// The progress of each index being built.
+    pub backfills: BTreeMap<IndexId, Backfill>,
 }
 
 impl RunningMigration {
-    pub(crate) fn new(migration: Migration, shard_count: usize) -> Self {
-        let start = |&index| (index, vec![Cursor::Start; shard_count]);
-        Self { cursors: migration.backfill.iter().map(start).collect(), migration }
+    pub(crate) fn new(migration: Migration) -> Self {
+        let start = |&index| (index, Backfill::default());
+        Self { backfills: migration.backfill.iter().map(start).collect(), migration }
     }
 
-    /// Whether every index holds every row.
+    /// Whether reads may rely on every index.
     pub fn is_backfilled(&self) -> bool {
-        self.cursors.values().flatten().all(|cursor| *cursor == Cursor::Done)
+        self.backfills.values().all(|backfill| backfill.done)
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, Edit};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState};
 
-use crate::{BackfillPage, Command, Cursor, Entry, MigrationId, Placement, RunningMigration};
+use crate::{Backfill, Command, Entry, MigrationId, Placement, RunningMigration};
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
 const ABORTS_REMEMBERED: usize = 32;
@@ -98,6 +98,9 @@ impl ClusterState {
             Command::Declare { base, .. } => {
                 expect(*base == self.catalog.version(), "the catalog has changed")
             }
+            Command::Backfill(index, _) => {
+                expect(self.is_backfilling(*index), "the backfill is over")
+            }
             Command::Publish(id) => {
                 expect(self.migration(*id)?.is_backfilled(), "the backfill is not complete")
             }
@@ -109,26 +112,19 @@ impl ClusterState {
         }
     }
 
-    /// Whether `page` begins where the previous one ended.
-    pub fn check_page(&self, page: &BackfillPage) -> Result<()> {
-        let cursor = self.cursors(page.index).and_then(|all| all.get(usize::from(page.source.0)));
-        expect(cursor == Some(&page.from) && page.from != Cursor::Done, "the backfill has moved on")
-    }
-
-    /// The progress through each shard of the table, while `index` is being built.
-    pub fn cursors(&self, index: IndexId) -> Option<&[Cursor]> {
-        self.migrations.values().find_map(|running| running.cursors.get(&index)).map(Vec::as_slice)
+    /// The progress of `index`, until its migration ends.
+    pub fn backfill(&self, index: IndexId) -> Option<Backfill> {
+        self.migrations.values().find_map(|running| running.backfills.get(&index)).copied()
     }
 
     /// Whether `index` is declared, and reads cannot rely on it yet.
     pub fn is_backfilling(&self, index: IndexId) -> bool {
-        self.cursors(index).is_some_and(|all| all.iter().any(|cursor| *cursor != Cursor::Done))
+        self.backfill(index).is_some_and(|backfill| !backfill.done)
     }
 
     /// Moves to the state after `entry`.
     pub fn apply(&mut self, entry: &Entry) {
         entry.commands.iter().for_each(|command| self.apply_command(command));
-        entry.backfill.iter().for_each(|page| self.apply_page(page));
     }
 
     /// Applies a command that has passed [`check`](Self::check).
@@ -145,10 +141,15 @@ impl ClusterState {
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
                 if let Some(migration) = migration {
-                    let shards = usize::from(self.placement.shard_count());
-                    let running = RunningMigration::new(migration.clone(), shards);
+                    let running = RunningMigration::new(migration.clone());
                     self.migrations.insert(MigrationId::declared_on(*base), Arc::new(running));
                 }
+            }
+            Command::Backfill(index, progress) => {
+                let running =
+                    self.migrations.values_mut().find(|m| m.backfills.contains_key(index));
+                let running = Arc::make_mut(running.expect("the command was checked"));
+                running.backfills.insert(*index, *progress);
             }
             Command::Publish(id) => {
                 let running = self.migrations.remove(id).expect("the command was checked");
@@ -167,15 +168,6 @@ impl ClusterState {
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
         }
-    }
-
-    /// Records the progress of a page that has passed [`check_page`](Self::check_page).
-    pub fn apply_page(&mut self, page: &BackfillPage) {
-        let building =
-            |running: &&mut Arc<RunningMigration>| running.cursors.contains_key(&page.index);
-        let running = self.migrations.values_mut().find(building).expect("the page was checked");
-        let cursors = Arc::make_mut(running).cursors.entry(page.index).or_default();
-        cursors[usize::from(page.source.0)] = page.to.clone();
     }
 
     fn edit(&mut self, edits: &[Edit]) {

@@ -1,9 +1,7 @@
 //! Commands are compare-and-swap: of two that race, the second is refused.
 
-use weir_cluster::{
-    Adjustment, BackfillPage, ClusterState, Command, Cursor, Migration, MigrationId,
-};
-use weir_types::{Error, IndexId, SequenceId, ShardId};
+use weir_cluster::{Adjustment, Backfill, ClusterState, Command, Migration, MigrationId};
+use weir_types::{Error, IndexId, SequenceId};
 
 /// Applies `command`, and checks that it could not be applied again.
 fn once(state: &mut ClusterState, command: Command) {
@@ -29,19 +27,12 @@ fn declare(state: &mut ClusterState, index: IndexId) -> MigrationId {
 }
 
 #[test]
-fn a_migration_is_published_only_after_every_page_in_order() {
+fn a_migration_is_published_only_after_its_backfill_is_done() {
     let (mut state, index) = (placed(), IndexId(1));
     let id = declare(&mut state, index);
-    let middle = Cursor::At(vec![7].into());
-    for source in (0..32).map(ShardId) {
-        for (from, to) in [(Cursor::Start, middle.clone()), (middle.clone(), Cursor::Done)] {
-            assert!(state.check(&Command::Publish(id)).is_err());
-            let page = BackfillPage { index, source, from, to, rows: vec![] };
-            state.check_page(&page).unwrap();
-            state.apply_page(&page);
-            assert!(state.check_page(&page).is_err());
-        }
-    }
+    state.apply_command(&Command::Backfill(index, Backfill { rows: 7, ..Backfill::default() }));
+    assert!(state.check(&Command::Publish(id)).is_err());
+    once(&mut state, Command::Backfill(index, Backfill { done: true, ..Backfill::default() }));
     once(&mut state, Command::Publish(id));
 }
 

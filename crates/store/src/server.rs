@@ -29,8 +29,6 @@ const INLINE: Budget = Budget::new(1024, 128 << 10);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10);
 /// These pages hold up a follower while they are written.
 const BACKGROUND: Budget = Budget::new(2048, 256 << 10);
-/// A backfill's page goes through the log, where every write behind it waits for it to be applied.
-const BACKFILL: Budget = Budget::new(512, 64 << 10);
 
 /// An inline read that takes longer has waited for the disk.
 const SLOW_READ: Duration = Duration::from_millis(10);
@@ -45,6 +43,7 @@ pub struct Server {
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
     rows_scanned: Counter,
+    rows_pulled: Counter,
     shed: Counter,
 }
 
@@ -58,6 +57,10 @@ impl Server {
             lookups: host
                 .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
             rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
+            rows_pulled: host.metric(
+                "store_rows_scanned_for_backfills",
+                "Rows read from this worker's shards for new indexes",
+            ),
             shed: host
                 .metric("store_requests_shed", "Requests refused because their queue was full"),
             host,
@@ -106,7 +109,7 @@ impl Server {
         if !answers.is_empty() {
             return Ok(answers);
         }
-        let budget = if priority == Priority::Backfill { BACKFILL } else { QUEUED };
+        let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
         self.in_turn(priority, move |server| server.read(&version, &questions, budget)).await
     }
 
@@ -131,7 +134,7 @@ impl Server {
             let wanted = |shard| for_all || pull.shards.binary_search(&shard).is_ok();
             let rows =
                 version.rows_for(at, &pull, wanted).map_err(|error| server.decline(error))?;
-            server.rows_scanned.inc_by(rows.scanned);
+            server.rows_pulled.inc_by(rows.scanned);
             Ok(rows)
         };
         self.in_turn(Priority::Backfill, read).await?

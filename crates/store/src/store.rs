@@ -6,7 +6,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{ClusterState, Entry};
+use weir_cluster::ClusterState;
 use weir_log::{Follower, Step, Stream};
 use weir_net::{Endpoint, Host};
 use weir_types::Position;
@@ -148,7 +148,7 @@ impl Replica {
     }
 
     async fn apply(&self, steps: Vec<Arc<Step>>) {
-        let rows: usize = steps.iter().map(|step| rows_in(&step.entry)).sum();
+        let rows: usize = steps.iter().map(|step| step.entry.changes.len()).sum();
         let light = rows + steps.len() <= LIGHT_ROWS
             && !steps.iter().any(|step| step.entry.alters_state())
             && (rows == 0 || !self.engine.is_congested());
@@ -206,8 +206,4 @@ impl Replica {
             retained.set(self.history.len() as i64);
         }
     }
-}
-
-fn rows_in(entry: &Entry) -> usize {
-    entry.changes.len() + entry.backfill.iter().map(|page| page.rows.len()).sum::<usize>()
 }

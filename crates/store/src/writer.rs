@@ -121,18 +121,8 @@ impl Writer {
                 self.apply_change(layout, change, &mut batch);
             }
         }
-        for page in &entry.backfill {
-            let Some(layout) = schema.index(page.index) else { continue };
-            for row in &page.rows {
-                if let Some(key) = self.claim_key(layout, row) {
-                    batch.push(Write::Put(&key, row.as_bytes()));
-                }
-            }
-        }
-        let mut lacking = self.intake.debts().indexes();
-        let now_relied_on =
-            lacking.any(|index| old.is_backfilling(index) && !state.is_backfilling(index));
-        drop(lacking);
+        let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
+        let now_relied_on = self.intake.debts().indexes().any(is_now_done);
         if batch.is_empty() && !catalog_changed && !moved && !now_relied_on {
             return self.history.extend(position);
         }

@@ -47,7 +47,7 @@ fn assert_index_is_exact(client: &mut Client) -> Result<()> {
 
 fn wait_for_backfill(cluster: &Cluster) -> Result<()> {
     wait_for("the backfill to start", || {
-        ensure!(cluster.metrics()?.get("weir_backfilled_rows_total")? > 0.0, "no page yet");
+        ensure!(cluster.metrics()?.get("weir_store_rows_backfilled_total")? > 0.0, "no page yet");
         Ok(())
     })
 }

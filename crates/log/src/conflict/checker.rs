@@ -8,13 +8,13 @@
 use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{BackfillPage, ClusterState, Entry, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Entry, Submission, SubmissionId};
 use weir_plan::Read;
 use weir_planted::Bug;
-use weir_types::{Error, Position, SqlState, TableId};
+use weir_types::{Position, TableId};
 
 use super::History;
-use super::span::{Span, Token, key_of};
+use super::span::{Span, Token};
 use crate::encoded::Encoded;
 use crate::protocol::{Envelope, Refusal, Verdict};
 
@@ -50,8 +50,6 @@ struct Batch<'a> {
     history: &'a History,
     entry: Entry,
     span: Span,
-    /// The snapshot at which each of the entry's pages was scanned.
-    scanned_at: Vec<Position>,
     refused: Vec<(SubmissionId, Refusal)>,
 }
 
@@ -76,13 +74,11 @@ impl Checker {
         let mut batch = Batch {
             entry: Entry { time: self.time, ..Entry::default() },
             span: Span::new(self.position),
-            scanned_at: Vec::new(),
             refused: Vec::new(),
             checker: self,
             history,
         };
         let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
-        batch.drop_overtaken_rows();
         let Batch { entry, span, refused, .. } = batch;
         self.proposed.push_back(span);
         (Proposal { position: self.position, entry: Encoded::of(&entry), refused, floor }, verdicts)
@@ -125,12 +121,7 @@ impl Batch<'_> {
             state.check(command).map_err(Refusal::Rejected)?;
             Arc::make_mut(&mut state).apply_command(command);
         }
-        if let Some(page) = &submission.backfill {
-            state.check_page(page).map_err(Refusal::Rejected)?;
-            self.check_scan(page, &submission)?;
-            Arc::make_mut(&mut state).apply_page(page);
-            self.span.backfill(page, &state);
-        }
+        self.span.backfills(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
@@ -138,8 +129,6 @@ impl Batch<'_> {
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
         self.entry.changes.append(&mut submission.changes);
-        self.scanned_at.extend(submission.backfill.is_some().then_some(submission.snapshot));
-        self.entry.backfill.extend(submission.backfill);
         Ok(())
     }
 
@@ -182,41 +171,5 @@ impl Batch<'_> {
         }
         tables.dedup();
         tables.into_iter().filter_map(schema).chain(last).max().filter(|&at| at > snapshot)
-    }
-
-    /// Refuses a page unless it is known exactly which of its rows were written since the scan.
-    fn check_scan(&self, page: &BackfillPage, submission: &Submission) -> Result<(), Refusal> {
-        let index = self.checker.state.catalog.index(page.index).ok_or_else(|| {
-            Refusal::Rejected(Error::new(SqlState::SERIALIZATION_FAILURE, "the index is gone"))
-        })?;
-        let shed = self.after(submission.snapshot).filter(|span| span.tokens.is_none());
-        let blurred = shed.filter_map(|span| span.tables.get(&index.table).copied());
-        match blurred.chain([self.history.writes_known_after()]).max() {
-            Some(at) if at > submission.snapshot => Err(Refusal::Conflict { at }),
-            _ => Ok(()),
-        }
-    }
-
-    /// Takes out of each page the rows that the stream has put in its index already. This comes
-    /// last, because all of an entry's changes are applied before its pages.
-    fn drop_overtaken_rows(&mut self) {
-        let catalog = &self.checker.state.catalog;
-        let mut pages = std::mem::take(&mut self.entry.backfill);
-        if !pages.is_empty() && self.span.tokens.is_none() {
-            // The changes that came after a page were too many to keep, but here they are needed.
-            self.span.tokens = Some(Default::default());
-            self.span.write(&self.entry.changes, catalog, usize::MAX);
-        }
-        for (page, &snapshot) in pages.iter_mut().zip(&self.scanned_at) {
-            let index = catalog.index(page.index).expect("the page was checked");
-            let table = catalog.table(index.table).expect("an index has a table");
-            let primary = catalog.primary_key(table);
-            page.rows.retain(|row| {
-                let token = Token::new(primary.id, key_of(row, table, primary).as_bytes());
-                let written = self.after(snapshot).find_map(|span| span.written(table.id, token));
-                written.is_none_or(|at| at <= snapshot)
-            });
-        }
-        self.entry.backfill = pages;
     }
 }

@@ -71,7 +71,7 @@ impl History {
         span.last = position;
         span.edit(before, after);
         span.write(&entry.changes, after, self.max_tokens);
-        entry.backfill.iter().for_each(|page| span.backfill(page, state));
+        span.backfills(&entry.commands, state);
         span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
     }

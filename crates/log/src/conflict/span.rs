@@ -5,7 +5,7 @@
 //! would have altered its result, inserts included. A span may shed its tokens to save memory, and
 //! then any write to a table meets every read of it.
 
-use weir_cluster::{BackfillPage, ClusterState, Cursor, SubmissionId};
+use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
 use weir_plan::{Catalog, Index, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -24,7 +24,7 @@ impl Token {
 }
 
 /// The key of a row in an index of its table.
-pub fn key_of(row: &PackedRow, table: &Table, index: &Index) -> Key {
+fn key_of(row: &PackedRow, table: &Table, index: &Index) -> Key {
     row.key_or(&index.columns, |column| table.columns[column].missing.clone())
 }
 
@@ -98,18 +98,20 @@ impl Span {
         self.schemas.extend(altered.into_iter().map(|table| (table, self.last)));
     }
 
-    /// Records a page that has been applied to `state`.
+    /// Records the backfills that `commands` complete. They have been applied to `state`.
     ///
     /// A unique index is checked for duplicates once it is complete. A writer that looked in it
     /// before then may have missed one, so it must not commit afterwards. A transaction that holds
     /// its migration has read the whole table instead.
-    pub fn backfill(&mut self, page: &BackfillPage, state: &ClusterState) {
-        let mut unheld = state.migrations.values().filter(|m| m.migration.holder.is_none());
-        if let Some(index) = state.catalog.index(page.index).filter(|index| index.unique)
-            && let Some(cursors) = unheld.find_map(|running| running.cursors.get(&index.id))
-            && cursors.iter().all(|cursor| *cursor == Cursor::Done)
-        {
-            self.schemas.insert(index.table, self.last);
+    pub fn backfills(&mut self, commands: &[Command], state: &ClusterState) {
+        for command in commands {
+            let mut unheld = state.migrations.values().filter(|m| m.migration.holder.is_none());
+            if let Command::Backfill(index, Backfill { done: true, .. }) = command
+                && let Some(index) = state.catalog.index(*index).filter(|index| index.unique)
+                && unheld.any(|running| running.backfills.contains_key(&index.id))
+            {
+                self.schemas.insert(index.table, self.last);
+            }
         }
     }
 

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use weir_cluster::{
-    Adjustment, BackfillPage, ClusterState, Command, Cursor, Entry, Migration, Submission,
-    SubmissionId,
+    Adjustment, Backfill, ClusterState, Command, Entry, Migration, Submission, SubmissionId,
 };
 use weir_plan::{Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Table};
-use weir_types::{Change, IndexId, Key, PackedRow, Position, ShardId, TableId, Type, Value};
+use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
 
 use super::{Checker, History, Proposal};
 use crate::protocol::{Envelope, Refusal, Verdict};
@@ -150,18 +149,6 @@ impl Log {
             self.propose(&[]);
             self.commit();
         }
-    }
-
-    fn start_backfill(&mut self) {
-        let migration = Some(Migration { backfill: vec![NEW_INDEX], ..Migration::default() });
-        let edits = vec![index(NEW_INDEX, VOTES, &[2], false)];
-        self.command(Command::Declare { base: self.state.catalog.version(), edits, migration });
-    }
-
-    fn scan(&mut self, rows: Vec<PackedRow>) -> Submission {
-        let (from, to) = (Cursor::Start, Cursor::Done);
-        let page = BackfillPage { index: NEW_INDEX, source: ShardId(0), from, to, rows };
-        Submission { backfill: Some(page), ..self.begin(vec![], vec![]) }
     }
 }
 
@@ -339,49 +326,13 @@ fn a_transaction_may_fill_the_table_that_it_creates() {
 }
 
 #[test]
-fn a_page_loses_the_rows_written_since_its_scan() {
-    let mut log = Log::new(PLENTY);
-    log.start_backfill();
-    let rows = [1, 2, 3, 4].map(|user| row([user, 0, 0]));
-    let delete =
-        |user: usize| vec![Change { table: VOTES, before: Some(rows[user].clone()), after: None }];
-    log.write(vec![insert(VOTES, [1, 0, 0])]);
-    let (page, repeat) = (log.scan(rows.to_vec()), log.scan(rows.to_vec()));
-    log.write(delete(1));
-    let behind_it = log.begin(vec![], delete(2));
-    let verdicts = log.propose(&[&page, &repeat, &behind_it]);
-    log.commit();
-    assert!(matches!(verdicts[..], [Ok(_), Err(Refusal::Rejected(_)), Ok(_)]));
-    assert_eq!(log.last_entry.backfill[0].rows, [rows[0].clone(), rows[3].clone()]);
-}
-
-#[test]
-fn a_page_never_loses_rows_to_shed_tokens() {
-    let mut log = Log::new(16 << 10);
-    log.start_backfill();
-    let load = |from: i64| (from..from + 1000).map(|n| insert(VOTES, [n, n, n])).collect();
-    let early = log.scan(vec![row([0, 0, 0])]);
-    let at = log.write(load(1));
-    assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
-
-    let (page, behind_it) = (log.scan(vec![row([0, 0, 0])]), log.begin(vec![], load(2000)));
-    log.propose(&[&page, &behind_it]);
-    log.commit();
-    assert_eq!(log.last_entry.backfill[0].rows, [row([0, 0, 0])]);
-}
-
-#[test]
 fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_complete() {
     let mut log = Log::new(PLENTY);
     let migration = Some(Migration { backfill: vec![NEW_INDEX], ..Migration::default() });
     let edits = vec![index(NEW_INDEX, VOTES, &[2], true)];
     log.command(Command::Declare { base: log.state.catalog.version(), edits, migration });
     let early = log.begin(vec![key(NEW_INDEX, &[5])], vec![insert(VOTES, [1, 1, 5])]);
-    let mut at = Position(0);
-    for shard in 0..log.state.placement.shard_count() {
-        let mut scan = log.scan(vec![row([2, shard.into(), 5])]);
-        scan.backfill.as_mut().unwrap().source = ShardId(shard);
-        at = log.submit(&scan).unwrap();
-    }
+    log.command(Command::Backfill(NEW_INDEX, Backfill { done: true, ..Backfill::default() }));
+    let at = log.history.last();
     assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
 }

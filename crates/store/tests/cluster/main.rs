@@ -149,6 +149,37 @@ fn a_corrupt_disk_is_rebuilt_unless_it_is_the_only_one() {
     }
 }
 
+#[test]
+fn an_index_is_exact_on_replicas_that_missed_or_lost_its_backfill() {
+    let mut world = World::new(5, 8);
+    let old = world.machines[1].disk.borrow().copy_of_disk();
+    world.crash(2);
+    world.until("an index is built", |world| world.model.borrow().indexes_built == 1);
+    world.model.borrow_mut().pause = true;
+    // None has flushed the index, and no peer of some shards will have it.
+    world.restart_with(1, old);
+    world.restart(2);
+    world.restart(3);
+    world.restart_with(4, MemoryEngine::default());
+    world.until_healthy();
+    world.audit();
+    assert_eq!(world.model.borrow().latest().unwrap().1.indexes.len(), 3);
+    assert!(world.counter(2, "store_rows_backfilled") > 0);
+}
+
+#[test]
+fn workers_share_the_scans_of_a_backfill() {
+    let mut world = World::new(8, 9);
+    let total =
+        |world: &mut World, name| (0..8).map(|worker| world.counter(worker, name)).sum::<u64>();
+    world.until("an index is built", |world| world.model.borrow().indexes_built == 1);
+    let (covered, scanned) = (
+        total(&mut world, "store_rows_backfilled"),
+        total(&mut world, "store_rows_scanned_for_backfills"),
+    );
+    assert!(covered > 6 * scanned, "{scanned} rows were scanned for {covered}");
+}
+
 /// Each round may lose one disk, and overlaps that with a fault that loses none.
 fn random_faults(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);

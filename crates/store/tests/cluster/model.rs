@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_cluster::{BackfillPage, Command, Cursor, Migration, MigrationId, Submission};
+use weir_cluster::{Command, Migration, MigrationId, Submission};
 use weir_log::Refusal;
 use weir_plan::{Column, Edit, Index, Lookup, ObjectId, Table, Target};
-use weir_store::Priority;
-use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, ShardId, TableId, Type, Value};
+use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, TableId, Type, Value};
 
 use crate::world::Node;
 
@@ -110,26 +109,23 @@ impl Writer {
         let publish = vec![index(id, column, true)];
         let migration = Migration { backfill: vec![id], publish, ..Migration::default() };
         let base = self.declare(vec![index(id, column, false)], Some(migration)).await;
-        for source in (0..SHARDS).map(ShardId) {
-            let lookup = Lookup {
-                index: BY_ID,
-                target: Target::Shard(source),
-                selection: Default::default(),
-            };
-            let (at, found) = loop {
-                let (at, lookups) = (self.position, vec![lookup.clone()]);
-                let found = self.node.shards.lookup(at, lookups, Priority::Backfill).await;
-                // The page is out of date by the time that it is submitted.
-                self.write(8).await;
-                if let Ok(mut found) = found {
-                    break (at, found.remove(0));
+        // Pages go out of date on their way, and the faults of a test fall in the middle of a pass.
+        let (node, position) = (self.node.clone(), self.position);
+        let survey = tokio::task::spawn_local(async move {
+            node.stream.wait_for(position).await;
+            loop {
+                let backfill = node.shards.backfills().survey(id).await;
+                if backfill.done {
+                    return backfill;
                 }
-            };
-            let rows = found.rows.iter().map(|row| PackedRow::pack(row)).collect();
-            let page =
-                BackfillPage { index: id, source, from: Cursor::Start, to: Cursor::Done, rows };
-            self.submit(|s| (s.snapshot, s.backfill) = (at, Some(page))).await;
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+        while !survey.is_finished() {
+            self.write(8).await;
         }
+        let done = survey.await.unwrap();
+        self.submit(|s| s.commands = vec![Command::Backfill(id, done)]).await;
         self.contents.indexes.push((id, column));
         self.submit(|s| s.commands = vec![Command::Publish(MigrationId::declared_on(base))]).await;
         self.model.borrow_mut().indexes_built += 1;

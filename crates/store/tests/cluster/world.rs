@@ -2,6 +2,7 @@
 //! reads all the time, and compares what it gets with the model.
 
 use std::cell::{Cell, RefCell};
+use std::num::NonZeroU32;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -93,6 +94,7 @@ impl World {
             weir_log::init(&node.endpoint, &voters(), workers).await.unwrap()
         });
         world.command(Command::Set(Setting::GiveUpAfter(GIVE_UP_AFTER)));
+        world.command(Command::Set(Setting::MaxBackfillRate(NonZeroU32::new(1000))));
         let model = world.model.clone();
         world.on(0, async move |node| drop(spawn_local(Writer::run(node, model, seed))));
         world.until("the table is loaded", |world| world.model.borrow().history.len() > 1);
@@ -215,7 +217,17 @@ impl World {
         self.model.borrow_mut().pause = true;
         self.until("the writer rests", |world| world.model.borrow().paused);
         self.run_for(Duration::from_secs(1));
-        let (at, contents) = self.model.borrow().latest().unwrap();
+        let (_, contents) = self.model.borrow().latest().unwrap();
+        // A replica that was away may finish an index only now, and has it from there on.
+        let indexes = contents.indexes.clone();
+        let at = self.on(0, async move |node| {
+            for (index, _) in indexes {
+                while !node.shards.backfills().survey(index).await.done {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+            node.stream.latest().await.unwrap()
+        });
         let mut stored = 0;
         for worker in 0..self.machines.len() {
             let contents = contents.clone();

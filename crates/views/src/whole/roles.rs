@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::Instant};
-use weir_cluster::{ClusterState, Cursor};
+use weir_cluster::ClusterState;
 use weir_log::Step;
 use weir_plan::{Flow, Reader};
 use weir_types::{ReaderId, ShardId};
@@ -169,9 +169,7 @@ impl Parts {
 fn can_build(state: &ClusterState, reader: &Reader) -> bool {
     let is_filled = |&index| {
         state.catalog.index(index).is_some_and(|index| index.ready)
-            || state
-                .cursors(index)
-                .is_some_and(|cursors| cursors.iter().all(|cursor| *cursor == Cursor::Done))
+            || state.backfill(index).is_some_and(|backfill| backfill.done)
     };
     matches!(reader.flow, Flow::Whole { .. }) && reader.flow.indexes().iter().all(is_filled)
 }

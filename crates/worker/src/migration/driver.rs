@@ -7,24 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Command, Cursor, MigrationId};
+use weir_cluster::{ClusterState, Command, MigrationId};
 use weir_net::Address;
-use weir_types::{IndexId, Result, ShardId};
+use weir_types::{IndexId, Result};
 
 use super::{Migrations, concurrent_change, footprint};
 
-/// The shards of one index that the whole cluster scans at once. Every page goes to every worker,
-/// so more workers must not mean more pages.
-const SHARDS_AT_ONCE: usize = 8;
-/// The pages that one worker has in hand, over all indexes. They take turns.
-const PAGES_AT_ONCE: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
-    Backfill(IndexId, ShardId),
+    /// Records the progress of a backfill.
+    Watch(IndexId),
     /// Checks, builds and publishes a migration that is backfilled.
     Conclude(MigrationId),
     /// Aborts a migration whose transaction is gone.
@@ -35,16 +30,13 @@ enum Job {
 
 impl Migrations {
     pub(super) async fn drive(self) {
-        let pages = Arc::new(Semaphore::new(PAGES_AT_ONCE));
         let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
         let mut step = self.0.stream.head();
         loop {
             let jobs = jobs(&step.state, &self.0.address, &self.0.held.lock());
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
             for job in jobs {
-                running
-                    .entry(job)
-                    .or_insert_with(|| tokio::spawn(self.clone().persist(job, pages.clone())));
+                running.entry(job).or_insert_with(|| tokio::spawn(self.clone().persist(job)));
             }
             // While any migration runs every entry counts, because a hold can end without one.
             let state = step.state.clone();
@@ -58,10 +50,10 @@ impl Migrations {
     }
 
     /// Tries a job until it is done, or is no longer this worker's.
-    async fn persist(self, job: Job, pages: Arc<Semaphore>) {
+    async fn persist(self, job: Job) {
         loop {
             let outcome = match job {
-                Job::Backfill(index, shard) => self.backfill(index, shard, &pages).await,
+                Job::Watch(index) => self.watch_backfill(index).await,
                 Job::Conclude(id) => self.conclude(id).await,
                 Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
                 Job::Sweep(_) => self.sweep().await,
@@ -90,13 +82,8 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
     for (&id, running) in &state.migrations {
-        for (&index, cursors) in &running.cursors {
-            let unfinished = (0..).map(ShardId).zip(cursors).filter(|(_, c)| **c != Cursor::Done);
-            let homes =
-                unfinished.filter_map(|(shard, _)| Some((shard, placement.shard_home(shard)?)));
-            let mine = homes.take(SHARDS_AT_ONCE).filter(|(_, home)| *home == me);
-            jobs.extend(mine.map(|(shard, _)| Job::Backfill(index, shard)));
-        }
+        let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
+        jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));
         jobs.extend(match &running.migration.holder {
             None => (leads && running.is_backfilled()).then_some(Job::Conclude(id)),
             Some(holder) if holder == address => (!held.contains(&id)).then_some(Job::Abandon(id)),

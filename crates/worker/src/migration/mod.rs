@@ -22,7 +22,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_exec::{Budget, Transaction};
@@ -51,7 +50,6 @@ struct Parts {
     shards: Shards,
     views: Views,
     budget: Budget,
-    backfilled_rows: Counter,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
@@ -69,9 +67,7 @@ impl Migrations {
         budget: Budget,
     ) -> Migrations {
         let (turn, held) = Default::default();
-        let backfilled_rows = host.metric("backfilled_rows", "Rows scanned into new indexes");
-        let parts =
-            Parts { host, address, stream, shards, views, budget, backfilled_rows, turn, held };
+        let parts = Parts { host, address, stream, shards, views, budget, turn, held };
         let migrations = Migrations(Arc::new(parts));
         tokio::spawn(migrations.clone().drive());
         migrations
