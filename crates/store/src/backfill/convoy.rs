@@ -33,9 +33,12 @@ const IDLE: Duration = Duration::from_secs(10);
 pub struct Convoys {
     server: Arc<Server>,
     stream: Stream,
-    convoys: Mutex<BTreeMap<(IndexId, ShardId), (Arc<Shared>, Instant)>>,
+    convoys: Mutex<BTreeMap<(IndexId, ShardId), InUse>>,
     room: Arc<Semaphore>,
 }
+
+/// A convoy, and when it was last pulled from.
+type InUse = (Arc<Shared>, Instant);
 
 struct Shared {
     /// Held during a scan, so that those who want the same page wait for it.
