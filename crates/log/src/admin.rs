@@ -65,7 +65,10 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     let before = inquire(endpoint, voters).await;
     let answering = voters.iter().zip(&before).filter(|(_, standing)| standing.is_ok());
     let led = find_leader(endpoint, answering.map(|(voter, _)| voter)).await;
-    let (leader, cluster) = led.unzip();
+    let (leader, mut cluster) = led.unzip();
+    if let Some((leader, cluster)) = leader.as_ref().zip(cluster.as_mut()) {
+        confirm_health(endpoint, leader, cluster).await;
+    }
     let mut status =
         LogStatus { healthy: false, problems: Vec::new(), leader, voters: Vec::new(), cluster };
     if status.leader.is_none() {
@@ -86,6 +89,24 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     status.problems.extend(status.cluster.iter().flat_map(|cluster| cluster.problems.clone()));
     status.healthy = status.problems.is_empty();
     status
+}
+
+/// The leader knows only what the workers last told it, and one may have died or lost its disk
+/// since. So a cluster is healthy only by reports of a position that was committed after we asked.
+async fn confirm_health(endpoint: &Endpoint, leader: &Address, status: &mut Status) {
+    let (asked_at, deadline) = (status.position, Instant::now() + CALL_TIMEOUT);
+    while status.healthy
+        && let Some(worker) = status.workers.iter().find(|worker| worker.applied <= asked_at)
+    {
+        if Instant::now() > deadline {
+            return status.add_problem(format!("worker {} is not moving on", worker.address));
+        }
+        sleep(POLL_INTERVAL).await;
+        match endpoint.call(leader, Inspect, CALL_TIMEOUT).await {
+            Ok(Some(newer)) => *status = newer,
+            _ => status.add_problem(format!("voter {leader} has just stopped leading")),
+        }
+    }
 }
 
 type Answer = Result<Standing, CallError>;

@@ -158,6 +158,14 @@ fn status_is_unhealthy_while_any_node_is_down() {
 }
 
 #[test]
+fn status_does_not_trust_the_last_word_of_a_worker_that_has_just_died() {
+    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.workers[1].kill().unwrap();
+    assert_eq!(cluster.status().unwrap()["healthy"], false);
+}
+
+#[test]
 fn a_worker_joins_by_being_started_and_another_drains() {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
     cluster.workers[0].connect().unwrap().batch_execute(NOTE).unwrap();
