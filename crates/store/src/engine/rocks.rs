@@ -91,7 +91,8 @@ impl Generation {
         if path.exists() && !path.join("CURRENT").exists() {
             return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
         }
-        let db = DB::open(options, &path).map_err(|error| match error.as_ref() {
+        let db = until_there_is_space(|| DB::open(options, &path));
+        let db = db.map_err(|error| match error.as_ref() {
             message if message.contains("No such file") => EngineError::Corrupt(message.into()),
             _ => error.into(),
         })?;
@@ -170,7 +171,7 @@ impl Engine for RocksEngine {
             }
         }
         let generation = self.generation();
-        until_there_is_space(|| generation.db.write_without_wal(&writes))
+        Ok(until_there_is_space(|| generation.db.write_without_wal(&writes))?)
     }
 
     fn is_congested(&self) -> bool {
@@ -199,7 +200,7 @@ impl Engine for RocksEngine {
 
     fn flush(&self) -> Result<(), EngineError> {
         let generation = self.generation();
-        until_there_is_space(|| generation.db.flush())
+        Ok(until_there_is_space(|| generation.db.flush())?)
     }
 
     fn wipe(&self) -> Result<(), EngineError> {
@@ -213,16 +214,16 @@ impl Engine for RocksEngine {
 
 /// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
 /// worker falls behind, and the others take over its work.
-fn until_there_is_space(
-    attempt: impl Fn() -> Result<(), rust_rocksdb::Error>,
-) -> Result<(), EngineError> {
+fn until_there_is_space<T>(
+    attempt: impl Fn() -> Result<T, rust_rocksdb::Error>,
+) -> Result<T, rust_rocksdb::Error> {
     loop {
         match attempt() {
             Err(error) if error.as_ref().contains("No space left on device") => {
                 tracing::error!(%error, "the disk is full; waiting for space");
                 std::thread::sleep(FULL_DISK_RETRY);
             }
-            result => return Ok(result?),
+            result => return result,
         }
     }
 }

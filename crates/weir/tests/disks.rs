@@ -1,0 +1,182 @@
+//! Real processes on disks that fill up, rot, or belong to somebody else.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::ensure;
+use weir_harness::{Cluster, Node, Options, text_rows, wait_for};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+const NOTES: &str = "CREATE TABLE notes (id int PRIMARY KEY, body text);
+    CREATE MATERIALIZED VIEW tally AS SELECT count(*), sum(id) FROM notes";
+
+fn insert(from: u32, to: u32) -> String {
+    format!("INSERT INTO notes SELECT n, md5(n::text) FROM generate_series({from}, {to}) n")
+}
+
+/// Checks that `worker` finds the notes from 1 to `count`, in the table and in the view.
+fn assert_notes(worker: &Node, count: u64) {
+    let expected = [[count, count * (count + 1) / 2].map(|n| Some(n.to_string()))];
+    for query in ["SELECT count(*), sum(id) FROM notes WHERE body = md5(id::text)", "TABLE tally"] {
+        let rows = wait_for("an answer", || {
+            let mut client = worker.connect()?;
+            client.batch_execute("SET weir.consistency = 'strict'")?;
+            text_rows(&mut client, query)
+        });
+        assert_eq!(rows.unwrap(), expected, "{query}");
+    }
+}
+
+fn wait_for_log(node: &Node, words: &str) {
+    wait_for(words, || {
+        ensure!(node.log().contains(words));
+        Ok(())
+    })
+    .unwrap();
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// A small file system over a node's folder.
+struct SmallDisk(PathBuf);
+
+impl SmallDisk {
+    fn mount(node: &mut Node) -> SmallDisk {
+        node.kill().unwrap();
+        fs::create_dir_all(node.dir()).unwrap();
+        let mut mount = Command::new("mount");
+        assert!(
+            mount
+                .args(["-t", "tmpfs", "-o", "size=128m", "tmpfs"])
+                .arg(node.dir())
+                .status()
+                .unwrap()
+                .success()
+        );
+        node.start().unwrap();
+        SmallDisk(node.dir().into())
+    }
+
+    fn fill(&self) {
+        let mut ballast = fs::File::create(self.0.join("ballast")).unwrap();
+        let error = std::io::copy(&mut std::io::repeat(1), &mut ballast).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    }
+
+    fn free(&self) {
+        fs::remove_file(self.0.join("ballast")).unwrap();
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[test]
+fn full_disks_lose_nothing_and_heal_when_space_returns() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can mount a small disk");
+    }
+    let mut cluster = Cluster::launch(Options::new(WEIR)).unwrap();
+    let nodes = cluster.voters[..2].iter_mut().chain(&mut cluster.workers[1..]);
+    let disks: Vec<_> = nodes.map(SmallDisk::mount).collect();
+    cluster.init().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute(&insert(1, 2000)).unwrap();
+
+    // Most replicas are full, and one of them starts that way. Writes go on.
+    disks[2..].iter().for_each(SmallDisk::fill);
+    client.batch_execute(&insert(2001, 4000)).unwrap();
+    cluster.workers[2].kill().unwrap();
+    cluster.workers[2].start().unwrap();
+    cluster.workers[1..].iter().for_each(|worker| wait_for_log(worker, "disk is full"));
+
+    // Most voters are full too. A write now waits, or its outcome is unknown.
+    disks[..2].iter().for_each(SmallDisk::fill);
+    let writer = std::thread::spawn(move || {
+        let again = format!("{} ON CONFLICT DO NOTHING", insert(4001, 6000));
+        wait_for("the write", || Ok(client.batch_execute(&again)?)).unwrap();
+    });
+    cluster.voters[..2].iter().for_each(|voter| wait_for_log(voter, "disk is full"));
+    assert!(!writer.is_finished(), "a write was acknowledged that no majority could hold");
+
+    disks.iter().for_each(SmallDisk::free);
+    writer.join().unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.check_alive().unwrap();
+    cluster.workers[0].kill().unwrap();
+    cluster.workers[1..].iter().for_each(|worker| assert_notes(worker, 6000));
+}
+
+#[test]
+fn a_rotten_store_is_dropped_and_rebuilt() {
+    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute(&insert(1, 20_000)).unwrap();
+    let dir = cluster.workers[2].dir().to_owned();
+    let is_large_table = |file: &PathBuf| {
+        file.extension() == Some("sst".as_ref())
+            && fs::metadata(file).is_ok_and(|file| file.len() > 100_000)
+    };
+    wait_for("a flush", || {
+        ensure!(files(&dir).iter().any(is_large_table));
+        Ok(())
+    })
+    .unwrap();
+
+    cluster.workers[2].kill().unwrap();
+    for file in files(&dir).into_iter().filter(is_large_table) {
+        let mut bytes = fs::read(&file).unwrap();
+        let middle = bytes.len() / 3;
+        bytes[middle..middle + 64].iter_mut().for_each(|byte| *byte ^= 0x55);
+        fs::write(file, bytes).unwrap();
+    }
+    cluster.workers[2].start().unwrap();
+    assert_notes(&cluster.workers[2], 20_000);
+    wait_for_log(&cluster.workers[2], "orrupt");
+
+    // Once it has been rebuilt, it can answer alone.
+    cluster.wait_healthy().unwrap();
+    cluster.workers[..2].iter_mut().for_each(|worker| worker.kill().unwrap());
+    assert_notes(&cluster.workers[2], 20_000);
+}
+
+#[test]
+fn a_disk_of_another_cluster_is_refused_and_left_alone() {
+    let [mut ours, mut theirs] = [1, 2].map(|count| {
+        let cluster = Cluster::start(Options::new(WEIR)).unwrap();
+        let mut client = cluster.workers[0].connect().unwrap();
+        client.batch_execute(NOTES).unwrap();
+        client.batch_execute(&insert(1, count)).unwrap();
+        cluster
+    });
+    let has_table = |file: &PathBuf| file.extension() == Some("sst".as_ref());
+    wait_for("a flush", || {
+        ensure!(files(theirs.workers[2].dir()).iter().any(has_table));
+        Ok(())
+    })
+    .unwrap();
+    let (stranger, host) = (&mut theirs.workers[2], &mut ours.workers[2]);
+    stranger.kill().unwrap();
+    host.kill().unwrap();
+    fs::remove_dir_all(host.dir()).unwrap();
+    fs::rename(stranger.dir(), host.dir()).unwrap();
+
+    host.start().unwrap();
+    wait_for_log(host, "belongs to cluster");
+    assert!(host.connect().and_then(|mut client| text_rows(&mut client, "TABLE notes")).is_err());
+    assert_notes(&ours.workers[0], 1);
+
+    ours.workers[2].kill().unwrap();
+    fs::rename(ours.workers[2].dir(), theirs.workers[2].dir()).unwrap();
+    theirs.workers[2].start().unwrap();
+    assert_notes(&theirs.workers[2], 2);
+}
