@@ -165,9 +165,10 @@ impl Controller {
             let report = self.reports.recent(&member.address, now);
             let applied = report.map(|report| report.progress.applied);
             let silent = self.reports.silence(&member.address, now) >= SILENCE;
-            if member.up && (silent || applied.is_some_and(|applied| applied < straggling)) {
+            let away = silent || report.is_some_and(|report| report.stopping);
+            if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
-            } else if !member.up && applied.is_some_and(|applied| applied >= caught_up) {
+            } else if !member.up && !away && applied.is_some_and(|applied| applied >= caught_up) {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
                 && (member.draining || lost.contains(&worker))

@@ -25,6 +25,8 @@ pub struct Report {
     /// The wall clock when the process started. It lets a late report from an earlier life be
     /// ignored; a clock that went back only delays the worker's return.
     pub incarnation: i64,
+    /// It is about to stop, and should be marked down without waiting for its silence.
+    pub stopping: bool,
     /// How far its store has come.
     pub progress: Progress,
 }

@@ -26,7 +26,7 @@ use crate::security::{require_loopback, resolve};
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
-/// A leader that finds no successor in this time stops all the same.
+/// A node that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 /// How long freed memory stays resident. With the default of a second, bursts add up past `--memory`.
 const PURGE_DELAY_MS: std::ffi::c_long = 10;
@@ -70,6 +70,13 @@ impl Role {
         match self {
             Role::Voter(voter) => voter.is_ready(),
             Role::Worker(worker) => worker.is_fresh(),
+        }
+    }
+
+    async fn hand_over(&self) {
+        match self {
+            Role::Voter(voter) => voter.hand_over().await,
+            Role::Worker(worker) => worker.hand_over().await,
         }
     }
 }
@@ -126,10 +133,10 @@ impl Node {
             failure = run => return failure,
             () = stop => tracing::info!("stopping"),
         }
-        if let Some(Role::Voter(voter)) = role.get()
-            && tokio::time::timeout(HAND_OVER_WAIT, voter.hand_over()).await.is_err()
+        if let Some(role) = role.get()
+            && tokio::time::timeout(HAND_OVER_WAIT, role.hand_over()).await.is_err()
         {
-            tracing::warn!("no other voter took over");
+            tracing::warn!("no other node took over");
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ const PROOF_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a statement waits for the stream to bring a position.
 const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Long enough for the others to hear that a worker is down, and to get its last replies.
+const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
+
 /// What part of the memory is for running statements, for recent entries, and for cached plans.
 const STATEMENT_SHARE: usize = 3;
 const WINDOW_SHARE: usize = 16;
@@ -110,6 +113,13 @@ impl Worker {
         let required = self.stream().required(head.state.settings.max_staleness);
         head.state.placement.is_placed()
             && required.is_some_and(|position| position <= head.position)
+    }
+
+    /// Prepares to stop: passes its homes and its place in the tree to others, and goes on
+    /// answering for what they had asked of it already.
+    pub async fn hand_over(&self) {
+        self.stream().withdraw().await;
+        tokio::time::sleep(HAND_OVER_LINGER).await;
     }
 
     /// The machine that it runs on.

@@ -45,6 +45,16 @@ fn a_worker_that_returns_in_time_keeps_its_shards() {
 }
 
 #[test]
+fn a_worker_that_is_stopping_is_down_at_once() {
+    let mut rig = Rig::new(&["a"; 3]);
+    rig.worker(1).stopping = true;
+    rig.run_ms(100);
+    assert_eq!(rig.transcript(), ["w1 is down"]);
+    rig.run_ms(5000);
+    assert_eq!(rig.transcript(), NOTHING, "it stays down although it still reports");
+}
+
+#[test]
 fn a_worker_that_stays_away_is_replaced_by_all_the_others() {
     let mut rig = Rig::new(&["a"; 7]);
     let held = rig.loads()[2];
@@ -180,7 +190,8 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
     rig.restart_empty(0);
     rig.run_ms(100);
     assert_eq!(rig.truncation_limit(), Position(0));
-    let late = Report { address: address(0), zone: "a".into(), incarnation: 0, progress };
+    let late =
+        Report { address: address(0), zone: "a".into(), incarnation: 0, stopping: false, progress };
     rig.controller.observe(late, rig.now);
     assert_eq!(rig.truncation_limit(), Position(0));
 }

@@ -17,6 +17,7 @@ const FLUSH_TICKS: u64 = 10;
 pub struct Worker {
     zone: String,
     pub silent: bool,
+    pub stopping: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
     incarnation: i64,
@@ -136,7 +137,13 @@ impl Rig {
             let (address, zone, progress) =
                 (address.clone(), worker.zone.clone(), worker.progress.clone());
             self.controller.observe(
-                Report { address, zone, incarnation: worker.incarnation, progress },
+                Report {
+                    address,
+                    zone,
+                    incarnation: worker.incarnation,
+                    stopping: worker.stopping,
+                    progress,
+                },
                 self.now,
             );
         }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ClusterState, Progress, Report, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Placement, Progress, Report, Submission, SubmissionId};
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -102,7 +102,8 @@ impl Stream {
         let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
         let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
-        let own = Report { address, zone: config.zone, incarnation, progress: Progress::default() };
+        let (zone, progress) = (config.zone, Progress::default());
+        let own = Report { address, zone, incarnation, stopping: false, progress };
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, Arc::new(state), config.window_bytes)),
             has_follower: AtomicBool::new(false),
@@ -185,6 +186,19 @@ impl Stream {
     /// Sets what this worker tells the leader about its store, from now on.
     pub fn report(&self, progress: Progress) {
         self.0.news.lock().own.progress = progress;
+    }
+
+    /// Has this worker marked down, so that its homes, lookups and children move to others. Waits,
+    /// without limit, until the log says so.
+    pub async fn withdraw(&self) {
+        self.0.news.lock().own.stopping = true;
+        let is_up = |placement: &Placement| {
+            placement.worker_at(self.0.endpoint.address()).is_some_and(|me| placement.is_up(me))
+        };
+        let mut head = self.head();
+        while is_up(&head.state.placement) {
+            head = self.wait_for(head.position.next()).await;
+        }
     }
 
     /// An id that no other submission has.
