@@ -20,7 +20,7 @@ demo: build
 	@target/release/lanternpost demo $(ARGS)
 
 test:
-	@scripts/prerequisites build lint postgres psql network
+	@scripts/prerequisites build lint postgres psql redis network
 	cargo fmt --all --check
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
 	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
@@ -30,7 +30,7 @@ simulate: build
 	target/release/simulate $(SEEDS) $(ARGS)
 
 bench: build
-	@scripts/prerequisites postgres
+	@scripts/prerequisites postgres redis
 	target/release/lanternpost bench --json target/bench.json $(ARGS)
 
 faults: build
@@ -41,6 +41,17 @@ faults: build
 BIG := --cores 20 --workers 8 --node-threads 2 --memory 4GiB --view-memory 1GiB \
 	--threads 10 --readers 160 --writers 320
 
-.PHONY: bench-faults
+.PHONY: bench-faults bench-storm bench-rows bench-large
 bench-faults: build
 	target/release/lanternpost faults --json target/faults.json $(BIG) $(ARGS)
+
+bench-storm: build
+	target/release/lanternpost storm --json target/storm.json $(BIG) --scale 50 $(ARGS)
+
+bench-rows: build
+	@scripts/prerequisites postgres redis
+	target/release/lanternpost rows --json target/rows.json $(BIG) $(ARGS)
+
+bench-large: build
+	@scripts/prerequisites postgres redis
+	target/release/lanternpost bench --json target/large.json $(BIG) --views 300 --systems weir $(ARGS)

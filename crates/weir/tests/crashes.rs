@@ -88,7 +88,7 @@ fn assert_all_equal(weir: &mut Client, oracle: &mut Client) {
         let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
         assert_eq!((found.len(), difference), (expected.len(), None), "in {table}");
     }
-    for view in View::initial().into_iter().chain([View::migration()]) {
+    for view in View::of(&Site::new(1, SCALE).unwrap()).into_iter().chain([View::migration()]) {
         for key in if view.is_keyed() { KEYS } else { 0..1 } {
             let [found, expected] = both(&view.read_of(key));
             assert_eq!(found, expected, "{}", view.read_of(key));

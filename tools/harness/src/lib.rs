@@ -11,6 +11,7 @@ mod node;
 mod oracle;
 mod ports;
 mod random_sql;
+mod redis;
 
 use std::net::SocketAddr;
 use std::process::Command;
@@ -24,6 +25,7 @@ pub use crate::node::Node;
 pub use crate::oracle::Postgres;
 pub use crate::ports::Ports;
 pub use crate::random_sql::RandomSql;
+pub use crate::redis::Redis;
 
 /// How long [`wait_for`] waits: enough for a busy two-core machine, so that reaching it means "never".
 pub const PATIENCE: Duration = Duration::from_secs(120);

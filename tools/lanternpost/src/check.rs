@@ -51,29 +51,32 @@ enum Term {
 #[derive(Debug)]
 pub(crate) struct Rules {
     width: usize,
+    /// Empty if only `at_most` is known.
     rows: Vec<Term>,
     at_most: i64,
     /// Each with its text, for messages.
-    checks: Vec<(&'static str, Id, Term)>,
+    checks: Vec<(String, Id, Term)>,
     /// Columns, and how each must compare with the next row's.
     order: Vec<(usize, Ordering)>,
 }
 
 impl Rules {
-    pub(crate) fn parse(
+    pub(crate) fn parse<'a>(
         read: &str,
-        rows: &str,
-        checks: impl Iterator<Item = &'static str>,
+        rows: Option<&str>,
+        checks: impl Iterator<Item = &'a str>,
     ) -> Result<Rules> {
         let list = read.strip_prefix("SELECT ").and_then(|rest| rest.split_once(" FROM "));
         let columns = Columns(list.context("the read is no SELECT")?.0.split(", ").collect());
-        let (rows, at_most) = match rows.split_once(", at most ") {
-            Some((rows, limit)) => (rows, limit.parse()?),
-            None => (rows, i64::MAX),
+        let (rows, limit) = match rows.and_then(|rows| rows.split_once(", at most ")) {
+            Some((rows, limit)) => (Some(rows), Some(limit)),
+            None => (rows, read.split(" LIMIT ").nth(1)),
         };
-        let check = |text: &'static str| {
+        let at_most = limit.map_or(Ok(i64::MAX), str::parse)?;
+        let rows = rows.iter().flat_map(|rows| rows.split(" + "));
+        let check = |text: &str| {
             let (subject, term) = text.split_once(" = ").context("a check needs ` = `")?;
-            Ok((text, columns.id(subject)?, columns.term(term)?))
+            Ok((text.to_owned(), columns.id(subject)?, columns.term(term)?))
         };
         let sort_key = |text: &str| match text.strip_suffix(" DESC") {
             Some(column) => Ok((columns.position(column)?, Ordering::Greater)),
@@ -82,7 +85,7 @@ impl Rules {
         let order = read.split(" LIMIT ").next().and_then(|read| read.split(" ORDER BY ").nth(1));
         Ok(Rules {
             width: columns.0.len(),
-            rows: rows.split(" + ").map(|term| columns.term(term)).collect::<Result<_>>()?,
+            rows: rows.map(|term| columns.term(term)).collect::<Result<_>>()?,
             at_most,
             checks: checks.flat_map(|line| line.split(", ")).map(check).collect::<Result<_>>()?,
             order: order
@@ -164,13 +167,13 @@ impl Checker<'_> {
             return Err(Flaw::Wrong(format!("rows must have {} columns", rules.width)));
         }
         let rows = cells.chunks_exact(rules.width);
-        let mut count = Bounds::exactly(0);
+        let mut count = if rules.rows.is_empty() { Bounds::ANY } else { Bounds::exactly(0) };
         for term in &rules.rows {
             count = count + self.bounds(term, &[])?;
         }
         within(rows.len() as i64, count.at_most(rules.at_most), "the number of rows")?;
 
-        let mut expected = String::new();
+        let mut expected = String::with_capacity(128);
         for row in rows.clone() {
             for (text, subject, term) in &rules.checks {
                 if let (Id::Column(column), Term::Text(write, id)) = (subject, term) {
@@ -186,7 +189,7 @@ impl Checker<'_> {
             }
         }
         for (row, next) in rows.clone().zip(rows.clone().skip(1)) {
-            if !precedes(&rules.order, row, next)? {
+            if !may_precede(&rules.order, row, next) {
                 return Err(Flaw::Wrong("rows are repeated or out of order".to_owned()));
             }
         }
@@ -214,9 +217,16 @@ impl Checker<'_> {
     }
 }
 
+fn integer(cell: Cell) -> Option<i64> {
+    let bytes = cell?;
+    let (sign, digits) = bytes.strip_prefix(b"-").map_or((1, bytes), |digits| (-1, digits));
+    let digit =
+        |sum: i64, byte: &u8| byte.is_ascii_digit().then(|| sum * 10 + i64::from(byte - b'0'));
+    (1..19).contains(&digits.len()).then(|| digits.iter().try_fold(0, digit))?.map(|n| sign * n)
+}
+
 fn number(cell: Cell) -> Result<u64, Flaw> {
-    let digits = cell.and_then(|bytes| str::from_utf8(bytes).ok());
-    digits.and_then(|digits| digits.parse().ok()).ok_or_else(|| {
+    integer(cell).and_then(|number| number.try_into().ok()).ok_or_else(|| {
         Flaw::Wrong(format!("{:?} is no id or count", cell.map(String::from_utf8_lossy)))
     })
 }
@@ -230,14 +240,15 @@ fn within(found: i64, bounds: Bounds, what: &str) -> Result<(), Flaw> {
     Err(if inside(bounds.ever) { Flaw::Stale(message) } else { Flaw::Wrong(message) })
 }
 
-fn precedes(order: &[(usize, Ordering)], row: &[Cell], next: &[Cell]) -> Result<bool, Flaw> {
+/// Only integers are compared: any other column gets the benefit of the doubt.
+fn may_precede(order: &[(usize, Ordering)], row: &[Cell], next: &[Cell]) -> bool {
     for &(column, wanted) in order {
-        match number(row[column])?.cmp(&number(next[column])?) {
-            Ordering::Equal => {}
-            found => return Ok(found == wanted),
+        match integer(row[column]).zip(integer(next[column])).map(|(a, b)| a.cmp(&b)) {
+            Some(Ordering::Equal) => {}
+            found => return found.is_none_or(|found| found == wanted),
         }
     }
-    Ok(false)
+    order.is_empty()
 }
 
 #[cfg(test)]
@@ -257,7 +268,7 @@ mod tests {
         let site = Site::new(1, 0.01).unwrap();
         let ledger = Ledger::new(site, Part::WHOLE);
         let rules =
-            Rules::parse(READ, "story_comments($1), at most 9", [CHECK].into_iter()).unwrap();
+            Rules::parse(READ, Some("story_comments($1), at most 9"), [CHECK].into_iter()).unwrap();
         let key = (2..).find(|&story| site.initial_comments(story).count() == 2).unwrap();
         let row = |id: u64| [id.to_string(), format!("reader{}", site.comment_author(id))];
         let start = Instant::now();

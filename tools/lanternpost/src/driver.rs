@@ -6,7 +6,6 @@
 //! that a read does not queue behind a commit.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -15,53 +14,26 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::check::{Cell, Checker, Flaw};
-use crate::event::{Event, STATEMENTS};
-use crate::keys::Domain;
+use crate::cache::CacheClient;
 use crate::pool::Pool;
-use crate::record::{Record, Span};
-use crate::target::is_retryable;
+use crate::record::Record;
+use crate::request::{PATIENCE, Request};
+use crate::scene::Surge;
 use crate::trial::Stage;
-use crate::wire::{Connection, Reply, Statement};
+use crate::wire::Protocol;
 
-const READS_PER_WRITE: u64 = 40;
-/// How long after it was due a request is given up.
-const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The finest timeout that polling offers. Waiting it out counts toward a request's latency.
 const TICK: Duration = Duration::from_millis(1);
 /// The least time between two polls. Waking for every single reply costs more than all else.
 const ROUND: Duration = Duration::from_micros(200);
-/// What the requests get that were pipelined behind a Parse that was refused.
-const NO_SUCH_STATEMENT: &str = "26000";
+/// A surge has to reach the server to be shed there, so its connections take far more than others.
+const SURGE_DEPTH: usize = 256;
 
-#[derive(Clone, Copy)]
-enum Operation {
-    Read { view: usize, key: u64 },
-    Write(Event),
-}
-
-#[derive(Clone, Copy)]
-struct Request {
-    operation: Operation,
-    due: Instant,
-    /// Of the latest attempt, as are `depth` and `server`.
-    sent: Instant,
-    depth: usize,
-    server: usize,
-    /// Whether an earlier attempt went to an afflicted worker.
-    afflicted: bool,
-}
-
-impl Request {
-    fn new(operation: Operation, due: Instant) -> Request {
-        Request { operation, due, sent: due, depth: 0, server: 0, afflicted: false }
-    }
-}
-
-/// The reads, or the writes.
+/// The reads, the writes, or a surge.
 struct Lane<'a> {
     pool: Pool<'a, Request>,
+    /// What waits to be sent, and from when.
     retries: VecDeque<(Instant, Request)>,
     /// In open loop, when the next one is due.
     next_due: Instant,
@@ -71,27 +43,46 @@ struct Lane<'a> {
 
 const READS: usize = 0;
 const WRITES: usize = 1;
+const SURGE: usize = 2;
 
 pub(crate) struct Driver<'a> {
     stage: &'a Stage<'a>,
-    lanes: [Lane<'a>; 2],
+    lanes: [Lane<'a>; 3],
+    /// If there is one, only its misses go to the lane of the reads.
+    cache: Option<CacheClient<'a>>,
     rng: SmallRng,
 }
 
 impl<'a> Driver<'a> {
     pub(crate) fn new(stage: &'a Stage<'a>, thread: usize) -> Driver<'a> {
         let (load, clients) = (stage.load, &stage.trial.clients);
-        let lane = |connections: usize, first_token| {
+        let mut tokens = 0;
+        let mut pool = |servers, protocol, connections: usize, depth| {
             let share = |thread| connections * thread / clients.threads;
             let skip = connections * load.part.index as usize;
+            tokens += connections;
             let homes = skip + share(thread)..skip + share(thread + 1);
-            let pool = Pool::new(&load.target.sql, homes, first_token, clients.depth);
-            Lane { pool, retries: VecDeque::new(), next_due: stage.start, drawn: 0 }
+            Pool::new(servers, protocol, homes, tokens - connections, depth)
         };
-        let lanes = [lane(clients.readers, 0), lane(clients.writers, clients.readers)];
+        let cache = load.target.cache.as_ref().map(|cache| {
+            let pool = pool(&cache.servers, Protocol::Redis, clients.readers, clients.depth);
+            CacheClient::new(pool, cache.expires)
+        });
+        let surgers = if stage.has_scene { clients.readers } else { 0 };
+        let sizes = [
+            (clients.readers, clients.depth),
+            (clients.writers, clients.depth),
+            (surgers, SURGE_DEPTH),
+        ];
+        let lanes = sizes.map(|(connections, depth)| {
+            let pool = pool(&load.target.sql, Protocol::Postgres, connections, depth);
+            Lane { pool, retries: VecDeque::new(), next_due: stage.start, drawn: 0 }
+        });
         let stream = [load.age.as_secs(), load.part.index, thread as u64];
         let seed = stream.iter().fold(load.site.seed, |seed, n| seed.rotate_left(20) ^ n);
-        Driver { stage, lanes, rng: SmallRng::seed_from_u64(seed) }
+        let mut driver = Driver { stage, lanes, cache, rng: SmallRng::seed_from_u64(seed) };
+        driver.advance(WRITES);
+        driver
     }
 
     /// Runs until every request that was due has been answered or given up.
@@ -107,13 +98,8 @@ impl<'a> Driver<'a> {
                 polled => polled?,
             }
             let record = &mut *record.lock();
-            for Lane { pool, retries, .. } in &mut self.lanes {
-                for event in events.iter().filter(|event| event.is_readable()) {
-                    pool.receive(event, &mut buffer, |request, reply, now| {
-                        let refused = stage.answered(request, reply, now, record);
-                        retries.extend(refused.map(|request| (now + RETRY_DELAY, request)));
-                    });
-                }
+            for event in events.iter().filter(|event| event.is_readable()) {
+                self.receive(event, &mut buffer, record);
             }
             for lane in [WRITES, READS] {
                 let now = Instant::now();
@@ -121,23 +107,64 @@ impl<'a> Driver<'a> {
                 self.send_new(lane, now, record);
                 self.lanes[lane].pool.flush(poll.registry(), now);
             }
+            let now = Instant::now();
+            self.send_surge(now, record);
+            self.lanes[SURGE].pool.flush(poll.registry(), now);
+            if let Some(cache) = &mut self.cache {
+                cache.flush(poll.registry(), now);
+            }
         }
         let record = &mut *record.lock();
         for Lane { pool, retries, .. } in self.lanes {
             let unanswered = pool.abandon().chain(retries.into_iter().map(|(_, request)| request));
             unanswered.for_each(|request| stage.give_up(&request, record));
         }
+        self.cache
+            .into_iter()
+            .flat_map(CacheClient::abandon)
+            .for_each(|request| stage.give_up(&request, record));
         Ok(())
+    }
+
+    fn receive(&mut self, event: &mio::event::Event, buffer: &mut [u8], record: &mut Record) {
+        let Driver { stage, lanes, cache, .. } = self;
+        for (lane, Lane { pool, retries, .. }) in lanes.iter_mut().enumerate() {
+            pool.receive(event, buffer, |request, reply, now| {
+                match stage.answered(&request, reply, now, record) {
+                    Ok(()) => cache.iter_mut().for_each(|cache| cache.store(&request, reply, now)),
+                    Err(_) if lane == SURGE => {
+                        stage.span(&request, record).shed.record(now - request.due)
+                    }
+                    Err(code) => retries
+                        .push_back((now + RETRY_DELAY, stage.refused(request, &code, record))),
+                }
+            });
+        }
+        if let Some(cache) = cache {
+            cache.receive(event, buffer, |request, found, now| {
+                if found.is_none_or(|reply| stage.answered(&request, reply, now, record).is_err()) {
+                    lanes[READS].retries.push_back((now, request));
+                }
+            });
+        }
     }
 
     fn is_done(&self, now: Instant) -> bool {
         let (end, trial) = (self.stage.end(), self.stage.trial);
         let all_drawn = |lane: &Lane| trial.rate.is_none() || lane.next_due >= end;
-        let idle = |lane: &Lane| {
-            lane.pool.in_flight() == 0 && lane.retries.is_empty() && lane.pool.orphans.is_empty()
-        };
-        let finished = |lane| all_drawn(lane) && (idle(lane) || now > end + PATIENCE);
-        self.stage.is_interrupted() || (now >= end && self.lanes.iter().all(finished))
+        let idle = || (0..self.lanes.len()).all(|lane| self.outstanding(lane) == 0);
+        let finished =
+            || self.lanes[..SURGE].iter().all(all_drawn) && (idle() || now > end + PATIENCE);
+        self.stage.is_interrupted() || (now >= end && finished())
+    }
+
+    fn outstanding(&self, lane: usize) -> usize {
+        let Lane { pool, retries, .. } = &self.lanes[lane];
+        let cache = self.cache.as_ref().filter(|_| lane == READS);
+        pool.in_flight()
+            + pool.orphans.len()
+            + retries.len()
+            + cache.map_or(0, CacheClient::outstanding)
     }
 
     fn resend(&mut self, lane: usize, now: Instant, record: &mut Record) {
@@ -148,8 +175,9 @@ impl<'a> Driver<'a> {
         while let Some((at, request)) = retries.front() {
             if request.due + PATIENCE < now {
                 self.stage.give_up(request, record);
-            } else if let Some((connection, depth)) = pool.least_busy().filter(|_| *at <= now) {
-                self.stage.send(*request, connection, depth, now);
+            } else if let Some((connection, depth)) = pool.least_busy(None).filter(|_| *at <= now) {
+                self.stage.execute(request.operation, connection);
+                request.finish(connection, depth, now);
             } else {
                 break;
             }
@@ -159,8 +187,7 @@ impl<'a> Driver<'a> {
 
     fn send_new(&mut self, lane: usize, now: Instant, record: &mut Record) {
         let stage = self.stage;
-        let Lane { pool, retries, .. } = &self.lanes[lane];
-        let mut room = pool.capacity().saturating_sub(pool.in_flight() + retries.len());
+        let mut room = self.lanes[lane].pool.capacity().saturating_sub(self.outstanding(lane));
         while let Some(due) = self.due(lane, now) {
             if due + PATIENCE < now {
                 let span = record.at(stage.measured(due), false);
@@ -169,21 +196,48 @@ impl<'a> Driver<'a> {
                     span.failed += 1;
                     [&mut span.reads, &mut span.writes][lane].record(PATIENCE);
                 }
-            } else if let Some((connection, depth)) = self.lanes[lane].pool.least_busy()
-                && room > 0
-            {
+            } else if room == 0 {
+                break;
+            } else if let Some(cache) = self.cache.as_mut().filter(|_| lane == READS) {
+                cache.get(Request::new(stage.draw_read(due, &mut self.rng), due), now);
+                room -= 1;
+            } else if let Some((connection, depth)) = self.lanes[lane].pool.least_busy(None) {
                 let operation = match lane {
                     READS => Some(stage.draw_read(due, &mut self.rng)),
                     _ => stage.draw_write(due, &mut self.rng),
                 };
                 if let Some(operation) = operation {
-                    stage.send(Request::new(operation, due), connection, depth, now);
+                    stage.execute(operation, connection);
+                    Request::new(operation, due).finish(connection, depth, now);
                     room -= 1;
                 }
             } else {
                 break;
             }
             self.advance(lane);
+        }
+    }
+
+    fn send_surge(&mut self, now: Instant, record: &mut Record) {
+        let (stage, Lane { pool, next_due, .. }) = (self.stage, &mut self.lanes[SURGE]);
+        pool.orphans.drain(..).for_each(|request| stage.give_up(&request, record));
+        let Some(Surge { rate, cold }) = *stage.surge.lock() else {
+            *next_due = now;
+            return;
+        };
+        while *next_due <= now {
+            let (due, rng) = (*next_due, &mut self.rng);
+            if let Some((connection, depth)) = pool.least_busy(None) {
+                let read =
+                    if cold { stage.draw_cold_read(due, rng) } else { stage.draw_read(due, rng) };
+                stage.execute(read, connection);
+                let mut request = Request::new(read, due);
+                request.subject = true;
+                request.finish(connection, depth, now);
+            } else {
+                record.at(stage.measured(due), true).unsent += 1;
+            }
+            *next_due += gap(rate / stage.trial.clients.threads as f64, rng);
         }
     }
 
@@ -194,7 +248,8 @@ impl<'a> Driver<'a> {
             Some(_) => self.lanes[lane].next_due,
             // In closed loop each lane waits for the other, which keeps the ratio.
             None => {
-                let owed = self.lanes[READS].drawn * load.part.count / READS_PER_WRITE;
+                let reads = self.lanes[READS].drawn * load.part.count;
+                let owed = (reads as f64 / load.mix.reads_per_write) as u64;
                 let behind = owed.saturating_sub(self.lanes[WRITES].drawn);
                 let slack = trial.clients.depth as u64 * load.part.count;
                 (if lane == WRITES { behind > 0 } else { behind <= slack }).then_some(now)?
@@ -207,151 +262,15 @@ impl<'a> Driver<'a> {
         let Stage { trial, load, .. } = self.stage;
         self.lanes[lane].drawn += 1;
         if let Some(rate) = trial.rate {
-            let divisor = if lane == READS { load.part.count } else { READS_PER_WRITE };
-            let mean_gap_s = (divisor * trial.clients.threads as u64) as f64 / rate;
-            // Exponential gaps: requests come as those of many independent users would.
-            let gap_s = -(1.0 - self.rng.random::<f64>()).ln() * mean_gap_s;
-            self.lanes[lane].next_due += Duration::from_secs_f64(gap_s);
+            let divisor =
+                if lane == READS { load.part.count as f64 } else { load.mix.reads_per_write };
+            let rate = rate / divisor / trial.clients.threads as f64;
+            self.lanes[lane].next_due += gap(rate, &mut self.rng);
         }
     }
 }
 
-impl Stage<'_> {
-    fn draw_read(&self, due: Instant, rng: &mut SmallRng) -> Operation {
-        // The migration's view is the last.
-        let views = self.views.len() - usize::from(!self.migrated.load(Ordering::Relaxed));
-        let pick = rng.random_range(0..self.weights[views - 1]);
-        let view = self.weights.partition_point(|&sum| sum <= pick);
-        let draw = |domain: Domain| domain.draw(&self.load.site, self.age(due), rng);
-        Operation::Read { view, key: self.views[view].key.map_or(0, draw) }
-    }
-
-    fn draw_write(&self, due: Instant, rng: &mut SmallRng) -> Option<Operation> {
-        let event = self.load.writes.lock().draw(self.age(due), rng)?;
-        self.load.ledger.sending(event);
-        Some(Operation::Write(event))
-    }
-
-    fn age(&self, at: Instant) -> Duration {
-        self.load.age + (at - self.start)
-    }
-
-    fn send(
-        &self,
-        request: Request,
-        connection: &mut Connection<Request>,
-        depth: usize,
-        now: Instant,
-    ) {
-        let request = Request { sent: now, depth: depth + 1, server: connection.server, ..request };
-        match request.operation {
-            Operation::Read { view: id, key } => {
-                let (view, mut digits) = (self.views[id], itoa::Buffer::new());
-                let key = view.key.map(|_| Some(digits.format(key)));
-                connection.send(request, Statement { id, sql: view.read }, key.into_iter(), now);
-            }
-            Operation::Write(event) => {
-                let statement = Statement { id: event.kind(), sql: STATEMENTS[event.kind()] };
-                let fields = event.fields(&self.load.site);
-                connection.send(request, statement, fields.iter().map(Option::as_deref), now);
-            }
-        }
-    }
-
-    /// Records a reply. Gives the request back if it is to be sent again.
-    fn answered(
-        &self,
-        request: Request,
-        reply: Reply,
-        now: Instant,
-        record: &mut Record,
-    ) -> Option<Request> {
-        match (reply, request.operation) {
-            (Ok(cells), Operation::Read { view, key }) => {
-                let rows = self.check(view, key, request.sent, cells, record);
-                let span = self.span(&request, record);
-                span.reads.record(now - request.due);
-                span.answers += 1;
-                span.rows += rows as u64;
-                span.depth += request.depth as u64;
-            }
-            (Ok(_), Operation::Write(event)) => {
-                self.load.ledger.acknowledged(event, now);
-                self.load.writes.lock().acknowledged(event);
-                self.span(&request, record).writes.record(now - request.due);
-                self.measured(now).into_iter().for_each(|time| record.acknowledged(time));
-            }
-            (Err(error), _) if is_retryable(&error.code) || error.code == NO_SUCH_STATEMENT => {
-                return Some(self.refused(request, &error.code, record));
-            }
-            (Err(error), operation) => {
-                let sql = match operation {
-                    Operation::Read { view, .. } => self.views[view].read,
-                    Operation::Write(event) => STATEMENTS[event.kind()],
-                };
-                record.flaws.errors += 1;
-                record.flaws.describe(format!("{} {}: {sql}", error.code, error.message));
-                self.give_up(&request, record);
-            }
-        }
-        None
-    }
-
-    /// Records what is the matter with an answer, if anything, and otherwise counts its rows.
-    fn check(
-        &self,
-        view: usize,
-        key: u64,
-        sent: Instant,
-        cells: &[Cell],
-        to: &mut Record,
-    ) -> usize {
-        let (view, load) = (self.views[view], self.load);
-        let checker = Checker { site: &load.site, ledger: &load.ledger, key, sent };
-        checker.check(&view.rules, cells).unwrap_or_else(|flaw| {
-            match flaw {
-                Flaw::Wrong(_) => to.flaws.wrong += 1,
-                Flaw::Stale(_) => to.flaws.stale += 1,
-            }
-            let at = sent - self.start;
-            to.flaws.describe(format!("{} of {key}, {at:.2?} into the load: {flaw}", view.name));
-            0
-        })
-    }
-
-    fn give_up(&self, request: &Request, record: &mut Record) {
-        let span = self.span(request, record);
-        span.failed += 1;
-        match request.operation {
-            Operation::Read { .. } => span.reads.record(PATIENCE),
-            Operation::Write(event) => {
-                span.writes.record(PATIENCE);
-                self.load.writes.lock().in_doubt.push(event);
-            }
-        }
-    }
-
-    /// Counts a failed attempt against the worker that it was sent to.
-    fn refused(&self, request: Request, why: &str, record: &mut Record) -> Request {
-        let afflicted = self.is_afflicted(request.server);
-        let is_read = matches!(request.operation, Operation::Read { .. });
-        let time = self.measured(request.due);
-        let span = record.at(time, afflicted);
-        span.retries += 1;
-        span.read_retries += u64::from(is_read);
-        if !afflicted && time.is_some() {
-            let kind = if is_read { "read" } else { "write" };
-            *record.refusals.entry(format!("{kind} {why}")).or_default() += 1;
-        }
-        Request { afflicted: afflicted || request.afflicted, ..request }
-    }
-
-    fn span<'r>(&self, request: &Request, record: &'r mut Record) -> &'r mut Span {
-        let subject = request.afflicted || self.is_afflicted(request.server);
-        record.at(self.measured(request.due), subject)
-    }
-
-    fn measured(&self, at: Instant) -> Option<Duration> {
-        at.checked_duration_since(self.measured_from)
-    }
+/// Exponential gaps: requests come as those of many independent users would.
+fn gap(per_second: f64, rng: &mut SmallRng) -> Duration {
+    Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / per_second)
 }

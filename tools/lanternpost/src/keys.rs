@@ -8,9 +8,9 @@ use std::time::Duration;
 use rand::Rng;
 
 use crate::site::{HOT_ID, SHUFFLE, Site};
+use crate::tables::{LARGE_TABLES, Table};
 
 const HOT_KEY_SHARE: f64 = 0.05;
-const NEW_KEYS_PER_SECOND: f64 = 10.0;
 
 /// What a key identifies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,22 +18,44 @@ pub(crate) enum Domain {
     Story,
     Account,
     Topic,
+    /// A row of one of the [`LARGE_TABLES`].
+    Table(usize),
 }
 
 impl Domain {
+    /// What a key column identifies, going by its name. All kinds of people are accounts.
+    pub(crate) fn of_column(column: &str) -> Domain {
+        match column.trim_end_matches("_id") {
+            // A story's first comment has the story's id.
+            "story" | "comment" | "parent" => Domain::Story,
+            "topic" => Domain::Topic,
+            stem => {
+                let plural =
+                    stem.strip_suffix('y').map_or(format!("{stem}s"), |s| format!("{s}ies"));
+                Table::find(&plural).map_or(Domain::Account, Domain::Table)
+            }
+        }
+    }
+
+    /// How many keys there are at the start.
+    pub(crate) fn count(self, site: &Site) -> u64 {
+        match self {
+            Domain::Story => site.stories,
+            Domain::Account => site.accounts,
+            Domain::Topic => site.topics,
+            Domain::Table(index) => LARGE_TABLES[index].initial_rows(site),
+        }
+    }
+
     /// A key, when the load has been running for `age`.
     pub(crate) fn draw(self, site: &Site, age: Duration, rng: &mut impl Rng) -> u64 {
         if rng.random_bool(HOT_KEY_SHARE) {
             return HOT_ID;
         }
-        let count = match self {
-            Domain::Story => site.stories,
-            Domain::Account => site.accounts,
-            Domain::Topic => site.topics,
-        };
+        let count = self.count(site);
         // Rank k comes with probability ln(1 + 1/k) / ln(count + 1), which is nearly 1/k, scaled.
         let rank = (((count + 1) as f64).powf(rng.random()) as u64).min(count);
-        let newest = (age.as_secs_f64() * NEW_KEYS_PER_SECOND) as u64;
+        let newest = (age.as_secs_f64() * site.new_keys_per_s) as u64;
         (newest + count - rank) % count * SHUFFLE % count + 1
     }
 }

@@ -49,6 +49,9 @@ pub(crate) struct Bounds {
 }
 
 impl Bounds {
+    /// Any count at all.
+    pub(crate) const ANY: Bounds = Bounds { ever: (0, i64::MAX), fresh: (0, i64::MAX) };
+
     pub(crate) fn exactly(number: i64) -> Bounds {
         Bounds { ever: (number, number), fresh: (number, number) }
     }

@@ -4,9 +4,12 @@
 //! answer and ends in a [`Report`]. `docs/benchmark.md` describes the method. Nothing here shares code
 //! with Weir, or knows more of it than any client does.
 
+mod audit;
+mod cache;
 mod check;
 mod crash;
 mod driver;
+mod edits;
 mod event;
 mod increments;
 mod keys;
@@ -15,9 +18,12 @@ mod load;
 mod part;
 mod pool;
 mod record;
+mod redis;
 mod report;
+mod request;
 mod scene;
 mod site;
+mod tables;
 mod target;
 mod timeline;
 mod trial;
@@ -28,13 +34,13 @@ mod writes;
 pub use crate::crash::{Busiest, Crash, Scripted, busiest_worker};
 pub use crate::event::TABLES;
 pub use crate::increments::Increments;
-pub use crate::load::Load;
+pub use crate::load::{Load, Mix};
 pub use crate::part::Part;
 pub use crate::record::{Flaws, Latencies, Record, Span, Tick};
 pub use crate::report::{Incident, Report, TABLE_HEADING, table_row};
-pub use crate::scene::Scene;
+pub use crate::scene::{Scene, Surge};
 pub use crate::site::Site;
-pub use crate::target::Target;
+pub use crate::target::{Cache, Target};
 pub use crate::timeline::Group;
 pub use crate::trial::{Clients, Hooks, Progress, Trial};
 pub use crate::views::{System, View};

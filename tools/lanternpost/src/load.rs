@@ -6,26 +6,47 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use postgres::error::SqlState;
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 use weir_harness::text_rows;
 
-use crate::check::Checker;
-use crate::ledger::{Ledger, MAX_STALENESS};
+use crate::ledger::Ledger;
 use crate::part::Part;
-use crate::site::{HOT_ID, Site};
-use crate::target::{Target, sqlstate};
+use crate::site::Site;
+use crate::target::Target;
 use crate::views::View;
 use crate::writes::Writes;
 
+/// What a load asks for.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Mix {
+    /// The ratio of reads to writes.
+    #[arg(long, default_value_t = Mix::default().reads_per_write)]
+    pub reads_per_write: f64,
+    /// Reads only the first view, at this many keys, so that every read is a hit.
+    #[arg(skip)]
+    pub held_keys: Option<u64>,
+}
+
+impl Mix {
+    /// A ratio at which no write ever falls due.
+    pub const NO_WRITES: f64 = 1e12;
+}
+
+impl Default for Mix {
+    fn default() -> Mix {
+        Mix { reads_per_write: 40.0, held_keys: None }
+    }
+}
+
 /// One part's load on one target, over any number of trials.
 pub struct Load {
+    /// What its next trials ask for.
+    pub mix: Mix,
     pub(crate) site: Site,
     pub(crate) part: Part,
     pub(crate) target: Target,
     pub(crate) views: Vec<View>,
     pub(crate) migration: View,
+    pub(crate) cold: View,
     pub(crate) ledger: Ledger,
     pub(crate) writes: Mutex<Writes>,
     /// How long its trials have run, which says where the hot set is.
@@ -51,12 +72,19 @@ impl Load {
             site,
             part,
             target,
-            views: View::initial(),
+            views: View::of(&site),
+            cold: View::cold(),
+            mix: Mix::default(),
             migration: View::migration(),
             ledger: Ledger::new(site, part),
             writes: Mutex::new(Writes::new(site, part)),
             age: Duration::ZERO,
         })
+    }
+
+    /// The system under load.
+    pub fn target(&self) -> &Target {
+        &self.target
     }
 
     /// Sends again the writes that were given up, so that every write so far is acknowledged.
@@ -77,38 +105,5 @@ impl Load {
         self.settle()?;
         let history = &self.writes.lock().history;
         copy.execute_all(&history.iter().map(|event| event.sql(&self.site)).collect::<Vec<_>>())
-    }
-
-    /// Compares each view with its query, computed afresh, and with the ledger, at up to `keys` of
-    /// the keys in use. Nobody may be writing. Gives the number of answers compared.
-    pub fn verify(&self, keys: usize) -> Result<usize> {
-        self.settle()?;
-        std::thread::sleep(MAX_STALENESS);
-        let (site, ledger) = (&self.site, &self.ledger);
-        let (mut rng, mut compared) = (SmallRng::seed_from_u64(site.seed), 0);
-        for view in &self.views {
-            let mut client = self.target.connect()?;
-            let mut sample = vec![HOT_ID];
-            if let Some(domain) = view.key {
-                sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
-            }
-            for key in sample {
-                let (sent, read) = (Instant::now(), view.read_of(key));
-                let rows = text_rows(&mut client, &read)?;
-                let cells = rows.iter().flatten().map(|cell| cell.as_deref().map(str::as_bytes));
-                let checker = Checker { site, ledger, key, sent };
-                checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read.clone())?;
-                let expected = match text_rows(&mut client, &view.recomputation_of(key)) {
-                    Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
-                        eprintln!("not compared, as too large to compute afresh: {read}");
-                        continue;
-                    }
-                    expected => expected?,
-                };
-                ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
-                compared += 1;
-            }
-        }
-        Ok(compared)
     }
 }

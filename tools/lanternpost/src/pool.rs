@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Registry, Token};
 
-use crate::wire::{Connection, Reply};
+use crate::wire::{Connection, Protocol};
 
 /// A server that owes an answer and says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -24,6 +24,7 @@ struct Slot<T> {
 
 pub(crate) struct Pool<'a, T> {
     servers: &'a [SocketAddr],
+    protocol: Protocol,
     slots: Vec<Slot<T>>,
     first_token: usize,
     max_depth: usize,
@@ -36,6 +37,7 @@ impl<'a, T> Pool<'a, T> {
     /// A pool with a connection for each of `homes`, which count round and round `servers`.
     pub(crate) fn new(
         servers: &'a [SocketAddr],
+        protocol: Protocol,
         homes: impl Iterator<Item = usize>,
         first_token: usize,
         max_depth: usize,
@@ -43,6 +45,7 @@ impl<'a, T> Pool<'a, T> {
         let slot = |server| Slot { server, connection: None, connect_at: Instant::now() };
         Pool {
             servers,
+            protocol,
             slots: homes.map(slot).collect(),
             first_token,
             max_depth,
@@ -51,14 +54,25 @@ impl<'a, T> Pool<'a, T> {
         }
     }
 
-    /// The least busy connection and its depth, unless all are full or down.
-    pub(crate) fn least_busy(&mut self) -> Option<(&mut Connection<T>, usize)> {
+    /// The least busy connection and its depth, unless all are full or down. With a `key`, only those
+    /// to the server that holds it are considered, and none counts as full.
+    pub(crate) fn least_busy(&mut self, key: Option<u64>) -> Option<(&mut Connection<T>, usize)> {
+        let server = key.map(|key| key as usize % self.servers.len());
+        let (mut best, mut best_depth) = (None, key.map_or(self.max_depth, |_| usize::MAX));
         // Ties go to each in turn, or a light load would all go to the first server.
-        self.turn = (self.turn + 1) % self.slots.len();
-        let (last, first) = self.slots.split_at_mut(self.turn);
-        let connections = first.iter_mut().chain(last).filter_map(|slot| slot.connection.as_mut());
-        let ready = connections.filter_map(|open| open.depth().map(|depth| (open, depth)));
-        ready.filter(|&(_, depth)| depth < self.max_depth).min_by_key(|&(_, depth)| depth)
+        for index in (self.turn..self.slots.len()).chain(0..self.turn) {
+            let Some(open) = &self.slots[index].connection else { continue };
+            if let Some(depth) = open.depth().filter(|&depth| depth < best_depth)
+                && server.is_none_or(|server| server == open.server)
+            {
+                (best, best_depth) = (Some(index), depth);
+                if depth == 0 {
+                    break;
+                }
+            }
+        }
+        self.turn = best? + 1;
+        Some((self.slots[best?].connection.as_mut()?, best_depth))
     }
 
     pub(crate) fn in_flight(&self) -> usize {
@@ -82,7 +96,7 @@ impl<'a, T> Pool<'a, T> {
                 None => {
                     let (server, token) =
                         (slot.server % self.servers.len(), self.first_token + index);
-                    Connection::open(self.servers, server, registry, Token(token))
+                    Connection::open(self.servers, server, self.protocol, registry, Token(token))
                         .map(|connection| slot.connection = Some(connection))
                 }
             };
@@ -97,7 +111,7 @@ impl<'a, T> Pool<'a, T> {
         &mut self,
         event: &Event,
         buffer: &mut [u8],
-        answered: impl FnMut(T, Reply, Instant),
+        answered: impl FnMut(T, &[u8], Instant),
     ) {
         let index = event.token().0.wrapping_sub(self.first_token);
         let connection = self.slots.get_mut(index).and_then(|slot| slot.connection.as_mut());
@@ -112,7 +126,9 @@ impl<'a, T> Pool<'a, T> {
         let slot = &mut self.slots[index];
         self.orphans.extend(slot.connection.take().into_iter().flat_map(Connection::abandon));
         // Any other server, so that a dead one's clients do not all land on its neighbour.
-        slot.server += rand::random_range(1..self.servers.len().max(2));
+        if self.protocol == Protocol::Postgres {
+            slot.server += rand::random_range(1..self.servers.len().max(2));
+        }
         slot.connect_at = Instant::now() + RECONNECT_DELAY;
     }
 

@@ -18,7 +18,8 @@ pub(crate) const TICKS_PER_SECOND: usize = 10;
 pub struct Latencies(Histogram<u64>);
 
 impl Latencies {
-    pub(crate) fn record(&mut self, latency: Duration) {
+    /// Adds one.
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
@@ -71,6 +72,10 @@ pub struct Span {
     pub reads: Latencies,
     /// Likewise.
     pub writes: Latencies,
+    /// The reads of a surge that were refused, which are not sent again.
+    pub shed: Latencies,
+    /// The reads of a surge that found all its connections full.
+    pub unsent: u64,
     /// How many of the reads were answered.
     pub answers: u64,
     /// The rows in those answers.
@@ -89,6 +94,8 @@ impl AddAssign<&Span> for Span {
     fn add_assign(&mut self, other: &Span) {
         self.reads.0 += &other.reads.0;
         self.writes.0 += &other.writes.0;
+        self.shed.0 += &other.shed.0;
+        self.unsent += other.unsent;
         self.answers += other.answers;
         self.rows += other.rows;
         self.depth += other.depth;
@@ -144,6 +151,8 @@ pub struct Record {
     pub acknowledgements: Vec<bool>,
     /// Why requests outside the subject had to be sent again, and how often.
     pub refusals: BTreeMap<String, u64>,
+    /// How many keys were found equal or unequal to their recomputation, under load.
+    pub audits: u64,
     /// Over the whole trial.
     pub flaws: Flaws,
 }
@@ -186,6 +195,7 @@ impl AddAssign<&Record> for Record {
         for (why, count) in &other.refusals {
             *self.refusals.entry(why.clone()).or_default() += count;
         }
+        self.audits += other.audits;
         self.warm_up += &other.warm_up;
         self.flaws.wrong += other.flaws.wrong;
         self.flaws.stale += other.flaws.stale;

@@ -9,6 +9,16 @@ use anyhow::{Error, Result};
 use crate::target::Target;
 use crate::trial::{NOBODY, Stage};
 
+/// Reads on top of a trial's own, on connections of their own. They are the
+/// [`crate::Group::Subject`], and come from users who do not wait: none is queued or sent again.
+#[derive(Clone, Copy, Debug)]
+pub struct Surge {
+    /// Reads per second.
+    pub rate: f64,
+    /// Whether they sweep the keys of [`crate::View::cold`], rather than follow the usual mix.
+    pub cold: bool,
+}
+
 /// A trial whose warm-up is over. The trial ends soon after this is dropped.
 pub struct Scene<'a> {
     stage: &'a Stage<'a>,
@@ -42,6 +52,14 @@ impl<'a> Scene<'a> {
         let incident = self.stage.incident(what.to_owned(), act);
         let until_s = incident.until_s.map_err(|why| Error::msg(why).context(incident.what))?;
         Ok(incident.from_s..until_s)
+    }
+
+    /// Offers a surge for some seconds, and says from when until when.
+    pub fn surge(&self, surge: Surge, seconds: f64) -> Range<f64> {
+        *self.stage.surge.lock() = Some(surge);
+        let time = self.wait(seconds);
+        *self.stage.surge.lock() = None;
+        time
     }
 
     /// From now on the requests to this worker, and only to it, are the [`crate::Group::Subject`].

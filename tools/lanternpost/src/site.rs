@@ -6,7 +6,8 @@
 
 use anyhow::{Result, ensure};
 
-use crate::event::Event;
+use crate::event::{Event, TABLES};
+use crate::tables::{LARGE_TABLES, Table};
 
 /// The story that is hot for the whole run, and the account and topic likewise.
 pub(crate) const HOT_ID: u64 = 1;
@@ -46,14 +47,53 @@ pub struct Site {
     pub(crate) accounts: u64,
     pub(crate) stories: u64,
     pub(crate) topics: u64,
+    pub(crate) views: usize,
+    pub(crate) new_keys_per_s: f64,
 }
 
 impl Site {
+    /// How many views the small site has.
+    pub const SMALL: usize = 14;
+    /// How many the large one has.
+    pub const LARGE: usize = 300;
+
     /// Scale 1 has 10,000 accounts, as many stories, about 50,000 comments and 125,000 votes.
     pub fn new(seed: u64, scale: f64) -> Result<Site> {
         ensure!((0.01..=20_000.0).contains(&scale), "the scale must be from 0.01 to 20000");
         let accounts = (scale * 10_000.0) as u64;
-        Ok(Site { seed, accounts, stories: accounts, topics: accounts.div_ceil(200) })
+        let (stories, topics) = (accounts, accounts.div_ceil(200));
+        Ok(Site { seed, accounts, stories, topics, views: Site::SMALL, new_keys_per_s: 10.0 })
+    }
+
+    /// The same site with so many views. With more than [`Site::SMALL`] it has all the tables and
+    /// all the kinds of write of the large site, whichever of its views it has.
+    pub fn with_views(self, views: usize) -> Result<Site> {
+        let (fewest, most) = (Site::SMALL, Site::LARGE);
+        ensure!((fewest..=most).contains(&views), "a site has from {fewest} to {most} views");
+        Ok(Site { views, ..self })
+    }
+
+    /// The same site, with so many keys entering the top of the ranking every second.
+    pub fn with_new_keys_per_s(self, new_keys_per_s: f64) -> Site {
+        Site { new_keys_per_s, ..self }
+    }
+
+    /// How many stories it starts with.
+    pub fn stories(&self) -> u64 {
+        self.stories
+    }
+
+    /// The names of its tables.
+    pub fn tables(&self) -> impl Iterator<Item = &'static str> {
+        TABLES.into_iter().chain(self.large_tables().iter().map(|table| table.name))
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.views > Site::SMALL
+    }
+
+    pub(crate) fn large_tables(&self) -> &'static [Table] {
+        if self.is_large() { &LARGE_TABLES } else { &[] }
     }
 
     fn draw(&self, draw: Draw, id: u64) -> u64 {
@@ -66,8 +106,8 @@ impl Site {
         ((uniform.powf(-0.6) - 1.0) * (mean + 0.5) / 1.5) as u64
     }
 
-    fn words(&self, draw: Draw, id: u64, count: u32, out: &mut String) {
-        let bits = self.draw(draw, id);
+    /// Up to sixteen words chosen by `bits`, and then `id`.
+    pub(crate) fn words(bits: u64, id: u64, count: u32, out: &mut String) {
         for word in 0..count {
             out.push_str(WORDS[(bits >> (4 * word)) as usize % WORDS.len()]);
             out.push(' ');
@@ -86,11 +126,11 @@ impl Site {
     }
 
     pub(crate) fn title(&self, story: u64, out: &mut String) {
-        self.words(Draw::Title, story, 5, out);
+        Site::words(self.draw(Draw::Title, story), story, 5, out);
     }
 
     pub(crate) fn body(&self, comment: u64, out: &mut String) {
-        self.words(Draw::Body, comment, 12, out);
+        Site::words(self.draw(Draw::Body, comment), comment, 12, out);
     }
 
     pub(crate) fn story_author(&self, story: u64) -> u64 {
@@ -210,7 +250,7 @@ pub(crate) fn comment_serial(comment: u64) -> u64 {
 }
 
 /// The finalizer of SplitMix64.
-fn mix(x: u64) -> u64 {
+pub(crate) fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

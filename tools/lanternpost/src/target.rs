@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use weir_harness::{Cluster, Node, Postgres, connect, wait_for};
 
 use crate::event::TABLES;
 use crate::site::Site;
+use crate::tables::{DEFINITIONS, Table};
 use crate::views::{System, View};
 
 const LOADERS: usize = 8;
@@ -28,6 +30,17 @@ pub struct Target {
     pub sql: Vec<SocketAddr>,
     /// The workers' HTTP ports, for the miss ratio. May be empty.
     pub http: Vec<SocketAddr>,
+    /// Where reads look first, if anywhere.
+    pub cache: Option<Cache>,
+}
+
+/// Redis servers that hold answers. A read that finds none asks the database, and leaves one.
+#[derive(Clone, Debug)]
+pub struct Cache {
+    /// Each has its share of the keys.
+    pub servers: Vec<SocketAddr>,
+    /// Whether an entry goes just before it could be stale. If not, nothing may be written.
+    pub expires: bool,
 }
 
 impl Target {
@@ -38,13 +51,20 @@ impl Target {
             label: format!("Weir, {} workers", cluster.workers.len()),
             sql: cluster.workers.iter().map(Node::sql).collect(),
             http: cluster.workers.iter().map(Node::http).collect(),
+            cache: None,
         }
     }
 
     /// A local PostgreSQL.
     pub fn postgres(postgres: &Postgres) -> Target {
         let label = "PostgreSQL".to_owned();
-        Target { system: System::Postgres, label, sql: vec![postgres.sql()], http: Vec::new() }
+        Target {
+            system: System::Postgres,
+            label,
+            sql: vec![postgres.sql()],
+            http: Vec::new(),
+            cache: None,
+        }
     }
 
     /// A connection to the next server in turn that is up.
@@ -75,6 +95,9 @@ impl Target {
         client
             .batch_execute(include_str!("../sql/tables.sql"))
             .context("cannot create the tables")?;
+        if site.is_large() {
+            client.batch_execute(DEFINITIONS).context("cannot create the large site's tables")?;
+        }
         let next_id = AtomicU64::new(1);
         let load = || -> Result<()> {
             let mut client = self.connect()?;
@@ -92,11 +115,18 @@ impl Target {
             let loaders: Vec<_> = (0..LOADERS).map(|_| scope.spawn(load)).collect();
             loaders.into_iter().try_for_each(|loader| loader.join().expect("no loader panics"))
         })?;
-        View::initial().iter().try_for_each(|view| self.create_view(view))?;
+        View::of(site).iter().try_for_each(|view| self.create_view(view))?;
         if self.system == System::Postgres {
+            let indexes = site.large_tables().iter().flat_map(Table::indexes);
+            self.execute_all(&indexes.collect::<Vec<_>>())?;
             self.execute_all(&["VACUUM ANALYZE".to_owned(), "CHECKPOINT".to_owned()])?;
         }
         Ok(())
+    }
+
+    /// Drops a view, if it exists.
+    pub fn remove_view(&self, view: &View) -> Result<()> {
+        self.execute_all(&view.remove(self.system))
     }
 
     /// Returns when the view can be read, even if the server that was asked for it dies meanwhile.
@@ -110,19 +140,29 @@ impl Target {
     }
 }
 
-fn copy_batch(client: &mut Client, site: &Site, ids: impl Iterator<Item = u64>) -> Result<()> {
-    let mut tables = TABLES.map(|_| String::new());
-    for id in ids {
+/// Loads the rows of some accounts and stories, and a like share of every other table.
+fn copy_batch(client: &mut Client, site: &Site, ids: RangeInclusive<u64>) -> Result<()> {
+    let mut tables: Vec<_> = site.tables().map(|_| String::new()).collect();
+    let mut add = |table: usize, fields: &[Option<String>]| {
+        let text = &mut tables[table];
+        for field in fields {
+            text.extend([field.as_deref().unwrap_or("\\N"), "\t"]);
+        }
+        text.pop();
+        text.push('\n');
+    };
+    for id in ids.clone() {
         site.initial_rows(id, |event| {
-            let text = &mut tables[event.kind()];
-            for field in event.fields(site) {
-                text.extend([field.as_deref().unwrap_or("\\N"), "\t"]);
-            }
-            text.pop();
-            text.push('\n');
+            event.steps(site).iter().for_each(|insert| add(insert.statement.id, &insert.fields));
         });
     }
-    for (table, rows) in TABLES.iter().zip(tables).filter(|(_, rows)| !rows.is_empty()) {
+    for (index, table) in site.large_tables().iter().enumerate() {
+        let share = |accounts| accounts * table.initial_rows(site) / site.accounts;
+        for id in share(ids.start() - 1) + 1..=share(*ids.end()) {
+            add(TABLES.len() + index, &table.row(site, id, None));
+        }
+    }
+    for (table, rows) in site.tables().zip(tables).filter(|(_, rows)| !rows.is_empty()) {
         let mut writer = client.copy_in(&format!("COPY {table} FROM STDIN"))?;
         writer.write_all(rows.as_bytes())?;
         writer.finish().with_context(|| format!("cannot load {table}"))?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
-use crate::record::{Record, Span, TICKS_PER_SECOND};
+use crate::record::{Latencies, Record, Span, TICKS_PER_SECOND};
 
 /// A percentile of one tick is mostly chance, so recovery is judged over this many seconds.
 const SMOOTHING_S: f64 = 0.5;
@@ -50,6 +50,18 @@ impl Record {
             }
         }
         None
+    }
+
+    /// In words, how the bystanders' p99 went from a `calm` time to another.
+    pub fn compare_p99(&self, calm: Range<f64>, then: Range<f64>) -> String {
+        let [calm, then] = [calm, then].map(|time| self.during(time, Group::Rest));
+        let change =
+            |from: &Latencies, to: &Latencies| format!("{:.1}->{:.1}", from.p99_ms(), to.p99_ms());
+        format!(
+            "read {}, write {} ms",
+            change(&calm.reads, &then.reads),
+            change(&calm.writes, &then.writes)
+        )
     }
 
     /// The longest stretch of `time_s` in which no write was acknowledged to any client.

@@ -2,7 +2,7 @@
 //! worker killed. The search for the held rate is a series of trials.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,8 +16,8 @@ use crate::driver::Driver;
 use crate::load::Load;
 use crate::record::Record;
 use crate::report::{Incident, Report, WINDOW_S};
-use crate::scene::Scene;
-use crate::views::View;
+use crate::scene::{Scene, Surge};
+use crate::views::{System, View};
 
 /// Time for connections to open before the first request is due.
 const LEAD_TIME: Duration = Duration::from_millis(300);
@@ -84,7 +84,8 @@ pub struct Hooks<'a> {
 pub(crate) struct Stage<'a> {
     pub load: &'a Load,
     pub trial: &'a Trial,
-    /// The views that are read, ending with the migration's, and the running sums of their weights.
+    /// The views that are read, ending with the migration's and then the cold one, and the running
+    /// sums of the weights of all but that.
     pub views: Vec<&'a View>,
     pub weights: Vec<u32>,
     pub migrated: AtomicBool,
@@ -94,6 +95,11 @@ pub(crate) struct Stage<'a> {
     pub seconds: AtomicUsize,
     /// The worker that a scene is harming.
     pub afflicted: AtomicUsize,
+    pub has_scene: bool,
+    /// What a scene offers on top of the trial's load.
+    pub surge: Mutex<Option<Surge>>,
+    /// How many keys of the cold view a storm has been through.
+    pub swept: AtomicU64,
     interrupt: Option<&'a AtomicBool>,
     pub incidents: Mutex<Vec<Incident>>,
 }
@@ -112,7 +118,7 @@ impl Load {
         trial: &Trial,
         script: impl FnOnce(&Scene) -> Result<T> + Send,
     ) -> Result<(Report, T)> {
-        let stage = Stage::new(self, trial, None)?;
+        let stage = Stage { has_scene: true, ..Stage::new(self, trial, None)? };
         let (report, outcome) = thread::scope(|scope| {
             let script = scope.spawn(|| script(&Scene::open(&stage)));
             (stage.run(None, None), join(script))
@@ -127,7 +133,7 @@ impl Load {
         crash.map(Crash::repair).transpose()?;
         self.settle()?;
         if self.part.is_first() {
-            self.target.execute_all(&self.migration.remove(self.target.system))?;
+            self.target.remove_view(&self.migration)?;
         }
         Ok(())
     }
@@ -180,6 +186,9 @@ impl<'a> Stage<'a> {
         let Clients { threads, readers, writers, depth } = trial.clients;
         ensure!(trial.seconds > 0 && trial.rate.is_none_or(|rate| rate >= 1.0), "nothing to do");
         ensure!(threads.min(depth) > 0, "the threads and the depth must be at least 1");
+        ensure!(load.mix.reads_per_write > 0.0, "the ratio of reads to writes must be positive");
+        let caches = load.target.cache.as_ref().map_or(0, |cache| cache.servers.len());
+        ensure!(readers >= threads * caches, "each thread needs a reader for each cache");
         ensure!(readers.min(writers) >= threads, "each thread needs a reader and a writer");
         let read = load.views.iter().filter(|view| view.is_keyed() || !trial.keyed_only);
         let views: Vec<_> = read.chain([&load.migration]).collect();
@@ -193,7 +202,10 @@ impl<'a> Stage<'a> {
             load,
             trial,
             weights: views.iter().scan(0, running_sum).collect(),
-            views,
+            views: views.into_iter().chain([&load.cold]).collect(),
+            has_scene: false,
+            surge: Mutex::default(),
+            swept: AtomicU64::new(0),
             migrated: AtomicBool::new(false),
             start,
             measured_from,
@@ -241,6 +253,8 @@ impl<'a> Stage<'a> {
             let migrates = trial.migrate && load.part.is_first();
             let migration = migrates.then(|| scope.spawn(|| self.migrate()));
             let crash = crash.map(|crash| scope.spawn(|| self.crash(crash)));
+            let audits = load.site.is_large() && load.target.system == System::Weir;
+            let audit = audits.then(|| scope.spawn(|| self.audit()));
             let count = |&address| scope.spawn(move || self.count_misses(address));
             let counters: Vec<_> = load.target.http.iter().map(count).collect();
             for seconds in 0..=trial.seconds {
@@ -253,10 +267,12 @@ impl<'a> Stage<'a> {
             }
             let scraped = !counters.is_empty();
             let cpu_s = drivers.into_iter().map(join).sum::<Result<f64>>()?;
+            let mut record = sum();
+            record += &audit.map(join).unwrap_or_default();
             Ok(Report {
                 system: load.target.label.clone(),
                 accounts: load.site.accounts,
-                views: self.views.len() - 1,
+                views: self.views.len() - 2,
                 parts: vec![load.part.index],
                 of_parts: load.part.count,
                 rate: trial.rate,
@@ -267,7 +283,7 @@ impl<'a> Stage<'a> {
                 migration: migration.and_then(join),
                 crash: crash.and_then(join),
                 incidents: Vec::new(),
-                record: sum(),
+                record,
             })
         })
     }

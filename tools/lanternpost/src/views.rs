@@ -9,16 +9,49 @@
 //! | `weight:` | its share of the reads, relative to the other views |
 //! | `rows:`, `check:` | what every answer must satisfy: see [`crate::check`] |
 //! | `index:` | an index that PostgreSQL needs for it, and that Weir makes by itself |
+//!
+//! The large site's views say less. Their `read:` is how often (`constantly`, `often`, `sometimes` or
+//! `rarely`) and then any `ORDER BY` and `LIMIT`; it selects all columns. The key is known by its
+//! name, and a column's name means the same in every view, which gives the checks in [`MEANINGS`].
 
 use anyhow::{Context, Result, bail};
+use postgres::Client;
+use weir_harness::text_rows;
 
 use crate::check::Rules;
 use crate::keys::Domain;
+use crate::site::Site;
 
-const FILES: [&str; 3] = [
+const FILES: [&str; 14] = [
     include_str!("../sql/views/stories.sql"),
     include_str!("../sql/views/accounts.sql"),
     include_str!("../sql/views/listings.sql"),
+    include_str!("../sql/large/stories.sql"),
+    include_str!("../sql/large/comments.sql"),
+    include_str!("../sql/large/profiles.sql"),
+    include_str!("../sql/large/feeds.sql"),
+    include_str!("../sql/large/inbox.sql"),
+    include_str!("../sql/large/library.sql"),
+    include_str!("../sql/large/subjects.sql"),
+    include_str!("../sql/large/communities.sql"),
+    include_str!("../sql/large/moderation.sql"),
+    include_str!("../sql/large/money.sql"),
+    include_str!("../sql/large/charts.sql"),
+];
+
+/// A column, the column that identifies its subject, and the check that holds wherever both are.
+const MEANINGS: [(&str, &str, &str); 11] = [
+    ("title", "story_id", "title = title(story_id)"),
+    ("author", "story_id", "author = name(story_author(story_id))"),
+    ("votes", "story_id", "votes = story_votes(story_id)"),
+    ("comments", "story_id", "comments = story_comments(story_id)"),
+    ("body", "comment_id", "body = body(comment_id)"),
+    ("commenter", "comment_id", "commenter = name(comment_author(comment_id))"),
+    ("name", "account_id", "name = name(account_id)"),
+    ("karma", "account_id", "karma = karma(account_id)"),
+    ("followers", "account_id", "followers = followers(account_id)"),
+    ("unread", "account_id", "unread = unread(account_id)"),
+    ("topic", "topic_id", "topic = topic_name(topic_id)"),
 ];
 
 /// What is being measured. The two are sent the same reads and writes.
@@ -38,16 +71,21 @@ pub struct View {
     statement: &'static str,
     query: &'static str,
     indexes: Vec<&'static str>,
-    pub(crate) read: &'static str,
+    pub(crate) read: String,
     pub(crate) key: Option<Domain>,
     pub(crate) weight: u32,
     pub(crate) rules: Rules,
 }
 
 impl View {
-    /// The views that exist from the start, each after those that it uses.
-    pub fn initial() -> Vec<View> {
-        FILES.into_iter().flat_map(parse_file).collect()
+    /// The views that a site has from the start, each after those that it uses.
+    pub fn of(site: &Site) -> Vec<View> {
+        FILES.into_iter().flat_map(parse_file).take(site.views).collect()
+    }
+
+    /// The view that a storm falls on.
+    pub fn cold() -> View {
+        parse_file(include_str!("../sql/cold.sql")).next().expect("the file has a view")
     }
 
     /// The view that the migration adds.
@@ -91,6 +129,15 @@ impl View {
         self.read.replace("$1", &key.to_string())
     }
 
+    /// The answer to one of its reads or recomputations, sorted if the read leaves the order open.
+    pub fn rows(&self, client: &mut Client, sql: &str) -> Result<Vec<Vec<Option<String>>>> {
+        let mut rows = text_rows(client, sql)?;
+        if !self.read.contains(" ORDER BY ") {
+            rows.sort();
+        }
+        Ok(rows)
+    }
+
     /// The same read, of the view's query instead of the view.
     pub(crate) fn recomputation_of(&self, key: u64) -> String {
         let inlined = format!(" FROM ({}) AS recomputed", self.query);
@@ -115,22 +162,62 @@ fn parse(text: &'static str) -> Result<View> {
         let value = move |line: &'static str| line.strip_prefix("-- ")?.strip_prefix(label);
         header.lines().filter_map(value).map(str::trim)
     };
-    let one = |label| all(label).next().with_context(|| format!("no `{label}` line"));
-    let read = one("read:")?;
-    Ok(View {
-        name: statement[CREATE.len()..].split(' ').next().unwrap_or_default(),
-        statement,
-        query: statement.split_once(" AS\n").context("the first line must end in AS")?.1,
-        indexes: all("index:").collect(),
-        read,
-        key: match all("key:").next() {
-            None => None,
-            Some("story") => Some(Domain::Story),
-            Some("account") => Some(Domain::Account),
-            Some("topic") => Some(Domain::Topic),
-            Some(other) => bail!("no key is called {other}"),
-        },
-        weight: one("weight:")?.parse()?,
-        rules: Rules::parse(read, one("rows:")?, all("check:"))?,
-    })
+    let name = statement[CREATE.len()..].split(' ').next().unwrap_or_default();
+    let (first_line, query) = statement.split_once(" AS\n").context("no AS ends the first line")?;
+    let key_column = first_line.split('\'').nth(1);
+    let mut checks: Vec<_> = all("check:").map(str::to_owned).collect();
+    let read = all("read:").next().context("no `read:` line")?;
+    let (read, weight, key) = if let Some(weight) = all("weight:").next() {
+        let key = all("key:").next().map(Domain::of_column);
+        (read.to_owned(), weight.parse::<u32>()? * 100, key)
+    } else {
+        let (frequency, page) = read.split_once(',').unwrap_or((read, ""));
+        let weight = match frequency {
+            "constantly" => 200,
+            "often" => 50,
+            "sometimes" => 10,
+            "rarely" => 2,
+            _ => bail!("no frequency is called {frequency}"),
+        };
+        let columns = columns_of(query);
+        let meant = MEANINGS.iter().filter(|(a, b, _)| columns.contains(a) && columns.contains(b));
+        checks.extend(meant.map(|&(_, _, check)| check.to_owned()));
+        checks.extend(key_column.map(|key| format!("{key} = $1")));
+        let filter = key_column.map(|key| format!(" WHERE {key} = $1")).unwrap_or_default();
+        let read = format!("SELECT {} FROM {name}{filter}{page}", columns.join(", "));
+        (read, weight, key_column.map(Domain::of_column))
+    };
+    let rules = Rules::parse(&read, all("rows:").next(), checks.iter().map(String::as_str))?;
+    Ok(View { name, statement, query, indexes: all("index:").collect(), read, key, weight, rules })
+}
+
+/// The names of a query's columns: the last word of each item of its first outermost select list.
+fn columns_of(query: &str) -> Vec<&str> {
+    let (mut depth, mut ends, mut selecting) = (0, Vec::new(), false);
+    for (at, letter) in query.char_indices() {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        let rest = if depth == 0 { &query[at..] } else { "" };
+        selecting |= rest.starts_with("SELECT ");
+        if selecting && (rest.starts_with(',') || rest.starts_with("\nFROM ")) {
+            ends.push(at);
+            if letter != ',' {
+                break;
+            }
+        }
+    }
+    ends.into_iter().filter_map(|end| query[..end].rsplit([' ', '.']).next()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn the_large_site_has_three_hundred_different_views() {
+        let queries: BTreeSet<_> =
+            FILES.into_iter().flat_map(parse_file).map(|v| v.query).collect();
+        assert_eq!(queries.len(), Site::LARGE);
+    }
 }

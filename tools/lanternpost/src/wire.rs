@@ -1,11 +1,12 @@
-//! A pipelined PostgreSQL connection that never blocks, and does as little per request as it can.
+//! A pipelined connection that never blocks, and does as little per request as it can.
 //!
-//! Each request is Bind, Execute and Sync, so each is its own transaction and ends in ReadyForQuery. A
-//! reply is handed over whole, as a slice of the receive buffer.
+//! To a database, a request is a Bind and an Execute for each statement and then one Sync, so it is one
+//! transaction and ends in ReadyForQuery. A reply is handed over whole, as a slice of the receive buffer.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
@@ -16,9 +17,11 @@ use postgres_protocol::message::frontend;
 use smallvec::SmallVec;
 
 use crate::check::Cell;
+use crate::redis;
 
 /// A tag and a length.
 const HEADER: usize = 5;
+const ENCODES: &str = "a short message without NUL bytes can be encoded";
 
 /// A statement, which each connection prepares when it first needs it.
 #[derive(Clone, Copy)]
@@ -28,8 +31,12 @@ pub(crate) struct Statement<'a> {
     pub sql: &'a str,
 }
 
-/// The cells of all rows, or an error.
-pub(crate) type Reply<'a> = Result<&'a [Cell<'a>], Refusal>;
+/// What a server speaks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    Postgres,
+    Redis,
+}
 
 /// An ErrorResponse.
 #[derive(Debug)]
@@ -43,14 +50,17 @@ pub(crate) struct Connection<T> {
     /// Which of the servers it leads to.
     pub server: usize,
     socket: TcpStream,
+    protocol: Protocol,
     ready: bool,
     prepared: Vec<bool>,
     output: BytesMut,
     input: BytesMut,
     /// How much of `input` is whole messages of a reply that has not ended.
     scanned: usize,
-    /// Each with its statement's id, if it prepares that too.
-    pending: VecDeque<(T, Option<usize>)>,
+    /// Whether the request being queued prepares a statement.
+    prepares: bool,
+    /// Each with whether it prepares a statement too.
+    pending: VecDeque<(T, bool)>,
     /// Since when the server has owed an answer and sent nothing.
     silent_since: Instant,
 }
@@ -59,6 +69,7 @@ impl<T> Connection<T> {
     pub(crate) fn open(
         servers: &[SocketAddr],
         server: usize,
+        protocol: Protocol,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
@@ -66,10 +77,17 @@ impl<T> Connection<T> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut output = BytesMut::new();
-        frontend::startup_message([("user", "weir"), ("database", "weir")], &mut output)?;
+        match protocol {
+            Protocol::Postgres => {
+                frontend::startup_message([("user", "weir"), ("database", "weir")], &mut output)?
+            }
+            Protocol::Redis => redis::write_command(&[b"PING"], &mut output),
+        }
         Ok(Connection {
             server,
             socket,
+            protocol,
+            prepares: false,
             ready: false,
             prepared: Vec::new(),
             output,
@@ -89,22 +107,19 @@ impl<T> Connection<T> {
         (self.depth() != Some(0)).then_some(self.silent_since)
     }
 
-    /// Queues a request, to go out with the next [`Connection::flush`].
-    pub(crate) fn send<'a>(
+    /// Adds a statement to the request that the next [`Connection::finish`] ends.
+    pub(crate) fn execute<'a>(
         &mut self,
-        request: T,
         statement: Statement,
         parameters: impl Iterator<Item = Option<&'a str>>,
-        now: Instant,
     ) {
-        const ENCODES: &str = "a short message without NUL bytes can be encoded";
         let mut digits = itoa::Buffer::new();
         let (name, out) = (digits.format(statement.id), &mut self.output);
         if self.prepared.len() <= statement.id {
             self.prepared.resize(statement.id + 1, false);
         }
-        let prepares = !std::mem::replace(&mut self.prepared[statement.id], true);
-        if prepares {
+        if !std::mem::replace(&mut self.prepared[statement.id], true) {
+            self.prepares = true;
             frontend::close(b'S', name, out).expect(ENCODES);
             frontend::parse(name, statement.sql, [], out).expect(ENCODES);
         }
@@ -114,11 +129,22 @@ impl<T> Connection<T> {
         };
         frontend::bind("", name, [], parameters, write, [], out).ok().expect(ENCODES);
         frontend::execute("", 0, out).expect(ENCODES);
-        frontend::sync(out);
+    }
+
+    /// Makes a Redis command the request that the next [`Connection::finish`] ends.
+    pub(crate) fn command(&mut self, words: &[&[u8]]) {
+        redis::write_command(words, &mut self.output);
+    }
+
+    /// Ends a request, which goes out with the next [`Connection::flush`].
+    pub(crate) fn finish(&mut self, request: T, now: Instant) {
+        if self.protocol == Protocol::Postgres {
+            frontend::sync(&mut self.output);
+        }
         if self.pending.is_empty() {
             self.silent_since = now;
         }
-        self.pending.push_back((request, prepares.then_some(statement.id)));
+        self.pending.push_back((request, std::mem::take(&mut self.prepares)));
     }
 
     pub(crate) fn flush(&mut self) -> io::Result<()> {
@@ -136,7 +162,7 @@ impl<T> Connection<T> {
     pub(crate) fn receive(
         &mut self,
         buffer: &mut [u8],
-        mut answered: impl FnMut(T, Reply, Instant),
+        mut answered: impl FnMut(T, &[u8], Instant),
     ) -> io::Result<()> {
         loop {
             let read = match self.socket.read(buffer) {
@@ -146,11 +172,17 @@ impl<T> Connection<T> {
             };
             self.input.extend_from_slice(&buffer[..read]);
             self.silent_since = Instant::now();
-            while let Some((tag, body)) = message(&self.input[self.scanned..]) {
-                self.scanned += HEADER + body.len();
-                if tag == b'Z' {
-                    self.finish_reply(&mut answered)?;
+            while let Some(reply) = self.next_reply() {
+                if std::mem::replace(&mut self.ready, true) {
+                    let (request, prepares) =
+                        self.pending.pop_front().ok_or(ErrorKind::InvalidData)?;
+                    let reply = &self.input[reply];
+                    if prepares && decode(reply, &mut Cells::new()).is_err() {
+                        self.prepared.clear();
+                    }
+                    answered(request, reply, self.silent_since);
                 }
+                self.input.advance(std::mem::take(&mut self.scanned));
             }
             // A short read has emptied the socket; asking again would cost a system call.
             if read < buffer.len() {
@@ -159,19 +191,20 @@ impl<T> Connection<T> {
         }
     }
 
-    fn finish_reply(&mut self, answered: &mut impl FnMut(T, Reply, Instant)) -> io::Result<()> {
-        if std::mem::replace(&mut self.ready, true) {
-            let (request, prepares) = self.pending.pop_front().ok_or(ErrorKind::InvalidData)?;
-            let mut cells = SmallVec::new();
-            let outcome = decode(&self.input[..self.scanned], &mut cells);
-            if let (Some(statement), Err(_)) = (prepares, &outcome) {
-                self.prepared[statement] = false;
-            }
-            let reply = outcome.map(|()| &cells[..]);
-            answered(request, reply, self.silent_since);
+    /// Scans to the end of the first reply, if all of it is there, and says where its content is.
+    fn next_reply(&mut self) -> Option<Range<usize>> {
+        if self.protocol == Protocol::Redis {
+            let (length, value) = redis::first_reply(&self.input)?;
+            self.scanned = length;
+            return Some(length - 2 - value.len()..length - 2);
         }
-        self.input.advance(std::mem::take(&mut self.scanned));
-        Ok(())
+        loop {
+            let (tag, body) = message(&self.input[self.scanned..])?;
+            self.scanned += HEADER + body.len();
+            if tag == b'Z' {
+                return Some(0..self.scanned);
+            }
+        }
     }
 
     /// Closes the connection, and gives back what it had not answered.
@@ -186,9 +219,10 @@ fn message(bytes: &[u8]) -> Option<(u8, &[u8])> {
     Some((tag, rest.get(..(u32::from_be_bytes(length) as usize).saturating_sub(4))?))
 }
 
-type Cells<'a> = SmallVec<[Cell<'a>; 96]>;
+/// The cells of all rows, one row after another.
+pub(crate) type Cells<'a> = SmallVec<[Cell<'a>; 160]>;
 
-fn decode<'a>(mut reply: &'a [u8], cells: &mut Cells<'a>) -> Result<(), Refusal> {
+pub(crate) fn decode<'a>(mut reply: &'a [u8], cells: &mut Cells<'a>) -> Result<(), Refusal> {
     while let Some((tag, body)) = message(reply) {
         reply = &reply[HEADER + body.len()..];
         if tag == b'D' && decode_row(body, cells).is_none() {

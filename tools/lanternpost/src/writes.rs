@@ -10,10 +10,14 @@ use foldhash::HashMap;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use crate::edits::Edits;
 use crate::event::Event;
 use crate::keys::Domain;
 use crate::part::Part;
 use crate::site::{FIRST_LIVE_SERIAL, Site, comment_id, comment_serial, comment_story};
+
+/// The share of a large site's writes that go to its further tables.
+const EDIT_SHARE: f64 = 0.4;
 
 /// How a story's votes have changed under load.
 #[derive(Default)]
@@ -33,6 +37,7 @@ struct Thread {
 pub(crate) struct Writes {
     site: Site,
     part: Part,
+    edits: Edits,
     serials: u64,
     stories: u64,
     ballots: HashMap<u64, Ballot>,
@@ -48,6 +53,7 @@ impl Writes {
         Writes {
             site,
             part,
+            edits: Edits::new(site, part),
             serials: 0,
             stories: 0,
             ballots: HashMap::default(),
@@ -61,6 +67,7 @@ impl Writes {
     pub(crate) fn draw(&mut self, age: Duration, rng: &mut impl Rng) -> Option<Event> {
         let story = Domain::Story.draw(&self.site, age, rng);
         let event = match rng.random_range(0..100) {
+            _ if self.site.is_large() && rng.random_bool(EDIT_SHARE) => self.edits.draw(age, rng),
             0..55 => self.vote(story),
             55..60 => self.unvote(story),
             60..78 => self.comment(story),

@@ -1,7 +1,7 @@
 //! The checker against a real PostgreSQL: silent when it is right, and loud when it is made wrong.
 
-use lanternpost::{Clients, Flaws, Hooks, Load, Part, Site, Target, Trial};
-use weir_harness::Postgres;
+use lanternpost::{Cache, Clients, Flaws, Hooks, Load, Part, Site, Target, Trial};
+use weir_harness::{Postgres, Redis};
 
 const TRIAL: Trial = Trial {
     rate: Some(2000.0),
@@ -59,6 +59,19 @@ fn parts_that_know_nothing_of_each_other_raise_no_false_alarm() {
     loads.iter().for_each(|load| load.settle().unwrap());
     for load in &loads {
         load.verify(100).unwrap();
+    }
+}
+
+#[test]
+fn a_cache_is_fresh_enough_only_if_its_entries_expire() {
+    for expires in [true, false] {
+        let ((_postgres, site, target), redis) = (loaded(), Redis::start(None).unwrap());
+        let cache = Some(Cache { servers: vec![redis.address()], expires });
+        let mut load = Load::new(site, Part::WHOLE, Target { cache, ..target }).unwrap();
+        let report = load.run(&TRIAL, Hooks::default()).unwrap();
+        let flaws = &report.record.flaws;
+        assert!(report.total().answers > 0 && flaws.wrong + flaws.errors == 0, "{report}");
+        assert_eq!(flaws.stale == 0, expires, "{report}");
     }
 }
 

@@ -2,15 +2,29 @@
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use lanternpost::{Busiest, Crash, System, Target, Trial};
+use lanternpost::{Busiest, Cache, Crash, Target, Trial};
+use weir_harness::Redis;
 
 use crate::rig::Rig;
+
+/// A Redis server uses one core, so the cache has one for so many of the cores.
+const CORES_PER_REDIS: usize = 4;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Contender {
+    /// Materialized views.
+    Weir,
+    /// PostgreSQL, computing the views on each read.
+    Postgres,
+    /// PostgreSQL behind Redis, whose entries expire within a second.
+    Cached,
+}
 
 #[derive(clap::Args)]
 pub struct Bench {
     /// The systems to measure.
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "weir,postgres")]
-    systems: Vec<System>,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "weir,postgres,cached")]
+    systems: Vec<Contender>,
     /// Trials in the search for the held rate. With 0, only the peaks are measured.
     #[arg(long, default_value_t = 4)]
     trials: usize,
@@ -31,12 +45,21 @@ impl Bench {
             vec![format!("{:<32} {:>12} {:>12} {held:>12}", "reads/s", "peak, keyed", "peak")];
         for system in self.systems.clone() {
             lines.push(match system {
-                System::Weir => {
+                Contender::Weir => {
                     let mut cluster = self.rig.start_weir()?;
                     self.measure(Target::weir(&cluster), Some(&mut Busiest::of(&mut cluster)))
                         .inspect_err(|_| cluster.print_logs())?
                 }
-                System::Postgres => {
+                Contender::Cached => {
+                    let postgres = self.rig.start_postgres()?;
+                    let redis =
+                        self.rig.start_redis(self.rig.core_count().div_ceil(CORES_PER_REDIS))?;
+                    let servers = redis.iter().map(Redis::address).collect();
+                    let (cache, label) =
+                        (Some(Cache { servers, expires: true }), "PostgreSQL + Redis".to_owned());
+                    self.measure(Target { cache, label, ..Target::postgres(&postgres) }, None)?
+                }
+                Contender::Postgres => {
                     let postgres = self.rig.start_postgres()?;
                     self.measure(Target::postgres(&postgres), None)?
                 }

@@ -16,6 +16,7 @@ use weir_harness::{Cluster, wait_for};
 use crate::rig::Rig;
 
 const CALM_S: f64 = 5.0;
+const GIVE_UP_S: f64 = 5.0;
 const OBSERVED_S: f64 = 15.0;
 /// A slow worker runs for this long, and is then frozen for nine times as long.
 const SLICE: Duration = Duration::from_millis(2);
@@ -58,9 +59,7 @@ impl Faults {
         let mut cluster = self.rig.start_weir()?;
         let mut load = self.rig.load(Target::weir(&cluster))?;
         let trial = self.rig.busy_trial(&mut load)?;
-        let (workers, cores, rate) = (self.rig.workers, self.rig.core_count(), trial.rate);
-        let rate = rate.unwrap_or_default();
-        let mut lines = vec![format!("{workers} workers, {cores} cores, {rate} reads/s [goals]")];
+        let mut lines = vec![self.rig.describe(&trial)];
         let mut bench = Bench { cluster: &mut cluster, load: &mut load, rig: &mut self.rig, trial };
         let outcome = self.faults.iter().try_for_each(|fault| {
             lines.push(match fault {
@@ -102,27 +101,26 @@ impl Bench<'_> {
 
     fn lose_worker(&mut self, pause: bool) -> Result<String> {
         let what = if pause { "worker paused" } else { "worker killed" };
-        let (record, (victim, time)) = self.play(|scene, cluster| {
+        let (record, time) = self.play(|scene, cluster| {
             let victim = busiest_worker(cluster);
             scene.afflict(Some(victim));
             let node = &mut cluster.workers[victim];
             let from_s = scene.act(what, || if pause { node.pause() } else { node.kill() })?.start;
-            Ok((victim, from_s..scene.wait(OBSERVED_S).end))
+            let until_s = scene.wait(OBSERVED_S).end;
+            if pause { node.resume() } else { node.start() }.map(|()| from_s..until_s)
         })?;
         let limit_ms = 2.0 * record.during(0.0..CALM_S, Group::All).reads.p99_ms();
         let recovery = |group| match record.recovery_s(time.start, limit_ms, group) {
             Some(seconds) => format!("{seconds:.1} s"),
             None => "never".to_owned(),
         };
-        let line = format!(
+        Ok(format!(
             "{what}: others' errors {} [0]; read p99 back within 2x in {} [5 s], others' in {}; {}",
             errors(record),
             recovery(Group::All),
             recovery(Group::Rest),
             p99s(record, time),
-        );
-        let node = &mut self.cluster.workers[victim];
-        if pause { node.resume() } else { node.start() }.map(|()| line)
+        ))
     }
 
     fn kill_leader(&mut self) -> Result<String> {
@@ -197,17 +195,19 @@ impl Bench<'_> {
         load_ballast(&target, holding_mb * 1_000_000 * self.cluster.workers.len() as u64 / 3)?;
         self.cluster.wait_healthy()?;
         let (record, (victim, bytes, time)) = self.play(|scene, cluster| {
-            target.execute_all(&["ALTER SYSTEM SET weir.give_up_after = '5s'".to_owned()])?;
+            target
+                .execute_all(&[format!("ALTER SYSTEM SET weir.give_up_after = '{GIVE_UP_S}s'")])?;
             let victim = busiest_worker(cluster);
             scene.afflict(Some(victim));
             let node = &mut cluster.workers[victim];
-            scene.act("worker destroyed", || node.kill())?;
+            let killed = scene.act("worker destroyed", || node.kill())?;
             let bytes = folder_bytes(node.dir())?;
             std::fs::remove_dir_all(node.dir())?;
-            wait_for("the worker to be given up", || {
-                copying(cluster)?.then_some(()).context("no")
-            })?;
-            let time = scene.act("rebuilding", || wait_for("replicas", || replicated(cluster)))?;
+            // The leader counts from the worker's last report, so this is a little early if anything.
+            let given_up_s = killed.start + GIVE_UP_S;
+            let lost = node.listen().to_string();
+            let rebuilt = || wait_for("three replicas", || replicated(cluster, &lost));
+            let time = given_up_s..scene.act("waiting for three replicas", rebuilt)?.end;
             Ok((victim, bytes, time))
         })?;
         let line = format!(
@@ -232,27 +232,14 @@ fn errors(record: &Record) -> String {
 
 /// The bystanders' p99 while it was calm, and during `time`.
 fn p99s(record: &Record, time: Range<f64>) -> String {
-    let [normal, then] = [0.0..CALM_S, time].map(|time| record.during(time, Group::Rest));
-    format!(
-        "others' p99 read {:.1}->{:.1}, write {:.1}->{:.1} ms",
-        normal.reads.p99_ms(),
-        then.reads.p99_ms(),
-        normal.writes.p99_ms(),
-        then.writes.p99_ms(),
-    )
+    format!("others' p99 {}", record.compare_p99(0.0..CALM_S, time))
 }
 
-fn copying(cluster: &Cluster) -> Result<bool> {
+/// Succeeds if the workers other than the one at `lost` serve three replicas of every shard.
+fn replicated(cluster: &Cluster, lost: &str) -> Result<()> {
     let status = cluster.status()?;
-    let mut workers = status["workers"].as_array().into_iter().flatten();
-    Ok(workers.any(|worker| worker["copying"] != 0))
-}
-
-/// Succeeds if the workers that are up serve three replicas of every shard.
-fn replicated(cluster: &Cluster) -> Result<()> {
-    let status = cluster.status()?;
-    let up = status["workers"].as_array().into_iter().flatten().filter(|w| w["up"] == true);
-    let serving: u64 = up.filter_map(|worker| worker["serving"].as_u64()).sum();
+    let rest = status["workers"].as_array().into_iter().flatten().filter(|w| w["address"] != lost);
+    let serving: u64 = rest.filter_map(|worker| worker["serving"].as_u64()).sum();
     let shards = status["shards"].as_u64().context("no leader")?;
     ensure!(serving >= 3 * shards, "{}", status["problems"]);
     Ok(())

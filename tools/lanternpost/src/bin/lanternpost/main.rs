@@ -4,7 +4,9 @@ mod bench;
 mod demo;
 mod faults;
 mod rig;
+mod rows;
 mod run;
+mod storm;
 
 use std::path::Path;
 
@@ -23,6 +25,10 @@ enum Command {
     Bench(bench::Bench),
     /// Measures what clients feel of each kind of fault, at 70% of the peak.
     Faults(faults::Faults),
+    /// Offers a cold view more and more misses, at 70% of the peak.
+    Storm(storm::Storm),
+    /// Measures single costs: of a hit, a write, a connection, an overload.
+    Rows(rows::Rows),
     /// Creates the site in a system that is running.
     Load(run::Where),
     /// Drives a site that was just loaded.
@@ -31,11 +37,36 @@ enum Command {
     Merge(run::Merge),
 }
 
+/// Which site.
+#[derive(Clone, clap::Args)]
+struct Shape {
+    /// Scale 1 has 10,000 accounts and about 230,000 rows, or twice that with more than 14 views.
+    #[arg(long, default_value_t = 5.0)]
+    scale: f64,
+    /// How many views: 14 is the small site, and 300 the whole of the large one.
+    #[arg(long, default_value_t = Site::SMALL)]
+    views: usize,
+    /// How many keys enter the top of the ranking every second, and push the others down.
+    #[arg(long, default_value_t = 10.0)]
+    new_keys: f64,
+    /// Decides all the data.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Shape {
+    fn site(&self) -> Result<Site> {
+        Site::new(self.seed, self.scale)?.with_new_keys_per_s(self.new_keys).with_views(self.views)
+    }
+}
+
 fn main() -> Result<()> {
     match Command::parse() {
         Command::Demo(demo) => demo.run(),
         Command::Bench(bench) => bench.run(),
         Command::Faults(faults) => faults.run(),
+        Command::Storm(storm) => storm.run(),
+        Command::Rows(rows) => rows.run(),
         Command::Load(place) => create_site(&place.target()?, &place.site()?),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),

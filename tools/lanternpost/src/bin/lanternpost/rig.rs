@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
-use lanternpost::{Clients, Hooks, Load, Part, Report, Site, Target, Trial};
+use lanternpost::{Clients, Hooks, Load, Mix, Part, Report, Target, Trial};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use weir_harness::{Cluster, Options, Postgres};
+use weir_harness::{Cluster, Options, Postgres, Redis};
 
-use crate::{conclude, create_site, print_report};
+use crate::{Shape, conclude, create_site, print_report};
 
 const PEAK_S: usize = 10;
 const WARM_UP_S: u64 = 5;
@@ -55,12 +55,10 @@ pub struct Rig {
     /// Each Weir node's --view-memory. Keep it below what the keys in use would take.
     #[arg(long, default_value = "128MiB")]
     view_memory: String,
-    /// Scale 1 has 10,000 accounts and about 230,000 rows.
-    #[arg(long, default_value_t = 5.0)]
-    scale: f64,
-    /// Decides all the data.
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    #[command(flatten)]
+    pub shape: Shape,
+    #[command(flatten)]
+    pub mix: Mix,
     #[command(flatten)]
     pub clients: Clients,
     /// Reads per second to offer, in place of a share of the measured peak.
@@ -107,12 +105,20 @@ impl Rig {
         Postgres::start_with(&settings, Some(&self.divide_cores()?))
     }
 
+    /// Starts Redis servers on the system's cores. Each uses one core at most.
+    pub fn start_redis(&self, servers: usize) -> Result<Vec<Redis>> {
+        let cores = self.divide_cores()?;
+        (0..servers).map(|_| Redis::start(Some(&cores))).collect()
+    }
+
     /// Creates the site in `target`.
     pub fn load(&self, mut target: Target) -> Result<Load> {
         target.label = format!("{} on {} cores", target.label, self.core_count());
-        let site = Site::new(self.seed, self.scale)?;
+        let site = self.shape.site()?;
         create_site(&target, &site)?;
-        Load::new(site, Part::WHOLE, target)
+        let mut load = Load::new(site, Part::WHOLE, target)?;
+        load.mix = self.mix;
+        Ok(load)
     }
 
     /// A short trial in closed loop, to make others from.
@@ -143,6 +149,16 @@ impl Rig {
         Ok(Trial { rate: Some(rate), seconds: SCENE_S, ..self.trial() })
     }
 
+    /// The first line of a summary.
+    pub fn describe(&self, trial: &Trial) -> String {
+        let (workers, cores, Shape { views, scale, .. }) =
+            (self.workers, self.core_count(), &self.shape);
+        let rate = trial.rate.unwrap_or_default();
+        format!(
+            "{workers} workers, {cores} cores, {views} views, scale {scale}, {rate} reads/s [goals]"
+        )
+    }
+
     /// Prints a report, and keeps it for [`Rig::conclude`].
     pub fn keep(&mut self, report: Report) -> &Report {
         print_report(&report);
@@ -159,8 +175,9 @@ impl Rig {
         let sum = |count: fn(&Report) -> u64| self.reports.iter().map(count).sum::<u64>();
         println!("\n{}", summary.join("\n"));
         println!(
-            "{} answers checked: {} wrong, {} stale; {} errors",
+            "{} answers checked, {} audited: {} wrong, {} stale; {} errors",
             sum(|report| report.total().answers + report.record.warm_up.answers),
+            sum(|report| report.record.audits),
             sum(|report| report.record.flaws.wrong),
             sum(|report| report.record.flaws.stale),
             sum(|report| report.record.flaws.errors),

@@ -6,10 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::{
-    Clients, Crash, Hooks, Load, Part, Report, Scripted, Site, System, Target, Trial,
+    Clients, Crash, Hooks, Load, Mix, Part, Report, Scripted, Site, System, Target, Trial,
 };
 
-use crate::{conclude, print_report};
+use crate::{Shape, conclude, print_report};
 
 /// Which site, in which system.
 #[derive(clap::Args)]
@@ -26,17 +26,13 @@ pub struct Where {
     /// How the report describes the servers. State their cores.
     #[arg(long)]
     label: Option<String>,
-    /// Scale 1 has 10,000 accounts and about 230,000 rows.
-    #[arg(long, default_value_t = 1.0)]
-    scale: f64,
-    /// Decides all the data.
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    #[command(flatten)]
+    shape: Shape,
 }
 
 impl Where {
     pub fn site(&self) -> Result<Site> {
-        Site::new(self.seed, self.scale)
+        self.shape.site()
     }
 
     pub fn target(&self) -> Result<Target> {
@@ -48,6 +44,7 @@ impl Where {
             system: self.system,
             label: self.label.clone().unwrap_or_else(|| format!("{:?}", self.system)),
             sql: self.sql.iter().map(resolve).collect::<Result<_>>()?,
+            cache: None,
             http: self.http.iter().map(resolve).collect::<Result<_>>()?,
         })
     }
@@ -83,6 +80,8 @@ pub struct Run {
     keyed_only: bool,
     #[command(flatten)]
     clients: Clients,
+    #[command(flatten)]
+    mix: Mix,
     /// This machine's share of a split load, as i/n. The first part migrates and kills.
     #[arg(long, requires = "start_at")]
     part: Option<Part>,
@@ -101,6 +100,7 @@ impl Run {
     pub fn run(self) -> Result<()> {
         let part = self.part.unwrap_or(Part::WHOLE);
         let mut load = Load::new(self.place.site()?, part, self.place.target()?)?;
+        load.mix = self.mix;
         let scripts = self.kill.clone().zip(self.repair.clone()).filter(|_| part.is_first());
         let mut scripted = scripts.map(|(kill, repair)| Scripted { kill, repair });
         let mut trial = Trial {

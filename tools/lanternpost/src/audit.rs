@@ -1,0 +1,103 @@
+//! Compares views with their queries, computed afresh: during a trial, and exactly once it is over.
+//!
+//! Under load a view and its query cannot be asked at one position. So the view is read between two
+//! computations on one connection, which never goes back in time, and is judged only if those two
+//! agree. A write and its undoing could still fall between them, so a difference counts only if it
+//! shows [`CONFIRMATIONS`] times running, as damage to a held key would.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use postgres::Client;
+use postgres::error::SqlState;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+
+use crate::check::Checker;
+use crate::ledger::MAX_STALENESS;
+use crate::load::Load;
+use crate::record::Record;
+use crate::site::HOT_ID;
+use crate::target::sqlstate;
+use crate::trial::Stage;
+use crate::views::View;
+
+const CONFIRMATIONS: usize = 5;
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Stage<'_> {
+    /// Audits keys in use of random keyed views, one at a time, until the trial ends.
+    pub(crate) fn audit(&self) -> Record {
+        let (load, mut record) = (self.load, Record::default());
+        let (mut rng, mut client) = (SmallRng::seed_from_u64(load.age.as_secs()), None);
+        while Instant::now() < self.end() && !self.is_interrupted() {
+            std::thread::sleep(PAUSE);
+            let keyed = load.views.iter().filter_map(|view| Some((view, view.key?)));
+            let (view, domain) = keyed.choose(&mut rng).expect("the first view has a key");
+            let key = domain.draw(&load.site, self.age(Instant::now()), &mut rng);
+            let Some(mut open) = client.take().or_else(|| load.target.connect().ok()) else {
+                break;
+            };
+            // The traffic reports errors. Here one only means trying another server.
+            let Ok(verdict) = audit(&mut open, view, key) else { continue };
+            client = Some(open);
+            record.audits += u64::from(verdict.is_some());
+            if verdict == Some(false) {
+                record.flaws.wrong += 1;
+                record.flaws.describe(format!("{} of {key} differs from its query", view.name));
+            }
+        }
+        record
+    }
+}
+
+/// Whether the view is right at `key`, or `None` if the key changed too fast to tell.
+fn audit(client: &mut Client, view: &View, key: u64) -> Result<Option<bool>> {
+    let (read, recomputation) = (view.read_of(key), view.recomputation_of(key));
+    let before = view.rows(client, &recomputation)?;
+    for _ in 0..CONFIRMATIONS {
+        if view.rows(client, &read)? == before {
+            return Ok(Some(true));
+        }
+        if view.rows(client, &recomputation)? != before {
+            return Ok(None);
+        }
+    }
+    Ok(Some(false))
+}
+
+impl Load {
+    /// Compares each view with its query, computed afresh, and with the ledger, at up to `keys` of
+    /// the keys in use. Nobody may be writing. Gives the number of answers compared.
+    pub fn verify(&self, keys: usize) -> Result<usize> {
+        self.settle()?;
+        std::thread::sleep(MAX_STALENESS);
+        let (site, ledger) = (&self.site, &self.ledger);
+        let (mut rng, mut compared) = (SmallRng::seed_from_u64(site.seed), 0);
+        for view in &self.views {
+            let mut client = self.target.connect()?;
+            let mut sample = vec![HOT_ID];
+            if let Some(domain) = view.key {
+                sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
+            }
+            for key in sample {
+                let (sent, read) = (Instant::now(), view.read_of(key));
+                let rows = view.rows(&mut client, &read)?;
+                let cells = rows.iter().flatten().map(|cell| cell.as_deref().map(str::as_bytes));
+                let checker = Checker { site, ledger, key, sent };
+                checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read.clone())?;
+                let expected = match view.rows(&mut client, &view.recomputation_of(key)) {
+                    Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
+                        eprintln!("not compared, as too large to compute afresh: {read}");
+                        continue;
+                    }
+                    expected => expected?,
+                };
+                ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
+                compared += 1;
+            }
+        }
+        Ok(compared)
+    }
+}

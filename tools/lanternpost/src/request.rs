@@ -1,0 +1,213 @@
+//! One request's life: how it is drawn and put on the wire, and how its outcome is checked and counted.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::check::{Cell, Checker, Flaw};
+use crate::event::Event;
+use crate::keys::Domain;
+use crate::record::{Record, Span};
+use crate::site::SHUFFLE;
+use crate::target::is_retryable;
+use crate::trial::Stage;
+use crate::wire::{Cells, Connection, Refusal, Statement, decode};
+
+/// How long after it was due a request is given up.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// What the requests get that were pipelined behind a Parse that was refused.
+const NO_SUCH_STATEMENT: &str = "26000";
+/// The share of a storm that goes to the keys that are being written most.
+const STORM_HOT_SHARE: f64 = 0.05;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Operation {
+    Read {
+        view: usize,
+        key: u64,
+    },
+    Write(Event),
+    /// Leaves an answer in the cache. Nobody waits for it.
+    Store,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub operation: Operation,
+    pub due: Instant,
+    /// Of the latest attempt, as are `depth` and `server`.
+    pub sent: Instant,
+    depth: usize,
+    server: usize,
+    /// Whether it is part of a surge, or an earlier attempt went to an afflicted worker.
+    pub subject: bool,
+}
+
+impl Request {
+    pub(crate) fn new(operation: Operation, due: Instant) -> Request {
+        Request { operation, due, sent: due, depth: 0, server: 0, subject: false }
+    }
+
+    /// Ends its statements or its command on `connection`, which had `depth` requests before it.
+    pub(crate) fn finish(self, connection: &mut Connection<Request>, depth: usize, now: Instant) {
+        let server = connection.server;
+        connection.finish(Request { sent: now, depth: depth + 1, server, ..self }, now);
+    }
+}
+
+impl Stage<'_> {
+    pub(crate) fn draw_read(&self, due: Instant, rng: &mut SmallRng) -> Operation {
+        if let Some(keys) = self.load.mix.held_keys {
+            return Operation::Read { view: 0, key: rng.random_range(1..=keys) };
+        }
+        // The migration's view is the last that has a weight.
+        let views = self.weights.len() - usize::from(!self.migrated.load(Ordering::Relaxed));
+        let pick = rng.random_range(0..self.weights[views - 1]);
+        let view = self.weights.partition_point(|&sum| sum <= pick);
+        let draw = |domain: Domain| domain.draw(&self.load.site, self.age(due), rng);
+        Operation::Read { view, key: self.views[view].key.map_or(0, draw) }
+    }
+
+    /// Mostly a key of the cold view that has not been read yet, until all have been.
+    pub(crate) fn draw_cold_read(&self, due: Instant, rng: &mut SmallRng) -> Operation {
+        let site = &self.load.site;
+        let key = if rng.random_bool(STORM_HOT_SHARE) {
+            Domain::Story.draw(site, self.age(due), rng)
+        } else {
+            self.swept.fetch_add(1, Ordering::Relaxed) % site.stories * SHUFFLE % site.stories + 1
+        };
+        Operation::Read { view: self.views.len() - 1, key }
+    }
+
+    pub(crate) fn draw_write(&self, due: Instant, rng: &mut SmallRng) -> Option<Operation> {
+        let event = self.load.writes.lock().draw(self.age(due), rng)?;
+        self.load.ledger.sending(event);
+        Some(Operation::Write(event))
+    }
+
+    pub(crate) fn age(&self, at: Instant) -> Duration {
+        self.load.age + (at - self.start)
+    }
+
+    /// Queues an operation's statements on a connection to the database.
+    pub(crate) fn execute(&self, operation: Operation, connection: &mut Connection<Request>) {
+        match operation {
+            Operation::Read { view: id, key } => {
+                let (view, mut digits) = (self.views[id], itoa::Buffer::new());
+                let key = view.key.map(|_| Some(digits.format(key)));
+                connection.execute(Statement { id, sql: &view.read }, key.into_iter());
+            }
+            Operation::Write(event) => {
+                for step in event.steps(&self.load.site) {
+                    connection.execute(step.statement, step.fields.iter().map(Option::as_deref));
+                }
+            }
+            Operation::Store => unreachable!("only a cache is asked to store"),
+        }
+    }
+
+    /// Records the database's reply, or gives its SQLSTATE if that says to try again.
+    pub(crate) fn answered(
+        &self,
+        request: &Request,
+        reply: &[u8],
+        now: Instant,
+        record: &mut Record,
+    ) -> Result<(), String> {
+        let mut cells = Cells::new();
+        match (decode(reply, &mut cells), request.operation) {
+            (_, Operation::Store) => {}
+            (Ok(()), Operation::Read { view, key }) => {
+                let rows = self.check(view, key, request.sent, &cells, record);
+                let span = self.span(request, record);
+                span.reads.record(now - request.due);
+                span.answers += 1;
+                span.rows += rows as u64;
+                span.depth += request.depth as u64;
+            }
+            (Ok(()), Operation::Write(event)) => {
+                self.load.ledger.acknowledged(event, now);
+                self.load.writes.lock().acknowledged(event);
+                self.span(request, record).writes.record(now - request.due);
+                self.measured(now).into_iter().for_each(|time| record.acknowledged(time));
+            }
+            (Err(error), _) if is_retryable(&error.code) || error.code == NO_SUCH_STATEMENT => {
+                return Err(error.code);
+            }
+            (Err(error), Operation::Read { view, .. }) => {
+                self.failed(request, &error, &self.views[view].read, record)
+            }
+            (Err(error), Operation::Write(event)) => {
+                self.failed(request, &error, &event.sql(&self.load.site), record)
+            }
+        }
+        Ok(())
+    }
+
+    fn failed(&self, request: &Request, error: &Refusal, sql: &str, record: &mut Record) {
+        record.flaws.errors += 1;
+        record.flaws.describe(format!("{} {}: {sql}", error.code, error.message));
+        self.give_up(request, record);
+    }
+
+    /// Records what is the matter with an answer, if anything, and otherwise counts its rows.
+    fn check(
+        &self,
+        view: usize,
+        key: u64,
+        sent: Instant,
+        cells: &[Cell],
+        to: &mut Record,
+    ) -> usize {
+        let (view, load) = (self.views[view], self.load);
+        let checker = Checker { site: &load.site, ledger: &load.ledger, key, sent };
+        checker.check(&view.rules, cells).unwrap_or_else(|flaw| {
+            match flaw {
+                Flaw::Wrong(_) => to.flaws.wrong += 1,
+                Flaw::Stale(_) => to.flaws.stale += 1,
+            }
+            let at = sent - self.start;
+            to.flaws.describe(format!("{} of {key}, {at:.2?} into the load: {flaw}", view.name));
+            0
+        })
+    }
+
+    pub(crate) fn give_up(&self, request: &Request, record: &mut Record) {
+        let span = self.span(request, record);
+        span.failed += u64::from(!matches!(request.operation, Operation::Store));
+        match request.operation {
+            Operation::Store => {}
+            Operation::Read { .. } => span.reads.record(PATIENCE),
+            Operation::Write(event) => {
+                span.writes.record(PATIENCE);
+                self.load.writes.lock().in_doubt.push(event);
+            }
+        }
+    }
+
+    /// Counts a failed attempt against the worker that it was sent to.
+    pub(crate) fn refused(&self, request: Request, why: &str, record: &mut Record) -> Request {
+        let afflicted = self.is_afflicted(request.server);
+        let is_read = matches!(request.operation, Operation::Read { .. });
+        let time = self.measured(request.due);
+        let span = record.at(time, afflicted);
+        span.retries += 1;
+        span.read_retries += u64::from(is_read);
+        if !afflicted && time.is_some() {
+            let kind = if is_read { "read" } else { "write" };
+            *record.refusals.entry(format!("{kind} {why}")).or_default() += 1;
+        }
+        Request { subject: afflicted || request.subject, ..request }
+    }
+
+    pub(crate) fn span<'r>(&self, request: &Request, record: &'r mut Record) -> &'r mut Span {
+        let subject = request.subject || self.is_afflicted(request.server);
+        record.at(self.measured(request.due), subject)
+    }
+
+    pub(crate) fn measured(&self, at: Instant) -> Option<Duration> {
+        at.checked_duration_since(self.measured_from)
+    }
+}
