@@ -209,4 +209,5 @@ CREATE MATERIALIZED VIEW story_word_cloud WITH (key = 'story_id') AS
 SELECT r.story_id, word, count(*) AS uses
 FROM revisions r
 CROSS JOIN LATERAL unnest(string_to_array(r.summary, ' ')) AS word
+WHERE word !~ '^[0-9]'
 GROUP BY r.story_id, word;
