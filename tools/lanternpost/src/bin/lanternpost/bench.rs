@@ -24,6 +24,7 @@ enum Contender {
 pub struct Bench {
     /// The systems to measure.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "weir,postgres,cached")]
+    #[arg(action = clap::ArgAction::Set)]
     systems: Vec<Contender>,
     /// Trials in the search for the held rate. With 0, only the peaks are measured.
     #[arg(long, default_value_t = 4)]

@@ -237,7 +237,7 @@ fn p99s(record: &Record, time: Range<f64>) -> String {
 
 /// Succeeds if the workers other than the one at `lost` serve three replicas of every shard.
 fn replicated(cluster: &Cluster, lost: &str) -> Result<()> {
-    let status = cluster.status()?;
+    let status = &cluster.status()?["cluster"];
     let rest = status["workers"].as_array().into_iter().flatten().filter(|w| w["address"] != lost);
     let serving: u64 = rest.filter_map(|worker| worker["serving"].as_u64()).sum();
     let shards = status["shards"].as_u64().context("no leader")?;

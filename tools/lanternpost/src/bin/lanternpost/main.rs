@@ -9,6 +9,7 @@ mod run;
 mod storm;
 
 use std::path::Path;
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -60,8 +61,8 @@ impl Shape {
     }
 }
 
-fn main() -> Result<()> {
-    match Command::parse() {
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
         Command::Demo(demo) => demo.run(),
         Command::Bench(bench) => bench.run(),
         Command::Faults(faults) => faults.run(),
@@ -70,7 +71,10 @@ fn main() -> Result<()> {
         Command::Load(place) => create_site(&place.target()?, &place.site()?),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
-    }
+    };
+    // One line and no backtrace, which would push the summary off the screen.
+    let outcome = outcome.inspect_err(|error| eprintln!("Error: {:.600}", format!("{error:#}")));
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn create_site(target: &Target, site: &Site) -> Result<()> {
