@@ -3,6 +3,9 @@
 //! A view passes through numbered stages: absent, one *edition* after another, dropped. Its rows
 //! carry their edition. A read must see a stage no earlier than the last one acknowledged before it
 //! was sent, and no later than the last one asked for. Its rows are then checked like any others.
+//!
+//! A connection that has raised its staleness bound goes on reading while it is cut off, and so cannot
+//! hear of a migration. To it alone, a stage is as late as its bound allows a write to be.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,15 +26,16 @@ const DROPPED: i64 = i64::MAX;
 const REMEMBERED: usize = 2;
 const DDL_TIMEOUT: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct View {
     shape: Shape,
-    acknowledged: i64,
+    /// The stages that were acknowledged, and when.
+    acknowledged: Vec<(Duration, i64)>,
     requested: i64,
 }
 
 /// The newest migrated views, by number.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Views(BTreeMap<u64, View>);
 
 impl Views {
@@ -41,10 +45,13 @@ impl Views {
         Some(Query::all(view.shape, Source::Migrated(*number)))
     }
 
-    /// Judges a read that was sent at `self` and answered at `after`, and strips its editions.
-    pub fn judge(&self, after: &Views, number: u64, outcome: &mut Outcome) -> Result<(), String> {
-        let earliest = self.0.get(&number).map_or(ABSENT, |view| view.acknowledged);
-        let latest = after.0.get(&number).map_or(DROPPED, |view| view.requested);
+    /// Judges a read that has been answered, and must see the stages acknowledged before `due`.
+    /// Strips the editions from its rows.
+    pub fn judge(&self, number: u64, due: Duration, outcome: &mut Outcome) -> Result<(), String> {
+        let view = self.0.get(&number);
+        let stages = view.iter().flat_map(|view| &view.acknowledged);
+        let earliest = stages.rev().find(|(at, _)| *at < due).map_or(ABSENT, |(_, stage)| *stage);
+        let latest = view.map_or(DROPPED, |view| view.requested);
         let seen = match outcome {
             Err(Failure::NoSuchView) if earliest != ABSENT && latest != DROPPED => {
                 "none".to_owned()
@@ -71,7 +78,7 @@ pub async fn migrate<C: Connect>(run: &Run<C>, pause: Duration, stop: &impl Fn()
     let number = {
         let views = &mut run.views.borrow_mut().0;
         let number = views.last_key_value().map_or(0, |(number, _)| number + 1);
-        views.insert(number, View { shape, acknowledged: ABSENT, requested: ABSENT });
+        views.insert(number, View { shape, acknowledged: Vec::new(), requested: ABSENT });
         if views.len() > REMEMBERED {
             views.pop_first();
         }
@@ -85,7 +92,9 @@ pub async fn migrate<C: Connect>(run: &Run<C>, pause: Duration, stop: &impl Fn()
         stage.and_then(|stage| note(&|view| view.requested = stage));
         // A statement whose outcome is unknown may yet run, so no later stage is certain.
         match apply(run, &text, stop).await {
-            Applied::Once => stage.and_then(|stage| note(&|view| view.acknowledged = stage)),
+            Applied::Once => {
+                stage.and_then(|stage| note(&|view| view.acknowledged.push((run.now(), stage))))
+            }
             Applied::Perhaps => return clear_away(run, number, stop).await,
         };
         tokio::time::sleep(pause.mul_f64(rng.random())).await;
@@ -163,9 +172,10 @@ mod tests {
     use super::*;
 
     fn passes(acknowledged: i64, requested: i64, editions: Option<&[i64]>) -> bool {
+        let acknowledged = vec![(Duration::ZERO, acknowledged), (Duration::MAX, requested)];
         let views = Views([(0, View { shape: Shape::Posts, acknowledged, requested })].into());
         let rows = editions.map(|editions| editions.iter().map(|edition| vec![*edition]).collect());
-        views.judge(&views, 0, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView)).is_ok()
+        views.judge(0, Duration::MAX, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView)).is_ok()
     }
 
     #[test]
