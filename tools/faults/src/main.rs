@@ -54,12 +54,15 @@ struct Run {
     /// How many voters
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..))]
     voters: u8,
-    /// How many workers
+    /// How many workers. With more than eight, some get the stream from others
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     workers: u8,
     /// Each node's --threads
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// Each node's --memory
+    #[arg(long, default_value = "256MiB")]
+    memory: String,
     /// Each worker's --view-memory
     #[arg(long, default_value = "64KiB")]
     view_memory: String,
@@ -134,6 +137,7 @@ fn inject_faults(run: &Run) -> Result<()> {
     let cluster = Cluster::start(Options {
         voters: run.voters.into(),
         workers: run.workers.into(),
+        memory: run.memory.clone(),
         view_memory: Some(run.view_memory.clone()),
         threads: run.threads,
         zones: 3,
