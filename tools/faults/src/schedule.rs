@@ -110,6 +110,9 @@ impl Schedule {
         self.leader = stage.leader();
         for kind in kinds {
             let victims = self.inject(stage, kind)?;
+            if victims.is_empty() {
+                continue;
+            }
             *self.injected.entry(kind).or_default() += 1;
             let led = self.leader.filter(|leader| victims.contains(leader));
             say(&format!("{kind:?} {victims:?}{}", led.map_or("", |_| ", with the leader")));
@@ -140,7 +143,7 @@ impl Schedule {
         nodes
     }
 
-    /// Gives the nodes that it touched.
+    /// Gives the nodes that it touched, which are none if none was running.
     fn inject(&mut self, stage: &mut Stage, kind: Kind) -> Result<Vec<Id>> {
         let candidates = self.candidates(stage);
         let Some(&victim) = candidates.first() else { return Ok(Vec::new()) };
