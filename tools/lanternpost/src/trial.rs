@@ -59,6 +59,12 @@ pub struct Trial {
     pub clients: Clients,
 }
 
+impl Trial {
+    fn reads(&self, view: &View) -> bool {
+        view.is_keyed() || !self.keyed_only
+    }
+}
+
 /// How a trial is going, for a display.
 pub struct Progress<'a> {
     /// How many measured seconds have passed.
@@ -190,10 +196,10 @@ impl<'a> Stage<'a> {
         let caches = load.target.cache.as_ref().map_or(0, |cache| cache.servers.len());
         ensure!(readers >= threads * caches, "each thread needs a reader for each cache");
         ensure!(readers.min(writers) >= threads, "each thread needs a reader and a writer");
-        let read = load.views.iter().filter(|view| view.is_keyed() || !trial.keyed_only);
-        let views: Vec<_> = read.chain([&load.migration]).collect();
+        // A view keeps its place even if it is not read, since a cache knows it by that.
+        let views: Vec<_> = load.views.iter().chain([&load.migration]).collect();
         let running_sum = |sum: &mut u32, view: &&View| {
-            *sum += view.weight;
+            *sum += if trial.reads(view) { view.weight } else { 0 };
             Some(*sum)
         };
         let start = Instant::now() + LEAD_TIME;
@@ -272,7 +278,7 @@ impl<'a> Stage<'a> {
             Ok(Report {
                 system: load.target.label.clone(),
                 accounts: load.site.accounts,
-                views: self.views.len() - 2,
+                views: load.views.iter().filter(|view| trial.reads(view)).count(),
                 parts: vec![load.part.index],
                 of_parts: load.part.count,
                 rate: trial.rate,

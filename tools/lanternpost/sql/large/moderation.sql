@@ -60,7 +60,8 @@ JOIN stories s ON s.id = f.story_id;
 -- read:   rarely
 CREATE MATERIALIZED VIEW reporter_accuracy WITH (key = 'reporter_id') AS
 SELECT reporter_id,
-       round(count(*) FILTER (WHERE state = 'upheld')::numeric / nullif(count(*) FILTER (WHERE state <> 'open'), 0), 2) AS accuracy
+       round(count(*) FILTER (WHERE state = 'upheld')::numeric
+             / nullif(count(*) FILTER (WHERE state <> 'open'), 0), 2) AS accuracy
 FROM flags
 GROUP BY reporter_id;
 

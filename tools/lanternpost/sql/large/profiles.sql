@@ -22,7 +22,9 @@ FROM profiles;
 -- read:   sometimes
 CREATE MATERIALIZED VIEW profile_rank WITH (key = 'account_id') AS
 SELECT id AS account_id,
-       CASE WHEN reputation >= 4000 THEN 'elder' WHEN reputation >= 1000 THEN 'regular' ELSE 'newcomer' END AS standing,
+       CASE WHEN reputation >= 4000 THEN 'elder'
+            WHEN reputation >= 1000 THEN 'regular'
+            ELSE 'newcomer' END AS standing,
        1000 - reputation % 1000 AS to_next_level
 FROM profiles;
 

@@ -142,7 +142,8 @@ GROUP BY 1, 2;
 -- read:   rarely
 CREATE MATERIALIZED VIEW topic_mood WITH (key = 'topic_id') AS
 SELECT s.topic_id,
-       count(*) FILTER (WHERE r.emoji IN ('heart', 'party')) - count(*) FILTER (WHERE r.emoji = 'sad') AS cheer
+       count(*) FILTER (WHERE r.emoji IN ('heart', 'party'))
+         - count(*) FILTER (WHERE r.emoji = 'sad') AS cheer
 FROM stories s
 JOIN reactions r ON r.story_id = s.id
 GROUP BY s.topic_id;

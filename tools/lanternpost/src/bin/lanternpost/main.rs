@@ -68,7 +68,7 @@ fn main() -> ExitCode {
         Command::Faults(faults) => faults.run(),
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),
-        Command::Load(place) => create_site(&place.target()?, &place.site()?),
+        Command::Load(place) => place.load(),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
     };

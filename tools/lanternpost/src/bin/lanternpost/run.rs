@@ -9,7 +9,7 @@ use lanternpost::{
     Clients, Crash, Hooks, Load, Mix, Part, Report, Scripted, Site, System, Target, Trial,
 };
 
-use crate::{Shape, conclude, print_report};
+use crate::{Shape, conclude, create_site, print_report};
 
 /// Which site, in which system.
 #[derive(clap::Args)]
@@ -31,11 +31,15 @@ pub struct Where {
 }
 
 impl Where {
-    pub fn site(&self) -> Result<Site> {
+    pub fn load(&self) -> Result<()> {
+        create_site(&self.target()?, &self.site()?)
+    }
+
+    fn site(&self) -> Result<Site> {
         self.shape.site()
     }
 
-    pub fn target(&self) -> Result<Target> {
+    fn target(&self) -> Result<Target> {
         let resolve = |name: &String| -> Result<SocketAddr> {
             let address = name.to_socket_addrs().ok().and_then(|mut found| found.next());
             address.with_context(|| format!("cannot resolve {name}"))
