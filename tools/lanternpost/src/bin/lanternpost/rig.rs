@@ -12,6 +12,7 @@ use crate::{Shape, conclude, create_site, print_report};
 
 const PEAK_S: usize = 10;
 const WARM_UP_S: u64 = 5;
+const FIRST_WARM_UP_S: u64 = 20;
 const VERIFIED_KEYS: usize = 20;
 /// The share of its peak that a cluster is offered while something is done to it.
 const BUSY: f64 = 0.7;
@@ -140,11 +141,16 @@ impl Rig {
         Ok(self.keep(report))
     }
 
+    /// The reads per second in closed loop, once the views of a new site have had time to fill.
+    pub fn peak(&mut self, load: &mut Load) -> Result<f64> {
+        Ok(self.run(load, Trial { warm_up_s: FIRST_WARM_UP_S, ..self.trial() })?.read_rate())
+    }
+
     /// The trial for [`Load::play`]: at 70% of the peak, which this measures, or else at --rate.
     pub fn busy_trial(&mut self, load: &mut Load) -> Result<Trial> {
         let rate = match self.rate {
             Some(rate) => rate,
-            None => (BUSY * self.run(load, self.trial())?.read_rate()).ceil(),
+            None => (BUSY * self.peak(load)?).ceil(),
         };
         Ok(Trial { rate: Some(rate), seconds: SCENE_S, ..self.trial() })
     }

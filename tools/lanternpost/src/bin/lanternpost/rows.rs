@@ -107,6 +107,8 @@ fn hits(rig: &mut Rig) -> Result<String> {
         peaks(rig, &mut load, SHAPES)
     };
     let (wide, one) = (weir_on(many)?, weir_on(1)?);
+    // PostgreSQL, which only fills the cache, must admit them all, or it would be busy refusing.
+    rig.clients.readers = SHAPES[0].0;
     let (postgres, redis) = (rig.start_postgres()?, rig.start_redis(1)?);
     let cache = Some(Cache { servers: vec![redis[0].address()], expires: false });
     let label = "Redis".to_owned();
@@ -236,7 +238,7 @@ fn write_cost(rig: &mut Rig, rate: f64) -> Result<String> {
 
 fn overload(rig: &mut Rig) -> Result<String> {
     let (_cluster, mut load) = start(rig)?;
-    let peak = rig.run(&mut load, rig.trial())?.read_rate().max(2.0);
+    let peak = rig.peak(&mut load)?.max(2.0);
     let trial = Trial { rate: Some(0.5 * peak), seconds: 60, ..rig.trial() };
     let (report, (calm, time)) = load.play(&trial, |scene| {
         let times =
