@@ -164,6 +164,11 @@ impl Graph {
         self.outputs.pin(output, key, &mut self.network);
     }
 
+    /// The keys that are held for reading.
+    pub fn held_keys(&self, output: OutputId) -> Vec<Key> {
+        self.outputs.keys(output)
+    }
+
     /// Undoes one [`Graph::pin`]. The key stays held until it is evicted.
     pub fn unpin(&mut self, output: OutputId, key: &Key) {
         self.outputs.unpin(output, key);

@@ -196,6 +196,10 @@ impl Outputs {
         self.clock.len() + self.frozen.len()
     }
 
+    pub fn keys(&self, id: OutputId) -> Vec<Key> {
+        self.get(id).iter().flat_map(|output| output.answers.keys()).cloned().collect()
+    }
+
     pub fn read(&mut self, id: OutputId, key: &Key, network: &mut Network) -> Option<Answer> {
         if let Some(answer) = self.read_live(id, key) {
             return Some(answer);

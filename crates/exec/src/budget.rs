@@ -17,6 +17,11 @@ impl Budget {
         Budget { free: Arc::new(AtomicUsize::new(bytes)) }
     }
 
+    /// The bytes that nobody holds at this moment.
+    pub fn available(&self) -> usize {
+        self.free.load(Ordering::Relaxed)
+    }
+
     /// A share of it, empty at first.
     pub fn lease(&self) -> Lease {
         Lease { budget: self.clone(), used: 0, taken: 0 }
@@ -57,6 +62,11 @@ impl Lease {
     /// Takes enough more for `rows`.
     pub fn hold(&mut self, rows: &[Row]) -> Result<()> {
         self.grow(weight(rows))
+    }
+
+    /// The bytes that it covers.
+    pub fn used(&self) -> usize {
+        self.used
     }
 
     /// Makes room for other rows in place of these.

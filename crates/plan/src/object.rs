@@ -189,6 +189,8 @@ pub struct View {
     pub query: Query,
     /// The tables and views that its text names, which the optimized query may no longer show.
     pub uses: Vec<ObjectId>,
+    /// The names that its text knows them by, whatever they have been called since.
+    pub vocabulary: Vec<Names>,
     /// Whether its rows are maintained. A plain view is only shorthand, and has no readers.
     pub materialized: bool,
     /// The ways to read it.
@@ -197,6 +199,17 @@ pub struct View {
     pub comment: Option<String>,
     /// Whether it has been published. Until then SQL cannot see it.
     pub ready: bool,
+}
+
+/// What a table or a view was called, once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Names {
+    /// The table or view.
+    pub of: ObjectId,
+    /// Its name.
+    pub relation: String,
+    /// The names of the columns that it had, if it is a table.
+    pub columns: Vec<String>,
 }
 
 /// One way to read a materialized view.

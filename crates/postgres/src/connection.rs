@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_types::{Error, Result, SqlState, Value};
-use weir_worker::{Company, Input, Outcome, Prepared, Rows, Session, Source, Worker};
+use weir_worker::{
+    Company, Input, Outcome, Prepared, Rows, Session, Source, TransactionStatus, Worker,
+};
 
 use crate::backend::Signal;
 use crate::cancel::{CancelKey, Sessions};
+use crate::copy::Copied;
 use crate::extended::Portals;
 use crate::frontend::{Formats, Message, violation};
 use crate::implicit::Transcript;
@@ -213,7 +216,16 @@ impl Connection {
     pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Outcome> {
         let mut lease = self.session.lease();
         let input = match request.statement.copy_in() {
-            Some(copy) => Input::Rows(self.copy_in(&copy, &mut lease).await?.into()),
+            Some(copy) => {
+                let commits =
+                    company == Company::Alone && self.session.status() == TransactionStatus::Idle;
+                match Box::pin(self.copy_in(request.statement, &copy, &mut lease)).await? {
+                    Copied::Held(rows) => Input::Rows(rows.into()),
+                    Copied::Staged(load) => {
+                        return Box::pin(self.session.end_load(*load, commits)).await;
+                    }
+                }
+            }
             None => Input::Params(request.params.into()),
         };
         let outcome = loop {

@@ -35,6 +35,8 @@ pub enum Statement {
     Update(Update),
     /// `DELETE`.
     Delete(Delete),
+    /// `CALL weir_cancel_migration(id)`.
+    CancelMigration(u64),
     /// `TRUNCATE`, of tables that no table outside the list refers to.
     Truncate(Vec<TableId>),
     /// `COPY ... FROM STDIN`.

@@ -110,6 +110,12 @@ impl Views {
         }
     }
 
+    /// Fills the keyed reader `new`, on every worker, with the keys that `old` holds there. Its
+    /// indexes must be complete, though its view need not be published.
+    pub async fn warm(&self, old: ReaderId, new: ReaderId) {
+        self.keyed.warm_everywhere(old, new).await;
+    }
+
     /// Waits until `reader` can be read, or has left the catalog. Only a whole view takes time.
     pub async fn built(&self, reader: ReaderId) {
         self.whole.built(reader).await;

@@ -6,6 +6,7 @@
 mod admin;
 mod folder;
 mod http;
+mod migrate;
 mod node;
 mod resources;
 mod security;
@@ -35,6 +36,8 @@ enum Command {
     Init(admin::Init),
     /// Shows the cluster's members, and whether it is healthy.
     Status(admin::Status),
+    /// Runs a file of schema changes, and shows their progress.
+    Migrate(migrate::Migrate),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
 }
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         Command::Node(node) => node.run(),
         Command::Init(init) => block_on(1, init.run()),
         Command::Status(status) => block_on(1, status.run()),
+        Command::Migrate(migrate) => block_on(1, migrate.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
     };
     match outcome {

@@ -1,10 +1,12 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
+use std::io::Write;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, ensure};
-use postgres::Client;
+use postgres::{CancelToken, Client, NoTls};
 use weir_harness::{Cluster, Options, text_rows, wait_for};
 
 fn cluster() -> Result<Cluster> {
@@ -50,6 +52,21 @@ fn wait_for_backfill(cluster: &Cluster) -> Result<()> {
         ensure!(cluster.metrics()?.get("weir_store_rows_backfilled_total")? > 0.0, "no page yet");
         Ok(())
     })
+}
+
+/// Starts `sql` on another connection, so slowly that it cannot end, and gives its migration's id.
+fn stalled(cluster: &Cluster, sql: &'static str) -> Result<(i64, CancelToken, JoinHandle<String>)> {
+    let (mut client, mut watcher) = (connect(cluster, 0)?, connect(cluster, 2)?);
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 10")?;
+    let token = client.cancel_token();
+    let statement = thread::spawn(move || code(client.batch_execute(sql)));
+    let running = "SELECT id FROM weir_migrations WHERE phase = 'backfilling' AND rows_done > 0";
+    let id = wait_for("progress", || Ok(watcher.query_one(running, &[])?.get(0)))?;
+    Ok((id, token, statement))
+}
+
+fn number(client: &mut Client, sql: &str) -> Result<i64> {
+    Ok(client.query_one(sql, &[])?.get(0))
 }
 
 /// Runs `change` while another connection inserts, moves and deletes rows, none of which may fail.
@@ -244,4 +261,163 @@ fn a_migration_outlives_every_node_that_was_running_it() -> Result<()> {
     })?;
     assert_eq!(total, 100_000);
     assert_index_is_exact(&mut connect(&cluster, 2)?)
+}
+
+#[test]
+fn a_backfill_can_be_watched_slowed_passed_and_cancelled() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    let index = "CREATE INDEX i ON t (a)";
+    let (id, _, statement) = stalled(&cluster, index)?;
+    client
+        .batch_execute("CREATE TABLE u (id int PRIMARY KEY, a int); INSERT INTO u VALUES (1, 1)")?;
+    client.batch_execute("CREATE UNIQUE INDEX ON u (a)")?;
+    let cancel = format!("CALL weir_cancel_migration({id})");
+    assert_eq!(
+        [code(client.batch_execute(&cancel)), code(client.batch_execute(&cancel))],
+        ["ok", "42704"]
+    );
+    assert_eq!(statement.join().unwrap(), "57014");
+
+    let (_, token, statement) = stalled(&cluster, index)?;
+    token.cancel_query(NoTls)?;
+    assert_eq!(statement.join().unwrap(), "57014");
+    client.batch_execute("SET statement_timeout = 300")?;
+    assert_eq!(code(client.batch_execute(index)), "57014");
+    client.batch_execute("RESET statement_timeout")?;
+    assert_eq!(number(&mut client, "SELECT count(*) FROM weir_migrations")?, 0);
+
+    let (_, _, statement) = stalled(&cluster, index)?;
+    client.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
+    assert_eq!(statement.join().unwrap(), "ok");
+    assert_index_is_exact(&mut client)
+}
+
+#[test]
+fn a_constraint_that_is_never_published_fails_no_write() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    let ddl = "ALTER TABLE t ADD CHECK (a >= 0), ALTER b SET NOT NULL, ADD UNIQUE (b)";
+    for (id, cancels, expected) in [(-10, true, ["ok"; 2]), (-20, false, ["23514", "23502"])] {
+        let (_, token, statement) = stalled(&cluster, ddl)?;
+        let writes = [format!("{id}, -1, {id}"), format!("{id} - 1, 0, NULL")].map(|row| {
+            let mut client = connect(&cluster, 2).unwrap();
+            thread::spawn(move || {
+                code(client.batch_execute(&format!("INSERT INTO t VALUES ({row})")))
+            })
+        });
+        // Other writes go on, and a settled constraint refuses at once.
+        for _ in 0..20 {
+            client.batch_execute("UPDATE t SET a = a + 1 WHERE id = 0")?;
+        }
+        assert_eq!(code(client.batch_execute("INSERT INTO t VALUES (0, 0, -1)")), "23505");
+        match cancels {
+            true => token.cancel_query(NoTls)?,
+            false => client.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?,
+        }
+        assert_eq!(statement.join().unwrap(), if cancels { "57014" } else { "ok" });
+        assert_eq!(writes.map(|write| write.join().unwrap()), expected);
+        client.batch_execute("DELETE FROM t WHERE id < 0")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replaced_view_takes_over_with_the_old_ones_keys() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    load(&mut client, 1000)?;
+    let mut misses_with = |column: &str| -> Result<f64> {
+        let query = format!("SELECT a, {column} AS n FROM t GROUP BY a");
+        client.batch_execute(&format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW v WITH (key = 'a') AS {query}"
+        ))?;
+        let misses = || cluster.metrics()?.get("weir_view_misses_total");
+        let before = misses()?;
+        // Often enough for the gateway to hold each key itself.
+        for a in (0..50).cycle().take(250) {
+            assert_eq!(number(&mut client, &format!("SELECT n FROM v WHERE a = {a}"))? % 20, 0);
+        }
+        Ok(misses()? - before)
+    };
+    assert!(misses_with("count(*)")? >= 50.0);
+    assert_eq!(misses_with("count(b + 1)")?, 0.0);
+    Ok(())
+}
+
+#[test]
+fn a_copy_too_large_for_memory_is_atomic_and_a_truncate_undoes_it() -> Result<()> {
+    const ROWS: i64 = 60_000;
+    let options = Options { memory: "128MiB".into(), ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(options)?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    client.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(0, 49);
+         CREATE TABLE t (id bigint PRIMARY KEY, a int REFERENCES p, b bigint REFERENCES t);
+         INSERT INTO t VALUES (-1, 3, -1);
+         CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, count(*) AS n FROM t GROUP BY a;
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM t",
+    )?;
+    let counts = |client: &mut Client| -> Result<Vec<i64>> {
+        let sources = ["t", "t WHERE a = 3"].map(|from| format!("count(*) FROM {from}"));
+        let views = ["sum(n)::bigint FROM total", "coalesce(sum(n), 0)::bigint FROM v WHERE a = 3"];
+        let all = sources.iter().map(String::as_str).chain(views);
+        all.map(|sql| number(client, &format!("SELECT {sql}"))).collect()
+    };
+    // Each row refers to one that is far from it, and half of them to one that comes later.
+    let copy = |client: &mut Client, last: &str| -> Result<String> {
+        let mut writer = client.copy_in("COPY t FROM STDIN")?;
+        (0..ROWS).try_for_each(|id| writeln!(writer, "{id}\t{}\t{}", id % 50, ROWS - 1 - id))?;
+        write!(writer, "{last}")?;
+        Ok(code(writer.finish()))
+    };
+    for (last, expected) in [("-1\t0\t0", "23505"), ("-2\t50\t0", "23503"), ("-2\t0\t-3", "23503")]
+    {
+        assert_eq!(copy(&mut client, last)?, expected);
+    }
+    client.batch_execute("BEGIN")?;
+    assert_eq!(copy(&mut client, "")?, "ok");
+    assert_eq!(counts(&mut other)?, [1; 4]);
+    other.batch_execute("UPDATE t SET b = NULL")?;
+    assert_eq!(code(client.batch_execute("COMMIT")), "40001");
+
+    assert_eq!(copy(&mut client, "")?, "ok");
+    assert_eq!(counts(&mut other)?, [ROWS + 1, ROWS / 50 + 1, ROWS + 1, ROWS / 50 + 1]);
+    assert_eq!(code(other.batch_execute("DELETE FROM p WHERE id = 7")), "23503");
+    assert_index_is_exact(&mut other)?;
+
+    client.batch_execute("TRUNCATE t")?;
+    assert_eq!(counts(&mut other)?, [0; 4]);
+    other.batch_execute("INSERT INTO t VALUES (5, 3, 5)")?;
+    assert_eq!(counts(&mut client)?, [1; 4]);
+    assert_eq!(code(other.batch_execute("INSERT INTO t VALUES (6, 3, 7)")), "23503");
+    Ok(())
+}
+
+#[test]
+fn the_migrate_command_runs_a_file_up_to_its_first_error() -> Result<()> {
+    let (cluster, folder) = (cluster()?, tempfile::tempdir()?);
+    let (file, url) = (
+        folder.path().join("1.sql"),
+        format!("postgresql://weir@{}/weir", cluster.workers[0].sql()),
+    );
+    let migrate = |sql: &str| -> Result<Option<String>> {
+        std::fs::write(&file, sql)?;
+        let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
+        let output = command.arg("migrate").arg(&file).args(["--url", &url]).output()?;
+        Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into()))
+    };
+    let slow = "CREATE TABLE t (id int PRIMARY KEY, a int); -- Comments; and blank lines.\n
+        INSERT INTO t SELECT g, g FROM generate_series(1, 1000) g;
+        ALTER SYSTEM SET weir.max_backfill_rate = 1000;
+        CREATE OR REPLACE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT * FROM t;";
+    assert_eq!(migrate(slow)?, None);
+    assert!(
+        migrate("DROP TABLE t; DROP MATERIALIZED VIEW v")?.unwrap().contains("[1/2] DROP TABLE t")
+    );
+    assert!(migrate("BEGIN; DROP MATERIALIZED VIEW v")?.unwrap().contains("rolled back"));
+    assert_eq!(number(&mut connect(&cluster, 1)?, "SELECT count(*) FROM v WHERE a = 1")?, 1);
+    Ok(())
 }

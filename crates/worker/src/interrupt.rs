@@ -86,6 +86,6 @@ impl Guard {
     }
 }
 
-fn canceled(cause: &str) -> Error {
+pub(crate) fn canceled(cause: &str) -> Error {
     Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {cause}"))
 }

@@ -25,8 +25,9 @@ mod workspace;
 mod writes;
 
 pub use interrupt::Interrupt;
+pub use migration::Load;
 pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
-pub use session::{Company, Input, Session, TransactionStatus};
+pub use session::{Company, Gathered, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Script, Source};
 pub use weir_exec::{Budget, Lease};
 pub use worker::{Config, Worker};

@@ -12,6 +12,7 @@ const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 16 << 10;
 
 pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
+pub(crate) const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
 pub(crate) const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
@@ -106,6 +107,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(READ_ONLY, "off", Domain::Bool),
     quiet("weir.consistency", "session", Domain::Choice(&["session", "strict", "bounded"])),
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
+    quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
 ];
 

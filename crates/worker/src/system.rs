@@ -9,6 +9,7 @@ use weir_types::{Row, TableId, Value};
 pub(crate) fn rows(table: TableId, step: &Step, catalog: &Catalog) -> Vec<Row> {
     let table = SystemTable::with_id(table).expect("the binder found the table");
     table.rows(catalog).unwrap_or_else(|| match table.name() {
+        "weir_migrations" => crate::migration::progress(&step.state),
         "weir_workers" => workers(step),
         name => unreachable!("no rows are made for {name}"),
     })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_cluster::Submission;
 use weir_exec::Budget;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
@@ -14,7 +14,7 @@ use weir_types::{Error, Position, Result, SqlState};
 use weir_views::Views;
 
 use crate::metrics::Metrics;
-use crate::migration::Migrations;
+use crate::migration::{Migrations, Traffic};
 use crate::sequences::Sequences;
 use crate::statement::ScriptCache;
 use crate::writes::Claims;
@@ -62,6 +62,7 @@ struct Parts {
     scripts: ScriptCache,
     claims: Claims,
     metrics: Metrics,
+    traffic: Arc<Traffic>,
     /// The newest version of the catalog that a session has used, and where it was first seen.
     catalog_seen: Mutex<(u64, Position)>,
 }
@@ -85,7 +86,10 @@ impl Worker {
         let holding =
             weir_views::Config { view_memory: view_memory_bytes as usize, lanes: threads };
         let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
+        let metrics = Metrics::new(&host);
+        let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
         Ok(Worker(Arc::new(Parts {
+            traffic: Traffic::start(&host, stream.clone(), backfills, reads),
             migrations: Migrations::start(
                 host.clone(),
                 address,
@@ -98,7 +102,7 @@ impl Worker {
             budget,
             scripts: ScriptCache::new(memory_bytes / SCRIPT_SHARE),
             claims: Claims::default(),
-            metrics: Metrics::new(&host),
+            metrics,
             catalog_seen: Mutex::default(),
             host,
             stream,
@@ -159,6 +163,10 @@ impl Worker {
 
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.0.metrics
+    }
+
+    pub(crate) fn traffic(&self) -> &Traffic {
+        &self.0.traffic
     }
 
     /// The memory that running statements share.
@@ -236,7 +244,10 @@ impl Worker {
 
     pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
         let changes_nothing = submission.changes.is_empty();
-        match self.stream().submit(submission).await {
+        let sent = Instant::now();
+        let verdict = self.stream().submit(submission).await;
+        self.traffic().commits.record(sent.elapsed());
+        match verdict {
             Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),
             Err(conflict @ Refusal::Conflict { .. }) => {
                 self.metrics().conflicts.inc();

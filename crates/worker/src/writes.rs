@@ -173,8 +173,12 @@ impl Worker {
     pub(crate) async fn write_together(&self, jobs: &[Job]) -> Vec<Verdict> {
         let jobs: Vec<&Job> = jobs.iter().collect();
         let Ok(attempt) = self.attempt(&jobs).await else { return Vec::new() };
-        // A job must not overtake one that is to be bound again, nor fail for another's size.
-        if attempt.results.iter().any(Option::is_none) {
+        // A job must not overtake one that is to be run again, nor fail for another's size.
+        let must_wait = |(job, result): (&&Job, &Option<Result<Outcome>>)| match result {
+            Some(Err(error)) => self.migrations().casts_doubt_on(error, &job.binding.catalog),
+            result => result.is_none(),
+        };
+        if jobs.iter().zip(&attempt.results).any(must_wait) {
             return Vec::new();
         }
         let too_large = |verdict: &Verdict| {

@@ -106,8 +106,14 @@ fn a_view_is_never_bound_again_to_a_column_that_has_taken_a_name_over() {
     let mut database = tallies();
     database.run("ALTER TABLE votes RENAME weight TO old_weight").unwrap();
     database.run("ALTER TABLE votes ADD weight int").unwrap();
-    let error = database.run("ALTER TABLE votes ALTER story TYPE bigint").unwrap_err();
-    assert!(error.message.contains("view tally"), "{error}");
+    database.run("ALTER TABLE votes RENAME TO ballots").unwrap();
+    database.run("ALTER MATERIALIZED VIEW tally RENAME TO votes").unwrap();
+    database.run("ALTER TABLE ballots ALTER story TYPE bigint").unwrap();
+    let best = database.snapshot.catalog().view_named("best").unwrap();
+    assert_eq!(best.query.columns[0].ty, weir_types::Type::Int8);
+    database.run("ALTER TABLE ballots DROP weight").unwrap();
+    let error = database.run("ALTER TABLE ballots DROP old_weight").unwrap_err();
+    assert_eq!(error.code, SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
 }
 
 #[test]

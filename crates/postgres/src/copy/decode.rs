@@ -3,7 +3,7 @@
 use bytes::{Buf, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
-use weir_worker::Lease;
+use weir_worker::{Gathered, Lease};
 
 use super::SIGNATURE;
 
@@ -25,6 +25,7 @@ pub(super) struct Decoder<'a> {
     /// Covers the rows, and `pending` at its longest.
     lease: &'a mut Lease,
     pending_leased: usize,
+    wire_bytes: usize,
 }
 
 /// How far the end of a line has been looked for, so that a long line is gone over only once.
@@ -71,6 +72,7 @@ impl<'a> Decoder<'a> {
             rows: Vec::new(),
             lease,
             pending_leased: 0,
+            wire_bytes: 0,
         }
     }
 
@@ -79,6 +81,7 @@ impl<'a> Decoder<'a> {
             return Ok(());
         }
         self.pending.extend_from_slice(data);
+        self.wire_bytes += data.len();
         if let Some(growth) = self.pending.len().checked_sub(self.pending_leased) {
             self.lease.grow(growth)?;
             self.pending_leased += growth;
@@ -87,6 +90,22 @@ impl<'a> Decoder<'a> {
             self.records += 1;
         }
         Ok(())
+    }
+
+    /// What has come since the rows were last taken.
+    pub(super) fn gathered(&self) -> Gathered {
+        Gathered {
+            rows: self.rows.len(),
+            memory_bytes: self.lease.used(),
+            wire_bytes: self.wire_bytes,
+        }
+    }
+
+    /// The rows so far. The lease stays as large, for those that will take their place.
+    pub(super) fn take(&mut self) -> Vec<Row> {
+        self.lease.release(&self.rows);
+        self.wire_bytes = 0;
+        std::mem::take(&mut self.rows)
     }
 
     pub(super) fn finish(mut self) -> Result<Vec<Row>> {

@@ -1,5 +1,5 @@
-//! The COPY sub-protocol. Rows coming in are gathered whole and written by one statement, so a COPY
-//! that fails changes nothing. Rows going out stream.
+//! The COPY sub-protocol. Rows coming in are gathered whole and written by one statement or, if they
+//! are too many, staged in batches. Either way a COPY that fails changes nothing. Rows going out stream.
 
 mod decode;
 mod encode;
@@ -7,7 +7,7 @@ mod encode;
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
 use weir_types::{Error, Result, Row, SqlState};
-use weir_worker::{CopyOut, Lease, Tag};
+use weir_worker::{CopyOut, Lease, Load, Prepared, Tag};
 
 use self::decode::Decoder;
 use self::encode::Encoder;
@@ -24,13 +24,38 @@ fn formats(format: &CopyFormat, columns: usize) -> (i8, i16, Vec<i16>) {
     (binary.into(), columns as i16, vec![binary.into(); columns])
 }
 
+/// The most that one batch of a staged COPY holds. Other writes wait while it is applied.
+const BATCH_ROWS: usize = 4096;
+const BATCH_BYTES: usize = 1 << 20;
+
+/// All the rows of a COPY.
+pub(crate) enum Copied {
+    Held(Vec<Row>),
+    Staged(Box<Load>),
+}
+
+async fn stage(load: &mut Load, rows: &[Row]) -> Result<()> {
+    let bytes: usize = rows.iter().map(Row::heap_size).sum();
+    let batches = bytes.div_ceil(BATCH_BYTES).max(1);
+    for batch in rows.chunks(rows.len().div_ceil(batches).clamp(1, BATCH_ROWS)) {
+        load.add(batch).await?;
+    }
+    Ok(())
+}
+
 impl Connection {
     /// Asks the client for rows, and takes all that it has.
-    pub(crate) async fn copy_in(&mut self, copy: &CopyIn, lease: &mut Lease) -> Result<Vec<Row>> {
+    pub(crate) async fn copy_in(
+        &mut self,
+        statement: &Prepared,
+        copy: &CopyIn,
+        lease: &mut Lease,
+    ) -> Result<Copied> {
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
         let mut decoder = Decoder::new(&copy.format, &copy.fields, lease);
+        let mut load: Option<Box<Load>> = None;
         loop {
             let Some(frame) = self.wire.take_frame()? else {
                 self.receive().await?;
@@ -38,8 +63,23 @@ impl Connection {
             };
             self.session.interrupt().check()?;
             match Message::decode(&frame)? {
-                Message::CopyData(data) => decoder.push(data)?,
-                Message::CopyDone => return decoder.finish(),
+                Message::CopyData(data) => {
+                    decoder.push(data)?;
+                    let gathered = decoder.gathered();
+                    if load.is_none() && self.session.should_load(copy, gathered) {
+                        load = Some(Box::new(self.session.begin_load(statement).await?));
+                    }
+                    let is_full = gathered.rows >= BATCH_ROWS || gathered.wire_bytes >= BATCH_BYTES;
+                    if let Some(load) = load.as_mut().filter(|_| is_full) {
+                        stage(load, &decoder.take()).await?;
+                    }
+                }
+                Message::CopyDone => {
+                    let rows = decoder.finish()?;
+                    let Some(mut load) = load else { return Ok(Copied::Held(rows)) };
+                    stage(&mut load, &rows).await?;
+                    return Ok(Copied::Staged(load));
+                }
                 Message::CopyFail(reason) => {
                     let message = format!("COPY from stdin failed: {reason}");
                     return Err(Error::new(SqlState::QUERY_CANCELED, message));

@@ -23,6 +23,19 @@ pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
             Some(Statement::Reset(Some(name))) => Statement::AlterSystem { name, value: None },
             _ => return Err(Error::unsupported("ALTER SYSTEM RESET ALL")),
         },
+        NodeEnum::CallStmt(call)
+            if let Some(call) = &call.funccall
+                && ast::names(&call.funcname)? == ["weir_cancel_migration"] =>
+        {
+            let id = match &call.args[..] {
+                [id] => ast::constant_text(id).and_then(|id| id.parse().ok()),
+                _ => None,
+            };
+            let Some(id) = id else {
+                bail!(INVALID_PARAMETER_VALUE, "weir_cancel_migration takes an id, as a constant")
+            };
+            Statement::CancelMigration(id)
+        }
         NodeEnum::VariableShowStmt(show) => {
             Statement::Show(Some(show.name.to_lowercase()).filter(|name| name != "all"))
         }

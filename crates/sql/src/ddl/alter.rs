@@ -6,7 +6,7 @@ use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
 };
 use weir_expr::Context;
-use weir_plan::{Column, Index, Object, Sequence, Table, View};
+use weir_plan::{Column, Edit, Index, Object, Sequence, Table, View};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::constraint::Declared;
@@ -212,13 +212,18 @@ impl Editor {
 
     fn rename_relation(&mut self, object: Object, name: String) -> Result<()> {
         self.claim(&name, false)?;
-        match object {
-            Object::Table(old) => self.put(Table { name, ..Arc::unwrap_or_clone(old) }),
-            Object::Index(old) => self.put(Index { name, ..Arc::unwrap_or_clone(old) }),
-            Object::View(old) => self.put(View { name, ..Arc::unwrap_or_clone(old) }),
-            Object::Sequence(old) => self.put(Sequence { name, ..Arc::unwrap_or_clone(old) }),
-        }
+        self.put(renamed(object, name));
         Ok(())
+    }
+}
+
+/// The edit that gives `object` another name.
+pub(super) fn renamed(object: Object, name: String) -> Edit {
+    match object {
+        Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
+        Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
+        Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
+        Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
     }
 }
 

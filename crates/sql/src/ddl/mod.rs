@@ -11,6 +11,7 @@ mod dependents;
 mod drop;
 mod editor;
 mod index;
+mod renew;
 mod sequence;
 mod table;
 mod view;
@@ -26,6 +27,7 @@ use weir_types::{Error, IndexId, Notice, Result, TableId};
 
 use self::editor::Editor;
 pub use self::index::unused_indexes;
+pub use self::renew::renew;
 
 /// Finds or makes an index that starts with the given columns of a table.
 pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;

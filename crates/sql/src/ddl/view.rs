@@ -9,10 +9,11 @@ use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
 use pg_query::{DeparseOptions, Node};
-use weir_plan::{Object, ObjectId, Query, Reader, View};
+use weir_plan::{Catalog, Edit, Names, Object, ObjectId, Query, Reader, View};
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
-use super::dependents::{columns_read, views_above};
+use super::alter::renamed;
+use super::dependents::views_above;
 use super::editor::{Editor, describe, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
 use super::table::duplicate_column;
@@ -90,6 +91,11 @@ impl Editor {
             name: (*name).to_owned(),
             sql: sql.map_err(|_| ast::malformed())?,
             query,
+            vocabulary: uses
+                .iter()
+                .filter_map(|&id| self.catalog.object(id))
+                .map(names_of)
+                .collect(),
             uses,
             materialized: key.is_some(),
             readers: Vec::new(),
@@ -150,29 +156,17 @@ impl Editor {
         change: impl FnOnce(&mut Editor),
     ) -> Result<()> {
         let blame = |view: &Arc<View>, cause| breaks(&describe(&Object::View(view.clone())), cause);
-        for view in views.iter().filter(|_| rebind) {
-            self.check_text_is_current(view).map_err(|cause| blame(view, cause))?;
-        }
         change(self);
         views.iter().try_for_each(|v| self.rebuild(v, rebind).map_err(|cause| blame(v, cause)))
     }
 
-    /// After a renaming, a view's text may mean something other than its plan does.
-    fn check_text_is_current(&self, view: &View) -> Result<()> {
-        let same = self.bind_again(view).is_ok_and(|again| {
-            again.uses == view.uses
-                && columns_read(&again.query.plan) == columns_read(&view.query.plan)
-        });
-        if same {
-            return Ok(());
-        }
-        let message = "its text names tables or columns that have changed since; replace it first";
-        Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
-    }
-
+    /// Binds a view's text with every name as it was when the text was written.
     fn bind_again(&self, view: &View) -> Result<bind::ViewQuery> {
         let parsed = crate::parse(&view.sql)?.pop().ok_or_else(ast::malformed)?;
-        bind::view(&Node { node: parsed.node.as_deref().cloned() }, &self.catalog)
+        bind::view(
+            &Node { node: parsed.node.as_deref().cloned() },
+            &as_named_for(view, &self.catalog),
+        )
     }
 
     fn rebuild(&mut self, old: &View, rebind: bool) -> Result<()> {
@@ -235,6 +229,34 @@ impl Editor {
         let id = same.map_or_else(|| ReaderId(self.fresh_id()), |reader| reader.id);
         Ok(Reader { id, name, key, order, flow })
     }
+}
+
+fn names_of(object: &Object) -> Names {
+    let columns = if let Object::Table(table) = object { &table.columns[..] } else { &[] };
+    let columns = columns.iter().map(|column| column.name.clone()).collect();
+    Names { of: object.id(), relation: object.name().to_owned(), columns }
+}
+
+/// `catalog`, with the names that `view` knows, and without the columns that it never did.
+fn as_named_for(view: &View, catalog: &Catalog) -> Catalog {
+    let usurpers = view.vocabulary.iter().filter_map(|names| catalog.named(&names.relation));
+    let mut edits: Vec<Edit> =
+        usurpers.map(|object| renamed(object.clone(), String::new())).collect();
+    for names in &view.vocabulary {
+        let Some(mut object) = catalog.object(names.of).cloned() else { continue };
+        if let Object::Table(table) = &mut object {
+            for (number, column) in Arc::make_mut(table).columns.iter_mut().enumerate() {
+                match names.columns.get(number) {
+                    Some(name) => column.name.clone_from(name),
+                    None => *column = column.placeholder(),
+                }
+            }
+        }
+        edits.push(renamed(object, names.relation.clone()));
+    }
+    let mut catalog = catalog.clone();
+    catalog.apply(&edits);
+    catalog
 }
 
 fn breaks(what: &str, cause: Error) -> Error {

@@ -54,12 +54,20 @@ enum Source {
 struct Declaration(u32, &'static str, &'static str, Source);
 
 /// Weir's own, which are in `pg_catalog` so that they need no qualification.
-static WEIR: &[Declaration] = &[Declaration(
-    12500,
-    "weir_workers",
-    "id:int4 address:text zone:text up:bool draining:bool",
-    Source::Worker,
-)];
+static WEIR: &[Declaration] = &[
+    Declaration(
+        12500,
+        "weir_workers",
+        "id:int4 address:text zone:text up:bool draining:bool",
+        Source::Worker,
+    ),
+    Declaration(
+        12510,
+        "weir_migrations",
+        "id:int8 objects:text phase:text rows_done:int8 rows_expected:int8 rows_per_second:int8 seconds_left:int8",
+        Source::Worker,
+    ),
+];
 
 /// Builds one row of a system table from values of any types.
 macro_rules! row {

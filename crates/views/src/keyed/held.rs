@@ -77,9 +77,10 @@ impl Held {
     }
 
     /// New readers are added before old ones are removed, so that what they share stays warm.
+    /// One that is not yet published holds nothing, and so asks for nothing, until it is warmed.
     fn adopt(&mut self, catalog: &Arc<Catalog>) {
         let mut old = std::mem::take(&mut self.outputs);
-        for reader in catalog.views().filter(|view| view.ready).flat_map(|view| &view.readers) {
+        for reader in catalog.views().flat_map(|view| &view.readers) {
             if let Flow::Keyed(operator) = &reader.flow {
                 let output = old
                     .remove(&reader.id)
@@ -95,6 +96,16 @@ impl Held {
             self.graph.remove(output);
         }
         self.catalog = catalog.clone();
+    }
+
+    /// The keys that `old` holds and `new` does not.
+    pub fn cold_keys(&self, old: ReaderId, new: ReaderId) -> Vec<Key> {
+        let (Some(&old), Some(&new)) = (self.outputs.get(&old), self.outputs.get(&new)) else {
+            return Vec::new();
+        };
+        let mut keys = self.graph.held_keys(old);
+        keys.retain(|key| !self.graph.is_complete(new, key));
+        keys
     }
 
     /// The answer for `key`, if it is held and complete.

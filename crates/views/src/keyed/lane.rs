@@ -75,6 +75,25 @@ impl Lane {
         }
     }
 
+    /// The keys that `old` holds and `new` does not, at `since` or later.
+    pub async fn cold_keys(&self, old: ReaderId, new: ReaderId, since: Position) -> Vec<Key> {
+        match self.reach(since).await {
+            Ok(()) => self.held.lock().cold_keys(old, new),
+            Err(_) => Vec::new(),
+        }
+    }
+
+    /// Fills `keys` although nobody is reading them. Says whether `reader` is still there.
+    pub async fn fill(&self, reader: ReaderId, keys: &[Key]) -> bool {
+        let begun = self.held.lock().begin(reader, keys);
+        let is_gone = matches!(begun, Err(ReadError::Gone));
+        if let Ok(Begun::Miss(outcome)) = begun {
+            self.missed.notify_one();
+            let _ = outcome.await;
+        }
+        !is_gone
+    }
+
     async fn reach(&self, floor: Position) -> Result<(), ReadError> {
         if *self.position.borrow() >= floor {
             return Ok(());

@@ -6,6 +6,7 @@
 mod heat;
 mod held;
 mod lane;
+mod warm;
 
 use std::{sync::Arc, time::Duration};
 
@@ -51,6 +52,11 @@ impl Keyed {
         keyed.context.endpoint.serve(move |Forward { reader, key, floor }| {
             let lane = home.lane(&key).clone();
             async move { lane.read(reader, vec![key], floor).await }
+        });
+        let warmed = keyed.clone();
+        keyed.context.endpoint.serve(move |request| {
+            let warmed = warmed.clone();
+            async move { warmed.warm(request).await }
         });
         keyed
     }

@@ -13,9 +13,10 @@ use weir_types::{Change, Error, Notice, Position, Result, SequenceId, SqlState};
 use super::footprint::{self, Footprint};
 use super::phases::{Checks, Phases};
 use super::{Draft, Migrations, concurrent_change, cut_off};
+use crate::interrupt::Guard;
 
 /// How often a change may lose the race for the catalog before it gives up.
-const MAX_ATTEMPTS: usize = 1000;
+pub(super) const MAX_ATTEMPTS: usize = 1000;
 
 /// All that is to appear at one position.
 pub(super) struct Proposal {
@@ -50,6 +51,12 @@ enum Attempt {
 impl Proposal {
     pub fn alone(ddl: Ddl) -> Proposal {
         Proposal { statements: vec![ddl], reads: Vec::new(), snapshot: Position(0), writes: None }
+    }
+
+    /// For `draft`, which replaces the rows of tables, if `reads` are as they were at `snapshot`.
+    pub fn of_rows(draft: &Draft, reads: Vec<Read>, snapshot: Position) -> Proposal {
+        let writes = Writes { draft: draft.clone(), changes: Vec::new(), draws: Vec::new() };
+        Proposal { statements: Vec::new(), reads, snapshot, writes: Some(writes) }
     }
 
     /// A transaction that has written rows checks its new constraints itself, so as to see them.
@@ -102,6 +109,7 @@ impl Migrations {
     pub(super) async fn carry_out(
         &self,
         mut proposal: Proposal,
+        guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
@@ -114,18 +122,20 @@ impl Migrations {
             drop(turn);
             let position = match attempt {
                 Attempt::Done(position) => position,
-                Attempt::Declared(position) => self.outcome(draft.migration_id(), position).await?,
+                Attempt::Declared(position) => {
+                    self.outcome(draft.migration_id(), position, guard).await?
+                }
                 Attempt::Held(position, hold) => {
                     proposal.snapshot = position;
-                    self.publish(proposal, &draft, hold).await?
+                    self.publish(proposal, &draft, hold, guard).await?
                 }
                 Attempt::Blocked(id) => {
-                    self.end_of(id).await.map_err(|_| cut_off())?;
+                    guard.run(async { self.end_of(id).await.map_err(harmless) }).await?;
                     continue;
                 }
                 Attempt::Overtaken => continue,
             };
-            self.announce(&draft, position).await;
+            self.announce(&draft, position, guard).await;
             return Ok((position, notices));
         }
         Err(concurrent_change())
@@ -135,7 +145,7 @@ impl Migrations {
     ///
     /// The log cannot tell a table that a submission creates from one that was dropped after its
     /// snapshot, so it refuses such writes unless the snapshot has the latest catalog.
-    async fn advance(&self, proposal: &mut Proposal, position: Position) -> Result<()> {
+    pub(super) async fn advance(&self, proposal: &mut Proposal, position: Position) -> Result<()> {
         if !proposal.reads.is_empty() {
             self.0
                 .stream
@@ -180,7 +190,13 @@ impl Migrations {
     }
 
     /// Commits the writes together with the publication, once the backfill is done.
-    async fn publish(&self, mut proposal: Proposal, draft: &Draft, hold: Hold) -> Result<Position> {
+    pub(super) async fn publish(
+        &self,
+        mut proposal: Proposal,
+        draft: &Draft,
+        hold: Hold,
+        guard: &Guard,
+    ) -> Result<Position> {
         let writes =
             proposal.writes.take().expect("only writes make a transaction hold a migration");
         let (draws, changes) = writes.translated(draft)?;
@@ -188,7 +204,7 @@ impl Migrations {
         self.reach(proposal.snapshot).await.map_err(harmless)?;
         let prepared = self
             .until(|step| step.state.migrations.get(&hold.id).is_none_or(|m| m.is_backfilled()));
-        prepared.await.map_err(harmless)?;
+        guard.run(prepared).await.map_err(harmless)?;
         for _ in 0..MAX_ATTEMPTS {
             let step = self.latest().await?;
             if !step.state.migrations.contains_key(&hold.id) {
@@ -207,7 +223,7 @@ impl Migrations {
     }
 
     /// Where the commands and changes took effect, or `None` if they lost a race and had none.
-    async fn race(
+    pub(super) async fn race(
         &self,
         proposal: &Proposal,
         commands: Vec<Command>,
@@ -234,36 +250,53 @@ impl Migrations {
     }
 
     /// A position at which the migration declared at `declared` has been published.
-    async fn outcome(&self, id: MigrationId, declared: Position) -> Result<Position> {
+    async fn outcome(
+        &self,
+        id: MigrationId,
+        declared: Position,
+        guard: &Guard,
+    ) -> Result<Position> {
         self.reach(declared).await?;
-        let step = self.end_of(id).await?;
+        let step = match guard.run(self.end_of(id)).await {
+            // If the publication wins the race with this, the statement has succeeded after all.
+            Err(stop) if stop.code == SqlState::QUERY_CANCELED => {
+                self.abort(id, stop).await?;
+                self.end_of(id).await?
+            }
+            step => step?,
+        };
         step.state.abort_reason(id).cloned().map_or(Ok(step.position), Err)
     }
 
-    async fn announce(&self, draft: &Draft, position: Position) {
+    /// Waits for what has been committed at `position` to be readable everywhere. Without its wait
+    /// for new whole views it is only slow to read at first, so `guard` may cut that short.
+    pub(super) async fn announce(&self, draft: &Draft, position: Position, guard: &Guard) {
         self.0.stream.everywhere(position).await;
-        if self.reach(position).await.is_ok() {
+        let built = async {
+            self.reach(position).await?;
             for reader in draft.new_readers() {
                 self.0.views.built(reader.id).await;
             }
-        }
+            Ok(())
+        };
+        let _ = guard.run(built).await;
     }
 }
 
 /// The error for a step that leaves nothing that SQL can see, even if its own outcome is unknown.
-fn harmless(error: impl Into<Error>) -> Error {
+pub(super) fn harmless(error: impl Into<Error>) -> Error {
     let error = error.into();
     if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN { cut_off() } else { error }
 }
 
 /// Keeps a migration from being taken for abandoned.
-struct Hold {
+pub(super) struct Hold {
     migrations: Migrations,
-    id: MigrationId,
+    pub id: MigrationId,
 }
 
 impl Hold {
-    fn new(migrations: &Migrations, id: MigrationId) -> Hold {
+    pub fn new(migrations: &Migrations, id: MigrationId) -> Hold {
         migrations.0.held.lock().push(id);
         Hold { migrations: migrations.clone(), id }
     }

@@ -1,4 +1,4 @@
-//! The end of a migration: checking old rows, waiting for views, and publishing or aborting.
+//! The end of a migration: checking old rows, building and warming views, and publishing or aborting.
 //!
 //! Every write after the declaration has met the new constraints, and every write after a unique
 //! index is complete has looked in all of it. So what holds on any one snapshot after the backfill
@@ -15,6 +15,7 @@ use weir_store::Priority;
 use weir_types::{Error, Position, Result, SequenceId, SqlState};
 
 use super::Migrations;
+use super::phases::predecessor;
 
 impl Migrations {
     /// Sees through a migration whose backfill is done.
@@ -32,10 +33,14 @@ impl Migrations {
                 Err(error) => return self.submit(Command::Abort(id, error)).await,
             }
         }
+        let catalog = &step.state.catalog;
         for edit in &running.migration.undo {
             let Edit::Remove(ObjectId::View(stand_in)) = edit else { continue };
-            for reader in step.state.catalog.view(*stand_in).iter().flat_map(|view| &view.readers) {
+            for reader in catalog.view(*stand_in).iter().flat_map(|view| &view.readers) {
                 self.0.views.built(reader.id).await;
+                if let Some(old) = predecessor(catalog, catalog, reader) {
+                    self.0.views.warm(old, reader.id).await;
+                }
             }
         }
         self.submit(Command::Publish(id)).await

@@ -8,7 +8,7 @@ use weir_exec::Constraint;
 use weir_log::Step;
 use weir_plan::{Catalog, Edit, Index, Object, Reader};
 use weir_sql::ddl::{Compile, Ddl};
-use weir_types::{Notice, Result};
+use weir_types::{Notice, Result, TableId};
 
 const COMPILE: Compile = |plan, key, catalog, index_for| {
     weir_dataflow::compile(plan, key, catalog, index_for).map(|made| (made.flow, made.notices))
@@ -39,6 +39,12 @@ impl Draft {
         self.catalog = Arc::new(catalog);
         self.statements.push(ddl.clone());
         Ok(notices)
+    }
+
+    /// Gives `tables` new, empty indexes. That is no statement, so the draft cannot be replayed.
+    pub(super) fn renew(&mut self, tables: &[TableId]) -> Result<()> {
+        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, COMPILE)?);
+        Ok(())
     }
 
     /// The catalog as it will be. Its version means nothing.

@@ -117,7 +117,8 @@ fn extends(new: &Object, old: &Object) -> bool {
     match (new, old) {
         (Object::Table(new), Object::Table(old)) => {
             let mut pairs = old.columns.iter().zip(&new.columns);
-            pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
+            new.primary == old.primary
+                && pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
         }
         (Object::View(new), Object::View(old)) => {
             new.query == old.query && new.readers.starts_with(&old.readers)

@@ -11,10 +11,14 @@
 mod backfill;
 mod commit;
 mod conclude;
+mod doubt;
 mod draft;
 mod driver;
 mod footprint;
+mod load;
+mod pace;
 mod phases;
+mod progress;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +38,10 @@ use weir_views::Views;
 
 use self::commit::Proposal;
 pub(crate) use self::draft::Draft;
+pub use self::load::Load;
+pub(crate) use self::pace::Traffic;
+pub(crate) use self::progress::progress;
+use crate::interrupt::{Guard, canceled};
 
 /// Even an idle log moves many times a second, so a worker that hears nothing for this long is cut
 /// off.
@@ -73,20 +81,26 @@ impl Migrations {
         migrations
     }
 
-    /// Makes one change, and returns once every connection sees it. It goes on if it is dropped.
-    pub async fn run(&self, ddl: &Ddl) -> Result<(Position, Vec<Notice>)> {
+    /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,
+    /// and is undone if `guard` stops it in time.
+    pub async fn run(&self, ddl: &Ddl, guard: Guard) -> Result<(Position, Vec<Notice>)> {
         let (this, ddl) = (self.clone(), ddl.clone());
         detached(async move {
             let ddl = this.cancel_for(ddl).await?;
-            this.carry_out(Proposal::alone(ddl)).await
+            this.carry_out(Proposal::alone(ddl), &guard).await
         })
         .await
     }
 
     /// Commits a transaction that has changed the schema. All of it appears at one position.
-    pub async fn commit(&self, draft: Draft, transaction: Transaction) -> Result<Position> {
-        let (this, proposal) = (self.clone(), Proposal::of(draft, transaction).await?);
-        Ok(detached(async move { this.carry_out(proposal).await }).await?.0)
+    pub async fn commit(
+        &self,
+        draft: Draft,
+        transaction: Transaction,
+        guard: Guard,
+    ) -> Result<Position> {
+        let (this, proposal) = (self.clone(), guard.run(Proposal::of(draft, transaction)).await?);
+        Ok(detached(async move { this.carry_out(proposal, &guard).await }).await?.0)
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than
@@ -95,14 +109,26 @@ impl Migrations {
         let Some(remainder) = ddl.drop_if_exists() else { return Ok(ddl) };
         let doomed = Draft::new(&self.latest().await?).cancelled_by(&ddl);
         for &id in &doomed {
-            let reason = Error::new(SqlState::QUERY_CANCELED, "canceling statement due to a DROP");
-            match self.submit(Command::Abort(id, reason)).await {
-                Err(error) if error.code != SqlState::SERIALIZATION_FAILURE => return Err(error),
-                // It has ended one way or the other.
-                _ => {}
-            }
+            self.abort(id, canceled("a DROP")).await?;
         }
         Ok(if doomed.is_empty() { ddl } else { remainder })
+    }
+
+    /// Undoes a running migration, whoever began it.
+    pub async fn cancel(&self, id: MigrationId) -> Result<()> {
+        if !self.abort(id, canceled("user request")).await? {
+            let message = format!("migration {} is not running", id.0);
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        self.latest().await.map(drop)
+    }
+
+    /// Says whether it was this that ended the migration.
+    async fn abort(&self, id: MigrationId, reason: Error) -> Result<bool> {
+        match self.submit(Command::Abort(id, reason)).await {
+            Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     async fn end_of(&self, id: MigrationId) -> Result<Arc<Step>> {
@@ -148,7 +174,7 @@ fn cut_off() -> Error {
     Refusal::Unavailable.into()
 }
 
-fn concurrent_change() -> Error {
+pub(crate) fn concurrent_change() -> Error {
     let message = "could not serialize access due to a concurrent schema change";
     Error::new(SqlState::SERIALIZATION_FAILURE, message)
         .with_hint("The transaction might succeed if retried.")

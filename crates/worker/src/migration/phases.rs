@@ -11,7 +11,7 @@ use weir_plan::{
     Catalog, Column, Edit, Flow, ForeignKey, Index, ObjectId, Reader, ReferentialAction, Table,
     View,
 };
-use weir_types::{Error, Result, TableId, ViewId};
+use weir_types::{Error, ReaderId, Result, TableId, ViewId};
 
 use super::{Draft, footprint};
 
@@ -47,8 +47,9 @@ impl Phases {
         let mut readers: Vec<&Reader> = draft.new_readers().collect();
         readers.retain(|reader| reader.flow.indexes().into_iter().all(is_old));
         let builds = readers.iter().any(|reader| matches!(reader.flow, Flow::Whole { .. }));
+        let warms = readers.iter().any(|reader| predecessor(base, &target, reader).is_some());
         // A transaction's reads would have to hold for as long as the build took, so it does not wait.
-        let builds = builds && checks == Checks::Online;
+        let builds = (builds || warms) && checks == Checks::Online;
         if declared.migration.backfill.is_empty() && !declared.constrains && !builds {
             return Ok(Phases { edits: publish, migration: None });
         }
@@ -165,8 +166,21 @@ impl<'a> Declared<'a> {
     }
 }
 
+/// The keyed reader in `old` whose keys will be read from `reader` of `new` instead.
+pub(super) fn predecessor(old: &Catalog, new: &Catalog, reader: &Reader) -> Option<ReaderId> {
+    let (view, _) = new.reader(reader.id)?;
+    let key = |view: &View, reader: &Reader| {
+        let columns = reader.key.iter().map(|&column| view.query.columns[column].clone());
+        matches!(reader.flow, Flow::Keyed(_)).then(|| columns.collect::<Vec<_>>())
+    };
+    let (wanted, replaced) = (key(view, reader)?, old.view_named(&view.name)?);
+    let found =
+        replaced.readers.iter().find(|other| key(replaced, other).as_ref() == Some(&wanted));
+    found.map(|other| other.id)
+}
+
 /// The edits that turn one catalog into another.
-fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
+pub(super) fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
     let kept: BTreeSet<ObjectId> = to.objects().map(|object| object.id()).collect();
     let gone = from.objects().map(|object| object.id()).filter(|id| !kept.contains(id));
     let changed = to.objects().filter(|object| from.object(object.id()) != Some(object));

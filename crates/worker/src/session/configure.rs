@@ -1,5 +1,6 @@
 //! `SET` and `SHOW`, and what a client is told without asking.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use weir_cluster::{Command, Setting, Submission};
@@ -10,7 +11,9 @@ use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 
 use super::Session;
 use crate::outcome::{Rows, Tag};
-use crate::settings::{self, GIVE_UP_AFTER, ISOLATION, MAX_STALENESS, READ_ONLY, Values, on_off};
+use crate::settings::{
+    self, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, Values, on_off,
+};
 
 /// With less, one election would refuse reads or give up on healthy workers.
 const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
@@ -22,6 +25,7 @@ pub(super) struct VisibleSettings {
     read_only: bool,
     max_staleness: Duration,
     give_up_after: Duration,
+    max_backfill_rate: u32,
 }
 
 impl Environment for VisibleSettings {
@@ -31,6 +35,7 @@ impl Environment for VisibleSettings {
             READ_ONLY => on_off(self.read_only).to_owned(),
             MAX_STALENESS => settings::show_duration(self.max_staleness),
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
+            MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
             name => self.values.get(name)?.to_owned(),
         })
     }
@@ -93,6 +98,7 @@ impl Session {
             read_only: self.is_read_only(),
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
+            max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
             values,
         }
     }
@@ -136,6 +142,14 @@ impl Session {
         let setting = match name {
             MAX_STALENESS => Setting::MaxStaleness(duration(defaults.max_staleness)?),
             GIVE_UP_AFTER => Setting::GiveUpAfter(duration(defaults.give_up_after)?),
+            MAX_BACKFILL_RATE => {
+                let rate = value.map_or(Ok(0), str::parse).map_err(|_| {
+                    let message =
+                        format!("{name} must be a number of rows a second, or 0 for no limit");
+                    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                })?;
+                Setting::MaxBackfillRate(NonZeroU32::new(rate))
+            }
             _ => return Err(Error::unsupported(format_args!("ALTER SYSTEM for {name}"))),
         };
         let stream = self.worker.stream();

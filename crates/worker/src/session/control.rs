@@ -1,5 +1,6 @@
 //! The statements that act on the session rather than on data, with PostgreSQL's tags and warnings.
 
+use weir_cluster::MigrationId;
 use weir_sql::{Statement, TransactionModes};
 use weir_types::{Error, Notice, Result, SqlState};
 
@@ -26,6 +27,10 @@ impl Session {
             }
             Statement::AlterSystem { name, value } => {
                 ("ALTER SYSTEM", self.alter_system(name, value.as_deref()).await)
+            }
+            Statement::CancelMigration(id) => {
+                self.check_writable("CALL")?;
+                ("CALL", self.worker.migrations().cancel(MigrationId(*id)).await)
             }
             Statement::Reset(Some(name)) => ("RESET", self.set(name, None, false)),
             Statement::Reset(None) => {

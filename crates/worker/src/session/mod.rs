@@ -7,6 +7,7 @@
 mod ahead;
 mod configure;
 mod control;
+mod load;
 mod prepare;
 mod read;
 mod transaction;
@@ -21,6 +22,7 @@ use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
 
 use self::ahead::ReadsAhead;
+pub use self::load::Gathered;
 use self::read::Horizon;
 use self::transaction::Transaction;
 use crate::interrupt::{Guard, Interrupt};
@@ -28,6 +30,9 @@ use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
 use crate::{Worker, explain, writes};
+
+/// How often the tables that a `TRUNCATE` names may turn out to have changed.
+const MAX_REBINDS: usize = 16;
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,6 +159,9 @@ impl Session {
                 let (format, columns) = (format.clone(), query.columns.clone());
                 Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
             }
+            Statement::Truncate(_) if self.transaction.is_none() => {
+                self.truncate(statement).await?
+            }
             Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
@@ -211,12 +219,32 @@ impl Session {
         if self.transaction.is_some() {
             return self.stage(ddl).await;
         }
-        // Not to be cancelled: once declared, it would go on regardless.
-        let (position, notices) = self.worker.migrations().run(ddl).await?;
+        let (position, notices) = self.worker.migrations().run(ddl, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
         self.horizon = None;
         self.notices.extend(notices);
         Ok(())
+    }
+
+    /// A `TRUNCATE` that is a transaction of its own, and so need not name any row.
+    async fn truncate(&mut self, statement: &Prepared) -> Result<Outcome> {
+        let mut rebinds = 0..MAX_REBINDS;
+        loop {
+            let step = self.guard.run(self.worker.latest()).await?;
+            let binding = self.rebind(statement, &step.state.catalog).await?;
+            let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
+            let verb = writes::verb(&binding.statement);
+            self.check_writable(verb)?;
+            match self.worker.migrations().truncate(tables, &self.guard).await {
+                Err(error)
+                    if error.code == SqlState::SERIALIZATION_FAILURE
+                        && rebinds.next().is_some() => {}
+                position => {
+                    (self.floor, self.horizon) = (self.floor.max(position?), None);
+                    return Ok(Outcome::done(verb));
+                }
+            }
+        }
     }
 
     /// `EXECUTE`.

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use weir_expr::Context;
 use weir_log::Step;
 use weir_planted::Bug;
@@ -133,7 +134,10 @@ impl Session {
         if self.transaction.is_some() {
             return guard.run(self.query_in_transaction(statement, params)).await;
         }
-        guard.run(self.query_alone(statement, params, locking)).await
+        let began = Instant::now();
+        let rows = guard.run(self.query_alone(statement, params, locking)).await;
+        self.worker.traffic().reads.record(began.elapsed());
+        rows
     }
 
     async fn query_alone(

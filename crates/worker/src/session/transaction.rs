@@ -13,14 +13,14 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::Catalog;
+use weir_plan::{Catalog, Read};
 use weir_sql::Isolation;
 use weir_sql::ddl::Ddl;
 use weir_types::{Error, Position, Result, SqlState, Value};
 
 use super::control::outside_block;
 use super::{Input, Session, TransactionStatus};
-use crate::migration::Draft;
+use crate::migration::{Draft, Load, concurrent_change};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
 use crate::statement::{Binding, Prepared, Source};
@@ -59,6 +59,8 @@ struct Data {
     view_reads: Vec<(Arc<Binding>, Arc<[Value]>)>,
     /// How many write statements have run, even to no effect.
     writes: u64,
+    /// A large `COPY`, after which the transaction can only end.
+    load: Option<Box<Load>>,
 }
 
 struct Savepoint {
@@ -67,6 +69,7 @@ struct Savepoint {
     read_only: bool,
     rows: Option<weir_exec::Savepoint>,
     draft: Option<Draft>,
+    loaded: bool,
 }
 
 /// To a transaction's client, a snapshot that is gone means the same as a conflict: run it again.
@@ -89,6 +92,7 @@ impl Data {
             draft: None,
             view_reads: Vec::new(),
             writes: 0,
+            load: None,
         }
     }
 
@@ -97,7 +101,7 @@ impl Data {
     }
 
     fn has_written(&self) -> bool {
-        self.writes > 0 || self.draft.is_some()
+        self.writes > 0 || self.draft.is_some() || self.load.is_some()
     }
 
     /// Adds to the workspace's reads what the views' answers rested on.
@@ -215,7 +219,30 @@ impl Session {
             let step = self.guard.run(self.worker.latest()).await?;
             self.pin(step);
         }
+        if self.data().load.is_some() {
+            return Err(Error::unsupported("a statement after a COPY too large for memory")
+                .with_hint("Commit the COPY first."));
+        }
         Ok(())
+    }
+
+    /// Whether an open transaction has changed rows or the schema.
+    pub(super) fn has_changed_anything(&self) -> bool {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        data.is_some_and(|data| data.workspace.transaction.has_writes() || data.draft.is_some())
+    }
+
+    /// All that the transaction has read, and where. Opens one if need be.
+    pub(super) async fn observed(&mut self) -> Result<(Vec<Read>, Position)> {
+        self.ensure_snapshot().await?;
+        let (guard, now) = (self.guard.clone(), self.now());
+        let data = self.data();
+        guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
+        Ok((data.workspace.transaction.reads(), data.workspace.step().position))
+    }
+
+    pub(super) fn keep_load(&mut self, load: Load) {
+        self.data().load = Some(Box::new(load));
     }
 
     pub(super) async fn query_in_transaction(
@@ -267,7 +294,11 @@ impl Session {
         match guard.run(data.workspace.write(&binding, input, now)).await {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) && data.draft.is_none() => {
-                let validation = data.workspace.validation();
+                let (validation, step) =
+                    (data.workspace.validation(), data.workspace.step().clone());
+                if guard.run(self.worker.migrations().outlast(&error, &step.state)).await? {
+                    return Err(concurrent_change());
+                }
                 let refusal = self.worker.submit(validation).await.err();
                 Err(self.refused(refusal.ok_or(error)?).await)
             }
@@ -306,10 +337,12 @@ impl Session {
     }
 
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
+        let guard = self.guard.clone();
         let position = match data.draft {
+            _ if let Some(load) = data.load => load.commit(guard).await?,
             Some(draft) => {
                 let transaction = data.workspace.transaction;
-                self.worker.migrations().commit(draft, transaction).await.map_err(expired)?
+                self.worker.migrations().commit(draft, transaction, guard).await.map_err(expired)?
             }
             None => match self.worker.submit(data.workspace.submission()).await {
                 Ok(position) => position,
@@ -348,6 +381,7 @@ impl Session {
             read_only: open.read_only,
             rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),
             draft: open.data.as_ref().and_then(|data| data.draft.clone()),
+            loaded: open.data.as_ref().is_some_and(|data| data.load.is_some()),
         });
         Ok(())
     }
@@ -366,6 +400,7 @@ impl Session {
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
             data.draft = savepoint.draft.clone();
+            data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
         (open.failed, open.read_only) = (false, savepoint.read_only);

@@ -26,10 +26,16 @@ impl Session {
         self.writes_apart = self.writes_apart.saturating_sub(1);
         loop {
             let binding = self.current_binding(statement).await?;
+            let catalog = binding.catalog.clone();
             let job = Job { binding, input: input.clone(), guard: self.guard.clone() };
             let verdict = self.worker.write(job).await;
-            if let Some(result) = self.conclude(verdict) {
-                return result;
+            match self.conclude(verdict) {
+                Some(Err(error)) if self.worker.migrations().casts_doubt_on(&error, &catalog) => {
+                    let head = self.worker.stream().head();
+                    self.guard.run(self.worker.migrations().outlast(&error, &head.state)).await?;
+                }
+                Some(result) => return result,
+                None => {}
             }
         }
     }

@@ -1,0 +1,45 @@
+//! Gives tables new, empty indexes in place of their own, which empties them without touching a row.
+//!
+//! Whatever named an old index is made to name the new one. So the views above get new readers, and
+//! nothing that was held for the old rows can be served again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_plan::{Catalog, Index, ObjectId, Table};
+use weir_types::{IndexId, Result, TableId};
+
+use super::Compile;
+use super::dependents::views_above;
+use super::editor::Editor;
+
+/// `catalog`, with new indexes for `tables`.
+pub fn renew(catalog: &Catalog, tables: &[TableId], compile: Compile) -> Result<Catalog> {
+    let mut editor = Editor::new(catalog, 0, compile);
+    for &table in &BTreeSet::from_iter(tables.iter().copied()) {
+        let above = views_above(&editor.catalog, ObjectId::Table(table));
+        editor.change_beneath(&above, false, |editor| editor.replace_indexes(table))?;
+    }
+    Ok(editor.finish().0)
+}
+
+impl Editor {
+    fn replace_indexes(&mut self, table: TableId) {
+        let mut successors = BTreeMap::new();
+        for old in self.catalog.indexes_of(table).to_vec() {
+            let id = IndexId(self.fresh_id());
+            successors.insert(old.id, id);
+            self.remove(ObjectId::Index(old.id));
+            self.put(Index { id, ..Index::clone(&old) });
+        }
+        for old in self.catalog.clone().tables() {
+            let mut new = Table::clone(old);
+            let references = new.foreign_keys.iter_mut().map(|key| &mut key.references);
+            for index in references.chain([&mut new.primary]) {
+                *index = successors.get(index).copied().unwrap_or(*index);
+            }
+            if new != **old {
+                self.put(new);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Makes backfills yield to this worker's clients, by watching how long they wait.
+//!
+//! While nothing is being backfilled it learns the usual 99th percentile of three delays: of commits,
+//! of reads that go beyond this worker's memory, and of the threads that serve all other reads. During
+//! a backfill, whenever one of them is well above usual the backfill's share of the time is halved,
+//! and otherwise it creeps up. It never falls to nothing, so a backfill always ends.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::{Instant, sleep};
+use weir_log::Stream;
+use weir_net::Host;
+use weir_store::Backfills;
+
+const WINDOW: Duration = Duration::from_millis(400);
+const PROBES_PER_WINDOW: u32 = 16;
+
+/// Bucket `n` holds the delays up to `FINEST * GROWTH^n`. No shorter delay is worth slowing for.
+const FINEST: Duration = Duration::from_millis(2);
+const GROWTH: f32 = 1.25;
+const BUCKETS: usize = 32;
+/// A delay this many buckets above the usual 99th percentile is late.
+const TOLERANCE: usize = 1;
+/// The part of a window's delays that may be late.
+const MAX_LATE: f32 = 0.015;
+/// What is usual fades by this factor in each window, and so in about half a minute.
+const MEMORY: f32 = 0.99;
+/// Until it has seen enough to know better, it takes this bucket (6 ms) for usual.
+const ASSUMED: usize = 5;
+const ENOUGH_DELAYS: f32 = 50.0;
+
+const LEAST_SHARE: f32 = 0.03;
+/// The share that a backfill starts with, and the most that it gets, while there are clients.
+const FIRST_SHARE: f32 = 0.1;
+const MOST_SHARE: f32 = 0.5;
+const SHARE_STEP: f32 = 0.02;
+
+/// The delays of one kind in the present window.
+#[derive(Default)]
+pub(crate) struct Delays([AtomicU32; BUCKETS]);
+
+impl Delays {
+    pub fn record(&self, delay: Duration) {
+        let bucket = delay.div_duration_f32(FINEST).max(1.0).log(GROWTH).ceil() as usize;
+        self.0[bucket.min(BUCKETS - 1)].fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn take(&self) -> Window {
+        self.0.each_ref().map(|count| count.swap(0, Ordering::Relaxed) as f32)
+    }
+}
+
+type Window = [f32; BUCKETS];
+
+/// Where a worker reports its clients' delays.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    pub commits: Delays,
+    pub reads: Delays,
+    threads: Delays,
+}
+
+/// Decides the share, a window at a time.
+struct Throttle {
+    usual: [Window; 3],
+    share: f32,
+}
+
+impl Throttle {
+    fn new() -> Self {
+        Self { usual: Default::default(), share: FIRST_SHARE }
+    }
+
+    /// The share for the next window. There are `others` if any other worker's clients are writing.
+    fn after(&mut self, windows: [Window; 3], backfilling: bool, others: bool) -> f32 {
+        if !backfilling {
+            for (usual, seen) in self.usual.iter_mut().flatten().zip(windows.as_flattened()) {
+                *usual = *usual * MEMORY + seen;
+            }
+            self.share = FIRST_SHARE;
+        } else if self.usual.iter().zip(&windows).any(|(usual, seen)| is_late(usual, seen)) {
+            self.share = (self.share / 2.0).max(LEAST_SHARE);
+        } else {
+            self.share = (self.share + SHARE_STEP).min(MOST_SHARE);
+        }
+        let is_idle = !others && windows.as_flattened().iter().sum::<f32>() <= IDLE_DELAYS;
+        if is_idle { 1.0 } else { self.share }
+    }
+}
+
+/// A few statements in a window, such as those that watch the backfill, are not yet traffic.
+const IDLE_DELAYS: f32 = 3.0;
+
+fn is_late(usual: &Window, seen: &Window) -> bool {
+    let above = |window: &Window, bucket: usize| window.iter().skip(bucket + 1).sum::<f32>();
+    let all: f32 = usual.iter().sum();
+    let p99 = (0..BUCKETS).find(|&bucket| above(usual, bucket) <= all / 100.0);
+    let p99 = p99.filter(|_| all >= ENOUGH_DELAYS).unwrap_or(ASSUMED);
+    // One late delay among a few says little.
+    above(seen, p99 + TOLERANCE) > (seen.iter().sum::<f32>() * MAX_LATE).max(1.0)
+}
+
+impl Traffic {
+    /// Starts to set the share of `backfills`. `reads` counts every read that the worker serves.
+    pub fn start(host: &Host, stream: Stream, backfills: Backfills, reads: Counter) -> Arc<Self> {
+        let (traffic, help) =
+            (Arc::<Self>::default(), "The part of its time that a backfill may use");
+        let gauge = host.metric("backfill_share_percent", help);
+        tokio::spawn(traffic.clone().watch(stream, backfills, reads, gauge));
+        traffic
+    }
+
+    async fn watch(
+        self: Arc<Self>,
+        stream: Stream,
+        backfills: Backfills,
+        reads: Counter,
+        gauge: Gauge,
+    ) {
+        let (mut throttle, mut reads_before) = (Throttle::new(), 0);
+        loop {
+            let (began, served) = (stream.head(), reads.get());
+            if served - std::mem::replace(&mut reads_before, served) > IDLE_DELAYS as u64 {
+                self.probe_threads().await;
+            } else {
+                sleep(WINDOW).await;
+            }
+            let ended = stream.wait_for(began.position.next()).await;
+            let steps = stream.after(began.position).await;
+            let others =
+                steps.map_or(true, |steps| steps.iter().any(|s| !s.entry.changes.is_empty()));
+            let backfilling = [began, ended].iter().any(|step| !step.state.migrations.is_empty());
+            let windows = [&self.commits, &self.reads, &self.threads].map(Delays::take);
+            let share = throttle.after(windows, backfilling, others);
+            backfills.set_share(share);
+            gauge.set((share * 100.0) as i64);
+        }
+    }
+
+    /// A read from memory is too quick to time, but it waits for a thread just as a timer does.
+    async fn probe_threads(&self) {
+        for _ in 0..PROBES_PER_WINDOW {
+            let due = Instant::now() + WINDOW / PROBES_PER_WINDOW;
+            tokio::time::sleep_until(due).await;
+            self.threads.record(due.elapsed());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A thousand reads, of which the slowest fiftieth take `tail_ms`.
+    fn reads(tail_ms: u64) -> [Window; 3] {
+        let delays = Delays::default();
+        (0..1000)
+            .for_each(|n| delays.record(Duration::from_millis(if n < 20 { tail_ms } else { 1 })));
+        [Window::default(), delays.take(), Window::default()]
+    }
+
+    #[test]
+    fn a_backfill_yields_to_delays_above_the_usual_and_takes_all_of_an_idle_worker() {
+        let mut throttle = Throttle::new();
+        let mut settle = |windows, backfilling| {
+            (0..50).map(|_| throttle.after(windows, backfilling, false)).last().unwrap()
+        };
+        settle(reads(20), false);
+        assert_eq!(settle(reads(22), true), MOST_SHARE);
+        assert_eq!(settle(reads(40), true), LEAST_SHARE);
+        assert_eq!(settle(Default::default(), true), 1.0);
+    }
+}

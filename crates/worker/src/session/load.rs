@@ -1,0 +1,61 @@
+//! A `COPY` that is too large to be held in memory, and is staged in the cluster instead.
+//!
+//! Its transaction must have written nothing before it, and can only end after it.
+
+use weir_plan::CopyIn;
+use weir_sql::Statement;
+use weir_types::Result;
+
+use super::Session;
+use crate::migration::Load;
+use crate::outcome::{Outcome, Tag};
+use crate::statement::Prepared;
+
+/// Packed rows are about as long as the client's data, and must fit in one entry with their keys.
+const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
+/// What a transaction keeps for a row, besides its values, in each index and in two lists.
+const ENTRY_BYTES: usize = 96;
+
+/// What a `COPY` has gathered so far.
+#[derive(Clone, Copy, Debug)]
+pub struct Gathered {
+    /// Its rows.
+    pub rows: usize,
+    /// The memory that they take.
+    pub memory_bytes: usize,
+    /// The data that they were decoded from.
+    pub wire_bytes: usize,
+}
+
+impl Session {
+    /// Whether a `COPY` should go on as a [`Load`], since it could not be run as one statement.
+    pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
+        let entries = self.worker.stream().head().state.catalog.indexes_of(copy.table).len() + 2;
+        let needed = gathered.memory_bytes + gathered.rows * entries * ENTRY_BYTES;
+        let is_large = gathered.wire_bytes > MAX_HELD_BYTES
+            || needed > self.worker.budget().available() / 4 * 3;
+        is_large && !self.has_changed_anything()
+    }
+
+    /// Begins to stage the rows of a `COPY`.
+    pub async fn begin_load(&mut self, statement: &Prepared) -> Result<Load> {
+        self.check_not_failed(&statement.source)?;
+        self.check_writable("COPY")?;
+        self.start_clock();
+        let observed = self.observed().await?;
+        let binding = self.current_binding(statement).await?;
+        let Statement::CopyIn(copy) = &binding.statement else { unreachable!("only COPY loads") };
+        let table = binding.catalog.table(copy.table).expect("the statement is bound");
+        Load::begin(&self.worker, self.guard.clone(), (copy, table), observed, self.now()).await
+    }
+
+    /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.
+    pub async fn end_load(&mut self, load: Load, commits: bool) -> Result<Outcome> {
+        let rows = load.end().await?;
+        self.keep_load(load);
+        if commits {
+            self.commit().await?;
+        }
+        Ok(Outcome::Done(Tag::counted("COPY", rows)))
+    }
+}
