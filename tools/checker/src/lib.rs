@@ -10,6 +10,7 @@
 mod ballast;
 mod client;
 mod connection;
+mod drill;
 mod history;
 mod migrations;
 mod model;
@@ -20,5 +21,6 @@ mod sql;
 mod workload;
 
 pub use crate::connection::Connect;
+pub use crate::drill::{CHANGES, Change, Drill, Told};
 pub use crate::report::{Counts, Kind, Report, Violation};
 pub use crate::workload::{Config, Workload};

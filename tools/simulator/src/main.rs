@@ -8,6 +8,7 @@
 extern crate weir_store;
 
 mod convergence;
+mod drill;
 mod entropy;
 mod faults;
 mod network;
@@ -50,6 +51,9 @@ struct Flags {
     /// Does only these faults, rather than a mix drawn from the seed.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.
+    #[arg(long, conflicts_with = "faults")]
+    drill: bool,
     /// Restarts a node that panics, and leaves it to the checker to tell whether harm was done.
     #[arg(long)]
     forgive_panics: bool,
@@ -89,7 +93,7 @@ impl Flags {
             eprintln!("{} {panic}\n{trace}", whereabouts().trim());
             std::process::exit(1);
         }));
-        let summary = run::run(seed, &self.faults)?;
+        let summary = if self.drill { drill::run(seed) } else { run::run(seed, &self.faults) }?;
         println!("seed {seed}: {summary}");
         Ok(())
     }
@@ -99,6 +103,7 @@ impl Flags {
         let faults = self.faults.iter().filter_map(Fault::to_possible_value);
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
         let flags = flags.chain(self.forgive_panics.then(|| "--forgive-panics".into()));
+        let flags = flags.chain(self.drill.then(|| "--drill".into()));
         sweep::sweep(seeds, jobs.get(), &Vec::from_iter(flags))
     }
 }

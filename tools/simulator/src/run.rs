@@ -57,7 +57,7 @@ pub fn run(seed: u64, faults: &[Fault]) -> Result<String> {
 }
 
 fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
-    let gateways = Gateways { network: world.network.clone(), roster: world.roster.clone() };
+    let gateways = Gateways::of(world);
     let config = Config {
         groups: one_of(&mut world.random, &[1, 1, 2]),
         kept_rounds: one_of(&mut world.random, &[2, 8]),
@@ -98,9 +98,15 @@ fn check(workload: &Workload<Gateways>) -> Result<()> {
     workload.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
 }
 
-struct Gateways {
+pub struct Gateways {
     network: Network,
     roster: Rc<RefCell<Vec<usize>>>,
+}
+
+impl Gateways {
+    pub fn of(world: &World) -> Self {
+        Self { network: world.network.clone(), roster: world.roster.clone() }
+    }
 }
 
 impl Connect for Gateways {

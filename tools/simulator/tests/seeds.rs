@@ -19,6 +19,11 @@ fn a_sample_passes() {
 }
 
 #[test]
+fn a_sample_of_the_migration_drills_passes() {
+    simulate(&["--drill", "0..55"]);
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let entries = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<_> = entries.filter_map(|line| line.split_whitespace().next()).collect();
