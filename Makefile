@@ -41,9 +41,12 @@ faults: build
 BIG := --cores 20 --workers 8 --node-threads 2 --memory 4GiB --view-memory 1GiB \
 	--threads 10 --readers 160 --writers 320
 
-.PHONY: bench-faults bench-storm bench-rows bench-large
+.PHONY: bench-faults bench-migrations bench-storm bench-rows bench-large
 bench-faults: build
 	target/release/lanternpost faults --json target/faults.json $(BIG) $(ARGS)
+
+bench-migrations: build
+	target/release/lanternpost migrations --json target/migrations.json $(BIG) $(ARGS)
 
 bench-storm: build
 	target/release/lanternpost storm --json target/storm.json $(BIG) --scale 50 $(ARGS)

@@ -3,6 +3,7 @@
 mod bench;
 mod demo;
 mod faults;
+mod migrations;
 mod rig;
 mod rows;
 mod run;
@@ -30,6 +31,8 @@ enum Command {
     Storm(storm::Storm),
     /// Measures single costs: of a hit, a write, a connection, an overload.
     Rows(rows::Rows),
+    /// Measures backfills and other schema changes, idle and at 70% of the peak.
+    Migrations(migrations::Migrations),
     /// Creates the site in a system that is running.
     Load(run::Where),
     /// Drives a site that was just loaded.
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),
         Command::Load(place) => place.load(),
+        Command::Migrations(migrations) => migrations.run(),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
     };

@@ -1,0 +1,193 @@
+//! `migrations`: how fast schema changes are on an idle cluster, and what a busy one feels of them.
+//!
+//! Beside the site there is an `archive` of any size. It is written throughout, and at the end its new
+//! index and views are compared with a scan of it.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use lanternpost::{Group, Load, Record, Target, Trial};
+use weir_harness::text_rows;
+
+use crate::rig::Rig;
+
+const CALM_S: f64 = 10.0;
+/// What follows a change counts too, since that is when a cold view would be felt.
+const AFTERMATH_S: f64 = 3.0;
+const BATCH_ROWS: u64 = 10_000;
+const ROWS_PER_STORY: u64 = 100;
+/// The pause between two writes to the archive.
+const WRITE_INTERVAL: Duration = Duration::from_millis(10);
+
+const INDEX: &str = "CREATE INDEX archive_by_story ON archive (story_id)";
+const WHOLE_VIEW: &str = "CREATE MATERIALIZED VIEW archive_topics AS
+    SELECT topic_id, count(*) AS visits, sum(seconds) AS seconds FROM archive GROUP BY topic_id";
+const KEYED_VIEW: &str = "CREATE MATERIALIZED VIEW archive_stories WITH (key = 'story_id') AS
+    SELECT story_id, count(*) AS visits, sum(seconds) AS seconds FROM archive GROUP BY story_id";
+/// The view that is read most, with one more column, which changes its operators.
+const REPLACEMENT: &str = "CREATE OR REPLACE MATERIALIZED VIEW story_votes WITH (key = 'id') AS
+    SELECT s.id, s.title, s.author_id, s.topic_id, count(v.account_id) AS votes,
+           sum(v.account_id) AS voters
+    FROM stories s LEFT JOIN votes v ON v.story_id = s.id
+    GROUP BY s.id, s.title, s.author_id, s.topic_id";
+
+#[derive(clap::Args)]
+pub struct Migrations {
+    /// The rows of the table that is backfilled. Each takes about 40 bytes in each of 6 copies.
+    #[arg(long, default_value_t = 2_000_000)]
+    rows: u64,
+    /// How long a change is watched under load. The load then stops, and the change goes on.
+    #[arg(long, default_value_t = 120.0)]
+    watch_s: f64,
+    #[command(flatten)]
+    rig: Rig,
+}
+
+impl Migrations {
+    pub fn run(mut self) -> Result<()> {
+        let cluster = self.rig.start_weir()?;
+        let target = Target::weir(&cluster);
+        self.load_archive(&target)?;
+        let mut load = self.rig.load(target.clone())?;
+        let mut lines = Vec::new();
+        let outcome = self.measure(&target, &mut load, &mut lines);
+        let verified =
+            outcome.and_then(|()| verify_archive(&target)).and_then(|()| self.rig.verify(&load));
+        lines.extend(verified.as_ref().inspect_err(|_| cluster.print_logs()).ok().cloned());
+        self.rig.conclude(&lines).and(verified.map(drop))
+    }
+
+    fn measure(&mut self, target: &Target, load: &mut Load, lines: &mut Vec<String>) -> Result<()> {
+        let (rows, workers, cores) = (self.rows, self.rig.workers, self.rig.core_count());
+        lines.push(format!("{rows} rows, {workers} workers, {cores} cores"));
+        let worker_cores = cores.min(workers * self.rig.node_threads) as f64;
+        for (what, sql) in [("index", INDEX), ("whole view", WHOLE_VIEW)] {
+            let seconds = timed(target, sql)?;
+            let rate = rows as f64 / seconds / worker_cores;
+            lines.push(format!(
+                "idle, {what}: {seconds:.1} s, {rate:.0} rows/s per worker core [100000]"
+            ));
+        }
+        timed(target, "DROP MATERIALIZED VIEW archive_topics; DROP INDEX archive_by_story")?;
+
+        let trial = self.rig.busy_trial(load)?;
+        lines.push(self.rig.describe(&trial));
+        let trial =
+            Trial { seconds: (CALM_S + self.watch_s + 2.0 * AFTERMATH_S) as usize, ..trial };
+        for (what, sql) in [
+            ("index", INDEX),
+            ("whole view", WHOLE_VIEW),
+            ("keyed view [1 s]", KEYED_VIEW),
+            ("hot view replaced", REPLACEMENT),
+        ] {
+            let (seconds, felt) = self.under_load(target, load, &trial, what, sql)?;
+            lines.push(format!("  {what}: {seconds:.2} s; {felt}"));
+            load.settle()?;
+        }
+        Ok(())
+    }
+
+    /// How long the statement took, and what the clients felt.
+    fn under_load(
+        &mut self,
+        target: &Target,
+        load: &mut Load,
+        trial: &Trial,
+        what: &str,
+        sql: &str,
+    ) -> Result<(f64, String)> {
+        std::thread::scope(|scope| {
+            let (report, (statement, time)) = load.play(trial, |scene| {
+                scene.wait(CALM_S);
+                let statement = scope.spawn(|| timed(target, sql));
+                let until_s = scene.now_s() + self.watch_s;
+                let is_over = || statement.is_finished() || scene.now_s() > until_s;
+                let from_s = scene.act(what, || write_archive(target, self.rows, is_over))?.start;
+                Ok((statement, from_s..scene.wait(AFTERMATH_S).end))
+            })?;
+            let seconds = statement.join().expect("the statement does not panic")?;
+            let caveat =
+                if seconds > self.watch_s { "; the load stopped before it did" } else { "" };
+            Ok((seconds, felt(&self.rig.keep(report).record, time) + caveat))
+        })
+    }
+
+    fn load_archive(&self, target: &Target) -> Result<()> {
+        let columns = "id bigint PRIMARY KEY, story_id bigint, topic_id int, seconds int";
+        timed(target, &format!("CREATE TABLE archive ({columns})"))?;
+        let (next, bar) = (AtomicU64::new(0), ProgressBar::new(self.rows));
+        let stories = self.rows / ROWS_PER_STORY + 1;
+        let load = || loop {
+            let from = next.fetch_add(BATCH_ROWS, Ordering::Relaxed);
+            if from >= self.rows {
+                return anyhow::Ok(());
+            }
+            let last = self.rows.min(from + BATCH_ROWS) - 1;
+            target.execute_all(&[format!(
+                "INSERT INTO archive SELECT g, g * 1000003 % {stories}, g % 97, g % 600
+                 FROM generate_series({from}::bigint, {last}) g ON CONFLICT DO NOTHING"
+            )])?;
+            bar.inc(BATCH_ROWS);
+        };
+        std::thread::scope(|scope| {
+            let loaders: Vec<_> = (0..2 * self.rig.workers).map(|_| scope.spawn(load)).collect();
+            loaders.into_iter().try_for_each(|loader| loader.join().expect("no loader panics"))
+        })?;
+        println!("Loaded {} rows into the archive in {:.1?}", self.rows, bar.elapsed());
+        Ok(())
+    }
+}
+
+/// Runs a statement once, and says how many seconds it took.
+fn timed(target: &Target, sql: &str) -> Result<f64> {
+    let (mut client, began) = (target.connect()?, Instant::now());
+    client.batch_execute(sql)?;
+    Ok(began.elapsed().as_secs_f64())
+}
+
+/// Moves rows from all over the archive into the first few stories. No write may fail.
+fn write_archive(target: &Target, rows: u64, stop: impl Fn() -> bool) -> Result<()> {
+    let mut client = target.connect()?;
+    for n in (0..).take_while(|_| !stop()) {
+        let (id, story) = (n * 7_919_003 % rows, n % 20);
+        let change = format!("story_id = {story}, seconds = seconds + 1");
+        client.batch_execute(&format!("UPDATE archive SET {change} WHERE id = {id}"))?;
+        std::thread::sleep(WRITE_INTERVAL);
+    }
+    Ok(())
+}
+
+fn felt(record: &Record, time: Range<f64>) -> String {
+    let [normal, then] = [0.0..CALM_S, time.clone()].map(|time| record.during(time, Group::All));
+    format!(
+        "failed or refused {} [0]; p99 read {:.1}->{:.1}, write {:.1}->{:.1} ms [2x]; writes paused {} ms [250]",
+        then.failed + then.retries,
+        normal.reads.p99_ms(),
+        then.reads.p99_ms(),
+        normal.writes.p99_ms(),
+        then.writes.p99_ms(),
+        record.longest_write_pause_ms(time),
+    )
+}
+
+fn verify_archive(target: &Target) -> Result<()> {
+    let mut client = target.connect()?;
+    client.batch_execute("SET weir.consistency = 'strict'")?;
+    let stories = "IN (0, 1, 2, 3, 19, 20, 21, 500)";
+    let scan = "count(*), sum(seconds) FROM archive";
+    for (view, query) in [
+        ("archive_topics".to_owned(), format!("topic_id, {scan}")),
+        (
+            format!("archive_stories WHERE story_id {stories}"),
+            format!("story_id, {scan} WHERE story_id + 0 {stories}"),
+        ),
+    ] {
+        let held = text_rows(&mut client, &format!("SELECT * FROM {view} ORDER BY 1"))?;
+        let scanned = text_rows(&mut client, &format!("SELECT {query} GROUP BY 1 ORDER BY 1"))?;
+        ensure!(held == scanned, "{view} has {held:?}, but a scan gives {scanned:?}");
+    }
+    Ok(())
+}
