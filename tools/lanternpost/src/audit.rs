@@ -20,10 +20,11 @@ use crate::load::Load;
 use crate::record::Record;
 use crate::site::HOT_ID;
 use crate::target::sqlstate;
-use crate::trial::Stage;
+use crate::trial::{Stage, join};
 use crate::views::View;
 
 const CONFIRMATIONS: usize = 5;
+const VERIFIERS: usize = 6;
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Stage<'_> {
@@ -73,30 +74,39 @@ impl Load {
     pub fn verify(&self, keys: usize) -> Result<usize> {
         self.settle()?;
         std::thread::sleep(MAX_STALENESS);
+        let verify = |first| {
+            let views = self.views.iter().skip(first).step_by(VERIFIERS);
+            views.map(|view| self.verify_view(view, keys)).sum::<Result<usize>>()
+        };
+        std::thread::scope(|scope| {
+            let running: Vec<_> = (0..VERIFIERS).map(|n| scope.spawn(move || verify(n))).collect();
+            running.into_iter().map(join).sum()
+        })
+    }
+
+    fn verify_view(&self, view: &View, keys: usize) -> Result<usize> {
         let (site, ledger) = (&self.site, &self.ledger);
         let (mut rng, mut compared) = (SmallRng::seed_from_u64(site.seed), 0);
-        for view in &self.views {
-            let mut client = self.target.connect()?;
-            let mut sample = vec![HOT_ID];
-            if let Some(domain) = view.key {
-                sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
-            }
-            for key in sample {
-                let (sent, read) = (Instant::now(), view.read_of(key));
-                let rows = view.rows(&mut client, &read)?;
-                let cells = rows.iter().flatten().map(|cell| cell.as_deref().map(str::as_bytes));
-                let checker = Checker { site, ledger, key, sent };
-                checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read.clone())?;
-                let expected = match view.rows(&mut client, &view.recomputation_of(key)) {
-                    Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
-                        eprintln!("not compared, as too large to compute afresh: {read}");
-                        continue;
-                    }
-                    expected => expected?,
-                };
-                ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
-                compared += 1;
-            }
+        let mut client = self.target.connect()?;
+        let mut sample = vec![HOT_ID];
+        if let Some(domain) = view.key {
+            sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
+        }
+        for key in sample {
+            let (sent, read) = (Instant::now(), view.read_of(key));
+            let rows = view.rows(&mut client, &read)?;
+            let cells = rows.iter().flatten().map(|cell| cell.as_deref().map(str::as_bytes));
+            let checker = Checker { site, ledger, key, sent };
+            checker.check(&view.rules, &cells.collect::<Vec<_>>()).context(read.clone())?;
+            let expected = match view.rows(&mut client, &view.recomputation_of(key)) {
+                Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
+                    eprintln!("not compared, as too large to compute afresh: {read}");
+                    continue;
+                }
+                expected => expected?,
+            };
+            ensure!(rows == expected, "{read} gave {rows:?}, but its query gives {expected:?}");
+            compared += 1;
         }
         Ok(compared)
     }
