@@ -57,4 +57,5 @@ bench-rows: build
 
 bench-large: build
 	@scripts/prerequisites postgres redis
-	target/release/lanternpost bench --json target/large.json $(BIG) --views 300 --systems weir $(ARGS)
+	target/release/lanternpost bench --json target/large.json $(BIG) \
+		--views 300 --warm-up 20 --systems weir $(ARGS)

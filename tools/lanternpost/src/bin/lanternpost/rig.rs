@@ -11,7 +11,6 @@ use weir_harness::{Cluster, Options, Postgres, Redis};
 use crate::{Shape, conclude, create_site, print_report};
 
 const PEAK_S: usize = 10;
-const WARM_UP_S: u64 = 5;
 const FIRST_WARM_UP_S: u64 = 20;
 const VERIFIED_KEYS: usize = 20;
 /// The share of its peak that a cluster is offered while something is done to it.
@@ -62,6 +61,9 @@ pub struct Rig {
     pub mix: Mix,
     #[command(flatten)]
     pub clients: Clients,
+    /// Seconds of traffic before each trial is measured.
+    #[arg(long, default_value_t = 5)]
+    warm_up: u64,
     /// Reads per second to offer, in place of a share of the measured peak.
     #[arg(long)]
     pub rate: Option<f64>,
@@ -126,7 +128,7 @@ impl Rig {
     pub fn trial(&self) -> Trial {
         Trial {
             rate: None,
-            warm_up_s: WARM_UP_S,
+            warm_up_s: self.warm_up,
             seconds: PEAK_S,
             migrate: false,
             keyed_only: false,
