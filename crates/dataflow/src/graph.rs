@@ -235,6 +235,11 @@ impl Graph {
         self.evictions += self.outputs.evict_to(bytes, &mut self.network);
     }
 
+    /// Evicts the keys that wait for the store and are not pinned.
+    pub fn evict_incomplete(&mut self) {
+        self.evictions += self.outputs.evict_incomplete(&mut self.network);
+    }
+
     /// Holds `key` until [`Graph::unwatch`], and records its changes for [`Graph::take_delta`].
     pub fn watch(&mut self, output: OutputId, key: &Key) {
         self.outputs.watch(output, key, &mut self.network);

@@ -358,6 +358,15 @@ impl Outputs {
         evicted
     }
 
+    pub fn evict_incomplete(&mut self, network: &mut Network) -> u64 {
+        let keys = self.clock.extract(|(id, key)| {
+            let output = self.outputs[id.0 as usize].as_ref().expect("a queued output");
+            !output.is_complete(key) && !output.is_awaited(key)
+        });
+        keys.iter().for_each(|(id, key)| self.release(*id, key, network));
+        keys.len() as u64
+    }
+
     /// Makes a frozen copy of a live key, if it can have one.
     fn freeze(&mut self, id: OutputId, key: &Key, standing: Standing, network: &Network) -> bool {
         let Some(root) = self.get(id).filter(|output| output.can_freeze).map(|output| output.root)

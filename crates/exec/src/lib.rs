@@ -4,7 +4,6 @@
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
 
-mod budget;
 mod constraint;
 mod effects;
 mod memory;
@@ -19,8 +18,8 @@ mod transaction;
 mod violation;
 mod write;
 
-pub use budget::{Budget, Lease};
 pub use constraint::Constraint;
 pub use memory::MemorySnapshot;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};
+pub use weir_types::{Budget, Lease};

@@ -10,9 +10,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
 use weir_expr::Context;
 use weir_plan::{Catalog, Query, Read};
-use weir_types::{Change, Result, Row, SequenceId};
+use weir_types::{Change, Lease, Result, Row, SequenceId};
 
-use crate::budget::Lease;
 use crate::overlay::{RowId, Version};
 use crate::planner::Planner;
 use crate::run;

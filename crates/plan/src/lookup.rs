@@ -85,6 +85,14 @@ pub struct Found {
     pub errors: Vec<(Error, i64)>,
 }
 
+impl Found {
+    /// The memory that its rows and groups take.
+    pub fn heap_size(&self) -> usize {
+        let rows = self.rows.iter().map(|row| size_of::<Row>() + row.heap_size());
+        rows.chain(self.groups.iter().map(|group| size_of::<Group>() + group.heap_size())).sum()
+    }
+}
+
 /// The running aggregates of some rows that share their group columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
@@ -162,6 +170,13 @@ impl Group {
             None => spellings.push((spelling, diff)),
         }
         self.spellings = spellings.into_iter().filter(|(_, rows)| *rows != 0).collect();
+    }
+
+    /// The bytes that it holds beyond its own size.
+    pub fn heap_size(&self) -> usize {
+        let accumulators = self.accumulators.iter().map(|a| size_of_val(a) + a.heap_size());
+        let spellings = self.spellings.iter().map(|entry| size_of_val(entry) + entry.0.heap_size());
+        self.columns.heap_size() + accumulators.chain(spellings).sum::<usize>()
     }
 
     /// The key of the group columns.

@@ -80,8 +80,14 @@ impl Connection {
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
                 self.wire.flush().await?;
-                self.receive().await?;
-                self.session.interrupt().reset();
+                let tag = self.wire.input.first().copied().unwrap_or_default();
+                match self.receive().await {
+                    Ok(()) => self.session.interrupt().reset(),
+                    Err(error) if self.wire.is_broken() => return Err(error),
+                    // The frame was too large, but would have been ignored in any case.
+                    Err(_) if self.skipping || tag == b'd' => {}
+                    Err(error) => self.fail(tag, error),
+                }
                 continue;
             };
             let result = match Message::decode(&frame) {
@@ -101,6 +107,7 @@ impl Connection {
 
     /// Waits for more input. The session must hear of it, because reads are fresh as of sending.
     pub(crate) async fn receive(&mut self) -> Result<()> {
+        self.wire.admit(self.session.turnstile()).await?;
         self.wire.receive().await?;
         self.session.input_arrived();
         Ok(())

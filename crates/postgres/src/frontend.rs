@@ -20,6 +20,11 @@ pub(crate) fn violation(message: impl Into<String>) -> Error {
 ///
 /// After an error the next frame cannot be found, so the connection must end.
 pub(crate) fn frame_length(input: &[u8]) -> Result<Option<usize>> {
+    Ok(announced_length(input)?.filter(|&length| input.len() >= length))
+}
+
+/// Like [`frame_length`], as soon as the frame's header is there.
+pub(crate) fn announced_length(input: &[u8]) -> Result<Option<usize>> {
     let Some(&[tag, a, b, c, d]) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let limit = match tag {
         b'Q' | b'P' | b'B' | b'F' | b'd' => LARGE_FRAME_BYTES,
@@ -32,7 +37,7 @@ pub(crate) fn frame_length(input: &[u8]) -> Result<Option<usize>> {
             "A message of this type has from 4 to {limit} bytes, not {length}."
         )));
     }
-    Ok((input.len() > length).then_some(length + 1))
+    Ok(Some(length + 1))
 }
 
 /// The messages that have arrived whole and sound at the start of `input`.

@@ -82,6 +82,10 @@ impl Connection {
             if whole || statement.copy_in().is_some() {
                 return Ok(Company::Batch);
             }
+            // Whatever is that large is no Sync, and must not wait for room on this statement's time.
+            if self.wire.large_frame().is_some() {
+                return Ok(Company::Batch);
+            }
             self.wire.flush_replies().await?;
             self.receive().await?;
         }

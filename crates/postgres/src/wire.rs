@@ -10,10 +10,10 @@ use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use weir_net::Socket;
 use weir_types::{Error, Result, SqlState};
-use weir_worker::TransactionStatus;
+use weir_worker::{Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
-use crate::frontend::frame_length;
+use crate::frontend::{announced_length, frame_length};
 
 /// The least room offered to a read from the socket.
 const READ_BYTES: usize = 4 << 10;
@@ -21,6 +21,10 @@ const READ_BYTES: usize = 4 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
 /// A buffer that has grown past this for one large message is not kept.
 const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
+/// A longer frame waits in the socket until the worker has room for it.
+const UNCOUNTED_FRAME_BYTES: usize = 64 << 10;
+/// A frame is in memory as it came, as values, and in whatever is made of those.
+const FRAME_COPIES: usize = 3;
 
 pub(crate) struct Wire {
     socket: Box<dyn Socket>,
@@ -28,6 +32,10 @@ pub(crate) struct Wire {
     pub input: BytesMut,
     /// Whether `input` has grown past [`KEPT_BYTES`].
     oversized: bool,
+    /// Room for a large frame, while it arrives and is handled.
+    ticket: Option<Ticket>,
+    /// Whether the ticket is for the frame that is arriving.
+    admitted: bool,
     pub output: Output,
     /// How many bytes came before `output`.
     sent: usize,
@@ -43,6 +51,8 @@ impl Wire {
             socket,
             input: BytesMut::new(),
             oversized: false,
+            ticket: None,
+            admitted: false,
             output: Output::default(),
             sent: 0,
             reply_waiting: false,
@@ -67,7 +77,37 @@ impl Wire {
     /// Takes the next frame, if it has arrived.
     pub(crate) fn take_frame(&mut self) -> Result<Option<BytesMut>> {
         let length = frame_length(&self.input).inspect_err(|_| self.broken = true)?;
+        self.admitted &= length.is_none();
         Ok(length.map(|length| self.input.split_to(length)))
+    }
+
+    /// The length of the frame that is arriving, if that is a large one.
+    pub(crate) fn large_frame(&self) -> Option<usize> {
+        let length = announced_length(&self.input).ok()??;
+        (length > UNCOUNTED_FRAME_BYTES.max(self.input.len())).then_some(length)
+    }
+
+    /// Waits until there is room for the frame that is arriving. If there is none, skips the frame.
+    pub(crate) async fn admit(&mut self, turnstile: &Turnstile) -> Result<()> {
+        if self.admitted {
+            return Ok(());
+        }
+        self.ticket = None;
+        let Some(length) = self.large_frame() else { return Ok(()) };
+        let missing = length - self.input.len();
+        match Box::pin(turnstile.enter(length * FRAME_COPIES)).await {
+            Ok(ticket) => {
+                (self.ticket, self.admitted) = (Some(ticket), true);
+                self.input.reserve(missing + READ_BYTES);
+                Ok(())
+            }
+            Err(refusal) => {
+                self.input.clear();
+                let mut rest = (&mut self.socket).take(missing as u64);
+                let skipped = tokio::io::copy(&mut rest, &mut tokio::io::sink()).await;
+                Err(if skipped.is_ok_and(|n| n == missing as u64) { refusal } else { self.lose() })
+            }
+        }
     }
 
     /// Waits for more input.

@@ -15,7 +15,7 @@ const MAX_TOKENS: usize = 200_000;
 
 /// A text no longer than this is parsed whole, without being scanned first.
 const SHORT_TEXT_BYTES: usize = 32 << 10;
-const BATCH_TOKENS: usize = 4096;
+const BATCH_TOKENS: usize = 1024;
 
 /// `text` with spaces in place of the hidden rows, and where each batch of those is. A batch starts
 /// with the comma before its first row.

@@ -10,6 +10,7 @@ mod bind;
 mod bulk;
 pub mod ddl;
 mod decorrelate;
+mod footprint;
 mod limits;
 mod optimize;
 mod parse;
@@ -18,6 +19,7 @@ mod symbol;
 mod system;
 
 pub use bind::{Arguments, Environment, bind};
+pub use footprint::footprint;
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
 pub use statement::{Bound, Isolation, Statement, TransactionModes};

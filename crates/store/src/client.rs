@@ -72,7 +72,7 @@ impl Shards {
         &self.0.backfills
     }
 
-    /// The whole answer to each lookup, in order, true at exactly `at`.
+    /// The whole answer to each lookup, in order, true at exactly `at`. For answers known to be small.
     ///
     /// Fails with `57P03` if no replica of some shard answers, and with `72000` if none has `at`
     /// any more.
@@ -82,8 +82,20 @@ impl Shards {
         lookups: Vec<Lookup>,
         priority: Priority,
     ) -> Result<Vec<Found>> {
+        self.lookup_within(at, lookups, priority, |_| Ok(())).await
+    }
+
+    /// Like [`lookup`](Self::lookup), for answers that may be of any size. If they take more than a
+    /// page, `charge` is told the bytes that each page adds, and may end the call.
+    pub async fn lookup_within(
+        &self,
+        at: Position,
+        lookups: Vec<Lookup>,
+        priority: Priority,
+        mut charge: impl FnMut(usize) -> Result<()> + Send,
+    ) -> Result<Vec<Found>> {
         let questions = lookups.into_iter().map(|lookup| (lookup, None)).collect();
-        let pages = self.0.fetch(at, questions, priority, Extent::Whole).await?;
+        let pages = self.0.fetch(at, questions, priority, Extent::Whole(&mut charge)).await?;
         Ok(pages.into_iter().map(|page| page.found).collect())
     }
 
@@ -112,12 +124,12 @@ impl Shards {
 }
 
 impl Shared {
-    async fn fetch(
-        &self,
+    async fn fetch<'a>(
+        &'a self,
         at: Position,
         questions: Vec<Question>,
         priority: Priority,
-        extent: Extent,
+        extent: Extent<'a>,
     ) -> Result<Vec<Page>> {
         self.shards_asked.inc_by(questions.len() as u64);
         let inline = match self.local.history.at(at) {

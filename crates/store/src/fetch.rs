@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
 use weir_net::Address;
-use weir_plan::{Found, Lookup, Reduce};
+use weir_plan::{Found, Lookup};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::client::Shared;
@@ -34,14 +34,11 @@ const BACKOFF: Duration = Duration::from_millis(50);
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
 
-/// The most memory that the rows of one call may take.
-const MAX_ANSWER_BYTES: usize = 1 << 30;
-
 /// How much of each lookup is wanted.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Extent {
+pub enum Extent<'a> {
     OnePage,
-    Whole,
+    /// All, as long as the function accepts the bytes that each page adds.
+    Whole(&'a mut (dyn FnMut(usize) -> Result<()> + Send)),
 }
 
 /// One lookup, and the search for its next page.
@@ -98,13 +95,12 @@ pub struct Fetch<'a> {
     shared: &'a Shared,
     at: Position,
     priority: Priority,
-    extent: Extent,
+    extent: Extent<'a>,
     items: Vec<Item>,
     ready: Vec<Token>,
     lanes: BTreeMap<WorkerId, Lane>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
     unfinished: usize,
-    answer_bytes: usize,
     last_progress: Instant,
 }
 
@@ -113,7 +109,7 @@ impl<'a> Fetch<'a> {
         shared: &'a Shared,
         at: Position,
         priority: Priority,
-        extent: Extent,
+        extent: Extent<'a>,
         questions: Vec<Question>,
     ) -> Self {
         let item = |(lookup, resume)| {
@@ -130,7 +126,6 @@ impl<'a> Fetch<'a> {
             items: questions.into_iter().map(item).collect(),
             lanes: BTreeMap::new(),
             events: FuturesUnordered::new(),
-            answer_bytes: 0,
             last_progress: Instant::now(),
         }
     }
@@ -285,22 +280,21 @@ impl<'a> Fetch<'a> {
 
     fn accept(&mut self, number: usize, page: Page) -> Result<()> {
         let item = &mut self.items[number];
-        if !matches!(item.lookup.selection.reduce, Reduce::First { .. }) {
-            self.answer_bytes += page.found.rows.iter().map(|row| row.heap_size()).sum::<usize>();
-        }
-        if self.answer_bytes > MAX_ANSWER_BYTES {
-            let message =
-                format!("a lookup found more than {} MiB of rows", MAX_ANSWER_BYTES >> 20);
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
+        let entries = |found: &Found| found.rows.len() + found.groups.len();
+        let (had, brought) = (entries(&item.answer.found), entries(&page.found));
+        let page_bytes = page.found.heap_size();
         match item.pages {
             0 => item.answer.found = page.found,
             _ => item.lookup.selection.merge(&mut item.answer.found, page.found),
         }
+        if let Extent::Whole(charge) = &mut self.extent {
+            // Of a page that is reduced further, only a part is kept.
+            charge(page_bytes * entries(&item.answer.found).saturating_sub(had) / brought.max(1))?;
+        }
         item.answer.resume = page.resume;
         item.pages += 1;
         item.round = Round::default();
-        if self.extent == Extent::Whole && item.answer.resume.is_some() {
+        if matches!(self.extent, Extent::Whole(_)) && item.answer.resume.is_some() {
             self.ready.push(Token { item: number, page: item.pages });
         } else {
             self.unfinished -= 1;

@@ -7,7 +7,7 @@ use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_store::Shards;
 
-use crate::metrics::Metrics;
+use crate::{Config, metrics::Metrics};
 
 #[derive(Clone)]
 pub struct Context {
@@ -16,6 +16,7 @@ pub struct Context {
     pub stream: Stream,
     pub shards: Shards,
     pub metrics: Arc<Metrics>,
+    pub config: Config,
 }
 
 impl Context {

@@ -22,17 +22,23 @@ use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::Flow;
 use weir_store::Shards;
-use weir_types::{Error, Key, Position, ReaderId, Row, SqlState};
+use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
 use crate::{context::Context, keyed::Keyed, metrics::Metrics, whole::Whole};
 
-/// How much of a worker the keyed views may use.
-#[derive(Clone, Copy, Debug)]
+/// How much of a worker the views may use.
+#[derive(Clone)]
 pub struct Config {
     /// The bytes of evictable state to hold at most.
     pub view_memory: usize,
     /// How many graphs to divide the keys among. One per thread is enough.
     pub lanes: usize,
+    /// The pool in which evictable state has whatever room is left.
+    pub pool: Memory,
+    /// For the store's replies, on their way into a graph.
+    pub replies: Budget,
+    /// For the state of whole views.
+    pub whole_views: Budget,
 }
 
 /// Why a read has no answer.
@@ -72,9 +78,9 @@ impl Views {
         config: Config,
     ) -> Views {
         let metrics = Arc::new(Metrics::register(&host));
-        let context = Context { host, endpoint, stream, shards, metrics };
+        let context = Context { host, endpoint, stream, shards, metrics, config };
         Views {
-            keyed: Keyed::start(context.clone(), config),
+            keyed: Keyed::start(context.clone()),
             whole: Whole::start(context.clone()),
             context,
         }

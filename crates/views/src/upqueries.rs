@@ -9,13 +9,15 @@ use weir_dataflow::{Graph, Upquery, UpqueryId};
 use weir_plan::{Found, Target};
 use weir_planted::Bug;
 use weir_store::Priority;
-use weir_types::{Error, Position, Result};
+use weir_types::{Error, Lease, Position, Result};
 
 use crate::context::Context;
 
 /// Upqueries that travel together are answered together, so this bounds who waits for a slow one.
 const BATCH: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// A graph may keep a row at a leaf, in a join and in an answer.
+const ROW_COPIES: usize = 3;
 
 pub struct Upqueries {
     context: Context,
@@ -29,6 +31,7 @@ pub struct Replies {
     batch: u64,
     ids: Vec<UpqueryId>,
     found: Result<Vec<Found>>,
+    _lease: Lease,
 }
 
 impl Upqueries {
@@ -70,14 +73,19 @@ impl Upqueries {
         self.sent.insert(batch, Instant::now());
         let (ids, lookups) =
             upqueries.into_iter().map(|upquery| (upquery.id, upquery.lookup)).unzip();
-        let shards = self.context.shards.clone();
+        let (shards, mut lease) =
+            (self.context.shards.clone(), self.context.config.replies.lease());
         self.in_flight.spawn(async move {
-            let found = shards.lookup(misplaced(at).unwrap_or(at), lookups, priority).await;
+            let found = shards
+                .lookup_within(misplaced(at).unwrap_or(at), lookups, priority, |bytes| {
+                    lease.grow(bytes * ROW_COPIES)
+                })
+                .await;
             if let Err(error) = &found {
                 tracing::debug!(%error, "an upquery failed");
                 sleep(RETRY_AFTER).await;
             }
-            Replies { batch, ids, found }
+            Replies { batch, ids, found, _lease: lease }
         });
     }
 

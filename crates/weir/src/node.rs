@@ -21,7 +21,7 @@ use weir_worker::{Config, Worker};
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::http::Pages;
-use crate::resources::{Limits, Memory};
+use crate::resources::{Limits, Memory, watch_resident_size};
 use crate::security::{require_loopback, resolve};
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
@@ -172,6 +172,9 @@ impl Node {
         };
         let worker = Worker::start(host, endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
+        if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
+            tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
+        }
         tokio::spawn(weir_postgres::serve(sql, worker.clone()));
         Ok(Role::Worker(worker))
     }

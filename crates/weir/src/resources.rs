@@ -1,13 +1,19 @@
 //! How much of its machine a node may use, and how its memory is divided.
 
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::{ByteSize, GIB, MIB};
+use weir_types::Headroom;
 
 const LEAST_MEMORY: u64 = 128 * MIB;
 /// The program itself, its stacks, and what the allocator holds on to.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
+const BURST_BYTES: u64 = 24 * MIB;
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The flags that `up` and `node` share.
 #[derive(Clone, Copy, clap::Args)]
@@ -15,7 +21,7 @@ pub struct Limits {
     /// The most memory that a node uses, at least 128MiB [default: 2GiB, or 1GiB under `up`]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// How much of that may hold the keys of views [default: a third]
+    /// How much of that may hold the keys of views [default: all that nothing else needs]
     #[arg(long, value_name = "SIZE")]
     pub view_memory: Option<ByteSize>,
     /// Threads that run a node's tasks [default: its share of the cores, up to 8]
@@ -26,11 +32,13 @@ pub struct Limits {
 /// A node's memory, in bytes.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Memory {
+    /// What its resident size must stay within.
+    pub total: u64,
     /// All that is not overhead.
     pub usable: u64,
     /// Of that, a worker's storage engine.
     pub engine: u64,
-    /// Of that, a worker's held keys.
+    /// Of that, the most for a worker's held keys.
     pub views: u64,
 }
 
@@ -39,9 +47,8 @@ impl Limits {
         let total = self.memory.map_or(2 * GIB, |size| size.as_u64());
         ensure!(total >= LEAST_MEMORY, "--memory must be at least 128MiB");
         let usable = total - FIXED_OVERHEAD;
-        // Whatever is asked for views, the engine, the stream and running statements need their part.
-        let views = self.view_memory.map_or(usable / 3, |size| size.as_u64().min(usable / 2));
-        Ok(Memory { usable, engine: usable / 3, views })
+        let views = self.view_memory.map_or(usable, |size| size.as_u64().min(usable));
+        Ok(Memory { total, usable, engine: usable / 4, views })
     }
 
     /// The threads for each of `nodes` that share this machine.
@@ -49,6 +56,36 @@ impl Limits {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.threads.map_or((cores / nodes).clamp(1, 8), NonZeroUsize::get)
     }
+}
+
+/// Tells `pool`, for ever, how far the process's resident size is from where it should be.
+///
+/// That is short of `total` by enough for what can be allocated before a cache has had its turn.
+pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
+    let target = (total - BURST_BYTES - total / 16) as isize;
+    let mut statm = File::open("/proc/self/statm")?;
+    let mut headroom = move || resident_bytes(&mut statm).map(|resident| target - resident);
+    std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
+        while let Some(headroom) = headroom() {
+            if headroom < 0 {
+                // The allocator returns freed pages by itself only while it is busy.
+                mimalloc::collect(true);
+            }
+            // Most excesses pass by themselves within a few looks, and what is evicted is gone.
+            let for_caches = headroom.max(headroom / 4);
+            pool.observe(Headroom { for_caches, for_leases: headroom + BURST_BYTES as isize / 2 });
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        tracing::warn!("cannot read the resident size; going by estimates alone");
+    })?;
+    Ok(())
+}
+
+fn resident_bytes(statm: &mut File) -> Option<isize> {
+    let mut text = String::new();
+    statm.rewind().and_then(|()| statm.read_to_string(&mut text)).ok()?;
+    let pages: isize = text.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as isize)
 }
 
 #[cfg(test)]
@@ -63,7 +100,7 @@ mod tests {
     #[test]
     fn views_get_what_is_asked_as_long_as_it_fits() {
         assert_eq!(memory("128MiB", "64KiB").unwrap().views, 64 << 10);
-        assert_eq!(memory("128MiB", "1GiB").unwrap().views, 48 * MIB);
+        assert_eq!(memory("128MiB", "1GiB").unwrap().views, 96 * MIB);
         assert!(memory("100MiB", "64KiB").is_err());
     }
 }

@@ -12,6 +12,7 @@ mod access;
 mod explain;
 mod interrupt;
 mod literals;
+mod memory;
 mod metrics;
 mod migration;
 mod outcome;
@@ -25,6 +26,7 @@ mod workspace;
 mod writes;
 
 pub use interrupt::Interrupt;
+pub use memory::{Ticket, Turnstile};
 pub use migration::Load;
 pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
 pub use session::{Company, Gathered, Input, Session, TransactionStatus};

@@ -6,13 +6,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use weir_cluster::Submission;
-use weir_exec::Budget;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_store::{Engine, EngineError, Shards, Store};
-use weir_types::{Error, Position, Result, SqlState};
+use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
 use weir_views::Views;
 
+use crate::memory::Shares;
 use crate::metrics::Metrics;
 use crate::migration::{Migrations, Traffic};
 use crate::sequences::Sequences;
@@ -27,11 +27,6 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 /// Long enough for the others to hear that a worker is down, and to get its last replies.
 const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
 
-/// What part of the memory is for running statements, for recent entries, and for cached plans.
-const STATEMENT_SHARE: usize = 3;
-const WINDOW_SHARE: usize = 16;
-const SCRIPT_SHARE: usize = 32;
-
 /// How a worker is set up.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -41,7 +36,7 @@ pub struct Config {
     pub zone: String,
     /// The memory that the engine leaves, from which each buffer takes its share.
     pub memory_bytes: u64,
-    /// The part of it for the views' evictable state.
+    /// The most of it for the views' evictable state.
     pub view_memory_bytes: u64,
     /// How many threads the node's runtime has.
     pub threads: usize,
@@ -58,7 +53,7 @@ struct Parts {
     views: Views,
     migrations: Migrations,
     sequences: Sequences,
-    budget: Budget,
+    shares: Shares,
     scripts: ScriptCache,
     claims: Claims,
     metrics: Metrics,
@@ -76,15 +71,18 @@ impl Worker {
         config: Config,
     ) -> Result<Worker, EngineError> {
         let Config { voters, zone, memory_bytes, view_memory_bytes, threads } = config;
-        let memory_bytes = memory_bytes as usize;
-        let (address, budget) =
-            (endpoint.address().clone(), Budget::new(memory_bytes / STATEMENT_SHARE));
+        let (address, shares) = (endpoint.address().clone(), Shares::of(memory_bytes as usize));
         let store = Store::open(engine)?;
-        let following = StreamConfig { voters, zone, window_bytes: memory_bytes / WINDOW_SHARE };
+        let following = StreamConfig { voters, zone, window_bytes: shares.window_bytes };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
         let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), threads);
-        let holding =
-            weir_views::Config { view_memory: view_memory_bytes as usize, lanes: threads };
+        let holding = weir_views::Config {
+            view_memory: view_memory_bytes as usize,
+            lanes: threads,
+            pool: shares.pool.clone(),
+            replies: shares.replies.clone(),
+            whole_views: shares.whole_views.clone(),
+        };
         let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
@@ -96,11 +94,11 @@ impl Worker {
                 stream.clone(),
                 shards.clone(),
                 views.clone(),
-                budget.clone(),
+                shares.statements.clone(),
             ),
             sequences: Sequences::default(),
-            budget,
-            scripts: ScriptCache::new(memory_bytes / SCRIPT_SHARE),
+            scripts: ScriptCache::new(shares.script_bytes),
+            shares,
             claims: Claims::default(),
             metrics,
             catalog_seen: Mutex::default(),
@@ -171,7 +169,16 @@ impl Worker {
 
     /// The memory that running statements share.
     pub(crate) fn budget(&self) -> &Budget {
-        &self.0.budget
+        &self.0.shares.statements
+    }
+
+    pub(crate) fn shares(&self) -> &Shares {
+        &self.0.shares
+    }
+
+    /// The pool that its statements and its views draw on.
+    pub fn memory(&self) -> &Memory {
+        &self.0.shares.pool
     }
 
     /// The time for `now()`.

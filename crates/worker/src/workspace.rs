@@ -124,7 +124,11 @@ impl Snapshot for StoreAt {
 
     async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
         let priority = self.priority(lookups.first());
-        self.worker.shards().lookup(self.step.position, lookups, priority).await
+        let mut lease = self.worker.budget().lease();
+        self.worker
+            .shards()
+            .lookup_within(self.step.position, lookups, priority, |bytes| lease.grow(bytes))
+            .await
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {

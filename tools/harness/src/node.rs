@@ -203,6 +203,14 @@ impl Node {
         user_and_system.map(|ticks| Ok(ticks.parse::<u64>()?)).sum()
     }
 
+    /// The most resident memory that the process has had at any moment.
+    pub fn peak_resident_bytes(&self) -> Result<u64> {
+        let pid = self.pid().context("the node is not running")?;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+        Ok(line.context("no peak")?.trim_end_matches("kB").trim().parse::<u64>()? << 10)
+    }
+
     /// Everything that it has printed, in all its lives.
     pub fn log(&self) -> String {
         let log = fs::read(self.dir.with_extension("log")).unwrap_or_default();

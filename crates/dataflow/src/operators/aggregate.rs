@@ -66,8 +66,6 @@ impl Fold for Grouping {
 
 impl Weigh for Group {
     fn weight(&self) -> usize {
-        let accumulators = self.accumulators.iter().map(|a| size_of_val(a) + a.heap_size());
-        let spellings = self.spellings.iter().map(|entry| size_of_val(entry) + entry.0.weight());
-        self.columns.weight() + BLOCK_OVERHEAD + accumulators.chain(spellings).sum::<usize>()
+        self.heap_size() + 2 * BLOCK_OVERHEAD
     }
 }

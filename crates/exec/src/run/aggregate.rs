@@ -4,10 +4,9 @@
 use futures::TryStreamExt;
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::{Group, Reduce};
-use weir_types::{HashMap, Key, Result, Row};
+use weir_types::{HashMap, Key, Lease, Result, Row};
 
 use super::{Batches, Probe, batches, scan};
-use crate::budget::Lease;
 use crate::scope::Scope;
 use crate::step::Step;
 

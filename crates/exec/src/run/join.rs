@@ -7,10 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::sync::OnceCell;
 use weir_plan::JoinKind;
-use weir_types::{HashMap, Key, Result, Row, Value};
+use weir_types::{HashMap, Key, Lease, Result, Row, Value};
 
 use super::{BATCH_ROWS, Batches, Probe, sparse_batches};
-use crate::budget::Lease;
 use crate::scope::Scope;
 use crate::step::{Join, Method};
 

@@ -16,12 +16,11 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use weir_expr::{Context, Expr};
 use weir_plan::TableFunction;
-use weir_types::{HashSet, Key, Result, Row, Value};
+use weir_types::{HashSet, Key, Lease, Result, Row, Value};
 
 pub(crate) use self::join::Partners;
 pub(crate) use self::scan::pages;
 pub(crate) use self::top::sorted;
-use crate::budget::Lease;
 use crate::scope::Scope;
 use crate::step::{Binding, Step, Wanted};
 

@@ -24,15 +24,15 @@ const MAX_PAGES: usize = 128;
 const FIRST_KEYS: usize = 32;
 /// The same, of a whole table.
 const FIRST_SHARDS: usize = 2;
-/// A round of pages that brings more rows than this is followed by a smaller one.
-const ROUND_ROWS: usize = 8 * BATCH_ROWS;
+/// A round of pages that brings more than this is followed by a smaller one.
+const ROUND_BYTES: usize = 1 << 20;
 
 type Answers<'a> = BoxStream<'a, Result<Found>>;
 
 pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answers<'a> {
     let keys = keys(&scan.key, probe);
     if let Some(selection) = &scan.selection {
-        return stored(scan, scope, keys, selection);
+        return leased(stored(scan, scope, keys, selection), scope);
     }
     let columns = &scan.table.columns[..scan.width];
     let fitted = move |mut rows: Vec<Row>| {
@@ -49,7 +49,13 @@ pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answ
         rows.retain(|row| !scope.overlay.hides(primary, row));
         fitted(rows)
     };
-    stored(scan, scope, keys, &Arc::default()).map_ok(surviving).chain(own).boxed()
+    leased(stored(scan, scope, keys, &Arc::default()), scope).map_ok(surviving).chain(own).boxed()
+}
+
+/// Has the statement's budget cover each answer, until the next has come.
+fn leased<'a>(answers: Answers<'a>, scope: &Scope) -> Answers<'a> {
+    let mut lease = scope.shared.budget.lease();
+    answers.and_then(move |found| ready(lease.resize(found.heap_size()).map(|()| found))).boxed()
 }
 
 /// Each distinct combination of the wanted values. With no parts, that is the empty key.
@@ -131,8 +137,8 @@ pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>, at_once: usiz
             answers.push(page.found);
         }
         let found = concatenate(answers).await?;
-        let at_once = match found.rows.len() + found.groups.len() {
-            ..ROUND_ROWS => MAX_PAGES.min(2 * at_once),
+        let at_once = match found.heap_size() {
+            ..ROUND_BYTES => MAX_PAGES.min(2 * at_once),
             _ => FIRST_SHARDS.max(at_once / 2),
         };
         Ok(Some((found, (unread, at_once))))

@@ -8,10 +8,9 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use weir_expr::{SortKey, compare_rows};
 use weir_plan::{Cut, Numbering, total_order};
-use weir_types::{Key, Result, Row, Value};
+use weir_types::{Key, Lease, Result, Row, Value};
 
 use super::{Batches, batches, breathe, collect, deferred};
-use crate::budget::Lease;
 use crate::scope::Scope;
 
 /// The most rows that are sorted without letting other tasks run.

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use weir_expr::Context;
 use weir_plan::{Index, Lookup, Plan, Selection, Table, Target};
-use weir_types::{HashMap, IndexId, Key, Result, Row, Value};
+use weir_types::{HashMap, IndexId, Key, Lease, Result, Row, Value};
 
-use crate::budget::Lease;
 use crate::overlay::fit;
 use crate::planner::Planner;
 use crate::run::{self, BATCH_ROWS, pace};

@@ -42,7 +42,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The history of the conflict check gets one part in this many of the node's memory.
-const HISTORY_DIVISOR: u64 = 3;
+const HISTORY_DIVISOR: u64 = 5;
 
 /// A running voter. It runs until its runtime ends, and panics if its disk fails.
 #[derive(Clone)]

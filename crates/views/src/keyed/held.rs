@@ -188,6 +188,15 @@ impl Held {
         }
     }
 
+    /// Ends every waiting read, and drops the keys that are not yet filled.
+    pub fn abandon_fills(&mut self) {
+        self.blocked.clear();
+        for waiter in std::mem::take(&mut self.waiters).into_values() {
+            self.finish(waiter, Err(ReadError::Lagging));
+        }
+        self.graph.evict_incomplete();
+    }
+
     fn finish(&mut self, waiter: Waiter, outcome: Outcome) {
         waiter.keys.iter().for_each(|key| self.graph.unpin(waiter.output, key));
         let _ = waiter.reply.send(outcome);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use weir_store::Priority;
-use weir_types::{Key, Position, ReaderId};
+use weir_types::{Cache, Key, Position, ReaderId, SqlState};
 
 use super::held::{Begun, Held, Outcome};
 use crate::upqueries::{Replies, Upqueries};
@@ -109,6 +109,7 @@ impl Lane {
 struct Feeder {
     lane: Arc<Lane>,
     budget_bytes: usize,
+    cache: Cache,
     upqueries: Upqueries,
     /// When the latest pause of the stream ends, or ended.
     pause_ends: Instant,
@@ -120,8 +121,11 @@ struct Feeder {
 impl Feeder {
     fn new(lane: Arc<Lane>, budget_bytes: usize) -> Self {
         let metrics = &lane.context.metrics;
+        let crowded = Arc::downgrade(&lane);
+        let wake = move || crowded.upgrade().iter().for_each(|lane| lane.missed.notify_one());
         Self {
             budget_bytes,
+            cache: lane.context.config.pool.cache(wake),
             upqueries: Upqueries::new(lane.context.clone()),
             pause_ends: Instant::now(),
             bytes: Share::of(&metrics.bytes),
@@ -174,6 +178,10 @@ impl Feeder {
         let mut held = self.lane.held.lock();
         match replies.deliver(&mut held.graph) {
             Ok(()) => held.answer_waiters(),
+            // A one-off query streams the rows that a fill would have had to hold.
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                held.abandon_fills();
+            }
             Err(error) => held.give_up(PATIENCE, || ReadError::unavailable(&error.message)),
         }
     }
@@ -188,7 +196,7 @@ impl Feeder {
         held.give_up(DEADLINE, || ReadError::unavailable("the store is taking too long"));
 
         let evictions = held.graph.stats().evictions;
-        held.graph.evict_to(self.budget_bytes);
+        held.graph.evict_to(self.budget_bytes.min(self.cache.room()));
         let (upqueries, stats, longest_wait) =
             (held.graph.take_upqueries(), held.graph.stats(), held.longest_wait());
         drop(held);
@@ -196,6 +204,7 @@ impl Feeder {
         let metrics = &self.lane.context.metrics;
         metrics.evictions.inc_by(stats.evictions - evictions);
         metrics.upqueries.inc_by(upqueries.len() as u64);
+        self.cache.report(stats.bytes);
         self.bytes.set(stats.bytes);
         self.keys.set(stats.held_keys);
         self.operators.set(stats.operators);

@@ -16,7 +16,7 @@ use weir_net::{Address, Request};
 use weir_types::{Key, Position, ReaderId};
 
 use self::{heat::Heat, lane::Lane};
-use crate::{Answer, Config, ReadError, combine, context::Context};
+use crate::{Answer, ReadError, combine, context::Context};
 
 /// How long to wait for a key's home before filling the key here as well.
 const HOME_PATIENCE: Duration = Duration::from_millis(25);
@@ -44,7 +44,8 @@ pub struct Keyed {
 }
 
 impl Keyed {
-    pub fn start(context: Context, config: Config) -> Arc<Self> {
+    pub fn start(context: Context) -> Arc<Self> {
+        let config = &context.config;
         let start = |_| Lane::start(context.clone(), config.view_memory / config.lanes);
         let lanes = (0..config.lanes).map(start).collect();
         let keyed = Arc::new(Self { context, lanes, heat: Heat::default() });

@@ -29,7 +29,7 @@ use crate::interrupt::{Guard, Interrupt};
 use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
-use crate::{Worker, explain, writes};
+use crate::{Ticket, Turnstile, Worker, explain, writes};
 
 /// How often the tables that a `TRUNCATE` names may turn out to have changed.
 const MAX_REBINDS: usize = 16;
@@ -89,6 +89,8 @@ pub struct Session {
     /// How many writes are to go alone before pipelined ones are tried together again.
     writes_apart: u32,
     guard: Guard,
+    /// Room for the last long text that was parsed, until the session rests.
+    parsing: Option<Ticket>,
     notices: Vec<Notice>,
 }
 
@@ -107,6 +109,7 @@ impl Session {
             uncounted_reads: 0,
             writes_apart: 0,
             guard: Guard::default(),
+            parsing: None,
             notices: Vec::new(),
         }
     }
@@ -125,6 +128,7 @@ impl Session {
 
     /// Lets go of what only a busy session needs. To be called before waiting for the client.
     pub fn rest(&mut self) {
+        self.parsing = None;
         self.horizon = None;
         if self.uncounted_reads > 0 {
             self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
@@ -134,6 +138,11 @@ impl Session {
     /// Memory for the rows that a statement brings, out of what all statements share.
     pub fn lease(&self) -> Lease {
         self.worker.budget().lease()
+    }
+
+    /// What a large message must pass before it is read from the client.
+    pub fn turnstile(&self) -> &Turnstile {
+        &self.worker.shares().messages
     }
 
     /// Runs a statement.

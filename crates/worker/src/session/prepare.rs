@@ -28,6 +28,8 @@ impl Session {
         let mut parsed = if text.len() <= INLINE_PARSE_BYTES {
             weir_sql::parse(text)?
         } else {
+            self.parsing = None;
+            self.parsing = Some(self.worker.shares().trees.enter(weir_sql::footprint(text)).await?);
             let text = text.to_owned();
             self.worker.host().blocking(move || weir_sql::parse(&text)).await?
         };

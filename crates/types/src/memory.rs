@@ -1,0 +1,263 @@
+//! A node's memory: one pool, in which caches have whatever nothing else needs.
+//!
+//! What cannot be given up, such as the rows of a running sort, is on a [`Lease`]. Leases of a kind
+//! share a [`Budget`], so that no kind starves another, and one that does not fit fails with `53200`.
+//! A [`Cache`] asks for nothing: it is told how much room is left, and is woken when that shrinks.
+//!
+//! Leases are estimates, and much is on none. Whoever can measure the process reports the
+//! [`Headroom`] that it really has, and the caches make up the difference.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, RwLock};
+
+use crate::{Error, Result, Row, SqlState};
+
+/// Caches keep one part in this many whatever happens, so that a burst spares their hottest keys.
+const CACHE_FLOOR_SHARE: usize = 8;
+/// Leases can have one part in this many whatever is measured, or nothing might ever run again.
+const LEASE_FLOOR_SHARE: usize = 4;
+
+/// How many bytes a process can still grow by or, if negative, should shrink by.
+#[derive(Clone, Copy, Debug)]
+pub struct Headroom {
+    /// Before caches must make room.
+    pub for_caches: isize,
+    /// Before leases must be refused, because that was not enough or not quick enough.
+    pub for_leases: isize,
+}
+
+/// The pool. Clones share everything.
+#[derive(Clone)]
+pub struct Memory(Arc<Pool>);
+
+#[derive(Default)]
+struct Pool {
+    capacity: usize,
+    leased: AtomicUsize,
+    /// What leases may grow to. Less than the capacity only while the process is near its limit.
+    ceiling: AtomicUsize,
+    cached: AtomicUsize,
+    /// What the process was last seen to use that neither of those accounts for.
+    unaccounted: AtomicUsize,
+    caches: RwLock<Vec<Box<dyn Fn() + Send + Sync>>>,
+}
+
+impl Memory {
+    /// A pool of `bytes`.
+    pub fn new(bytes: usize) -> Memory {
+        Memory(Arc::new(Pool { capacity: bytes, ceiling: bytes.into(), ..Pool::default() }))
+    }
+
+    /// Lets leases of some kind take up to `bytes` between them.
+    pub fn budget(&self, bytes: usize) -> Budget {
+        Budget(Arc::new(Allowance { memory: self.clone(), free: AtomicUsize::new(bytes) }))
+    }
+
+    /// Adds a cache, for good. `wake` is called, on any thread, when it should look at its room.
+    pub fn cache(&self, wake: impl Fn() + Send + Sync + 'static) -> Cache {
+        self.0.caches.write().expect("no panic").push(Box::new(wake));
+        Cache { memory: self.clone(), bytes: 0 }
+    }
+
+    /// Takes in a measurement of the process.
+    pub fn observe(&self, headroom: Headroom) {
+        let Pool { capacity, leased, cached, unaccounted, ceiling, .. } = &*self.0;
+        let most = leased.load(Relaxed).saturating_add_signed(headroom.for_leases);
+        ceiling.store(most.clamp(capacity / LEASE_FLOOR_SHARE, *capacity), Relaxed);
+        let affordable = (leased.load(Relaxed) + cached.load(Relaxed))
+            .saturating_add_signed(headroom.for_caches);
+        unaccounted.store(capacity.saturating_sub(affordable), Relaxed);
+        self.wake_caches_if_crowded();
+    }
+
+    /// The bytes on lease.
+    pub fn leased(&self) -> usize {
+        self.0.leased.load(Relaxed)
+    }
+
+    fn room_for_caches(&self) -> usize {
+        let taken = self.leased() + self.0.unaccounted.load(Relaxed);
+        self.0.capacity.saturating_sub(taken).max(self.0.capacity / CACHE_FLOOR_SHARE)
+    }
+
+    fn wake_caches_if_crowded(&self) {
+        if self.0.cached.load(Relaxed) > self.room_for_caches() {
+            self.0.caches.read().expect("no panic").iter().for_each(|wake| wake());
+        }
+    }
+}
+
+/// State that can be dropped at any time.
+pub struct Cache {
+    memory: Memory,
+    bytes: usize,
+}
+
+impl Cache {
+    /// How much it may hold now. All caches have equal shares.
+    pub fn room(&self) -> usize {
+        self.memory.room_for_caches() / self.memory.0.caches.read().expect("no panic").len()
+    }
+
+    /// Says how much it holds.
+    pub fn report(&mut self, bytes: usize) {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        self.memory.0.cached.fetch_add(change, Relaxed);
+    }
+}
+
+/// What leases of one kind may take of a [`Memory`]. Clones draw on the same allowance.
+#[derive(Clone)]
+pub struct Budget(Arc<Allowance>);
+
+struct Allowance {
+    memory: Memory,
+    free: AtomicUsize,
+}
+
+impl Budget {
+    /// All of a pool of `bytes`.
+    pub fn new(bytes: usize) -> Budget {
+        Memory::new(bytes).budget(bytes)
+    }
+
+    /// The bytes that could be leased at this moment.
+    pub fn available(&self) -> usize {
+        let Allowance { memory, free } = &*self.0;
+        free.load(Relaxed).min(memory.0.ceiling.load(Relaxed).saturating_sub(memory.leased()))
+    }
+
+    /// A share of it, empty at first.
+    pub fn lease(&self) -> Lease {
+        Lease { budget: self.clone(), used: 0, taken: 0 }
+    }
+
+    fn take(&self, bytes: usize) -> Result<()> {
+        let Allowance { memory, free } = &*self.0;
+        free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
+            .map_err(|_| exhausted())?;
+        if memory.0.leased.fetch_add(bytes, Relaxed) + bytes > memory.0.ceiling.load(Relaxed) {
+            self.give_back(bytes);
+            return Err(exhausted());
+        }
+        memory.wake_caches_if_crowded();
+        Ok(())
+    }
+
+    fn give_back(&self, bytes: usize) {
+        self.0.free.fetch_add(bytes, Relaxed);
+        self.0.memory.0.leased.fetch_sub(bytes, Relaxed);
+    }
+}
+
+fn exhausted() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail("The statement holds more rows than this worker has room for.")
+        .with_hint("Work on fewer rows at a time, or raise --memory.")
+}
+
+/// One holder's share of a [`Budget`], which goes back when it is dropped.
+pub struct Lease {
+    budget: Budget,
+    used: usize,
+    taken: usize,
+}
+
+impl Lease {
+    /// The pool is drawn on in steps of this size. The first is free, so that small statements
+    /// neither contend for the pool nor fail while a large one has emptied it.
+    const STEP: usize = 16 << 10;
+
+    /// Makes it cover `bytes` in all, if the budget has them.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let wanted = bytes / Self::STEP * Self::STEP;
+        if wanted > self.taken {
+            self.budget.take(wanted - self.taken)?;
+        } else if wanted < self.taken {
+            self.budget.give_back(self.taken - wanted);
+        }
+        (self.used, self.taken) = (bytes, wanted);
+        Ok(())
+    }
+
+    /// Takes `bytes` more, if the budget has them.
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.resize(self.used + bytes)
+    }
+
+    /// Takes enough more for `rows`.
+    pub fn hold(&mut self, rows: &[Row]) -> Result<()> {
+        self.grow(weight(rows))
+    }
+
+    /// The bytes that it covers.
+    pub fn used(&self) -> usize {
+        self.used
+    }
+
+    /// Makes room for other rows in place of these.
+    pub fn release(&mut self, rows: &[Row]) {
+        self.used -= weight(rows);
+    }
+
+    /// Keeps the lease for as long as the rows that it covers are being read.
+    pub fn guard<T>(self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+        items.inspect(move |_| {
+            let _captured = &self;
+        })
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        if self.taken > 0 {
+            self.budget.give_back(self.taken);
+        }
+    }
+}
+
+/// Each pointer counts twice, for the slack of whatever collection it is in.
+fn weight(rows: &[Row]) -> usize {
+    rows.iter().map(|row| 2 * size_of::<Row>() + row.heap_size()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn a_cache_yields_to_leases_and_to_what_is_measured_but_keeps_a_floor() {
+        let (memory, wakes) = (Memory::new(64 * MIB), Arc::new(AtomicUsize::new(0)));
+        let counter = wakes.clone();
+        let mut cache = memory.cache(move || _ = counter.fetch_add(1, Relaxed));
+        cache.report(60 * MIB);
+        let mut lease = memory.budget(32 * MIB).lease();
+        lease.grow(4 * MIB).unwrap();
+        assert_eq!((cache.room(), wakes.load(Relaxed)), (60 * MIB, 0));
+        lease.grow(16 * MIB).unwrap();
+        assert_eq!((cache.room(), wakes.load(Relaxed)), (44 * MIB, 1));
+
+        cache.report(44 * MIB);
+        memory.observe(Headroom { for_caches: -10 * MIB as isize, for_leases: MIB as isize });
+        assert_eq!((cache.room(), wakes.load(Relaxed)), (34 * MIB, 2));
+        assert!(lease.grow(2 * MIB).is_err());
+        drop(lease);
+        assert_eq!(cache.room(), 54 * MIB);
+        memory.observe(Headroom { for_caches: -100 * MIB as isize, for_leases: 0 });
+        assert_eq!(cache.room(), 8 * MIB);
+    }
+
+    #[test]
+    fn a_lease_must_fit_both_its_budget_and_the_pool() {
+        let memory = Memory::new(10 * MIB);
+        let [mut first, mut second] = [0; 2].map(|_| memory.budget(6 * MIB).lease());
+        assert!(first.resize(7 * MIB).is_err());
+        first.resize(6 * MIB).unwrap();
+        assert!(second.resize(5 * MIB).is_err());
+        first.resize(4 * MIB).unwrap();
+        second.resize(6 * MIB).unwrap();
+        assert_eq!(memory.leased(), 10 * MIB);
+    }
+}

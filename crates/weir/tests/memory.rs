@@ -1,0 +1,166 @@
+//! No node's resident size ever exceeds `--memory`, at the least that may be given.
+
+use std::thread::scope;
+
+use postgres::error::SqlState;
+use postgres::fallible_iterator::FallibleIterator;
+use postgres::{Client, SimpleQueryMessage};
+use weir_harness::{Cluster, Options};
+
+const MEMORY_MIB: u64 = 128;
+const TITLE_BYTES: usize = 1000;
+const TABLES: &str = "
+    CREATE TABLE stories (id bigint PRIMARY KEY, author_id bigint NOT NULL, title text NOT NULL);
+    CREATE TABLE votes (account_id bigint, story_id bigint, PRIMARY KEY (account_id, story_id))";
+const STORY_VOTES: &str = "
+    CREATE MATERIALIZED VIEW story_votes WITH (key = 'id') AS
+    SELECT s.id, s.title, count(v.account_id) AS votes
+    FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id, s.title";
+
+struct Site {
+    cluster: Cluster,
+    client: Client,
+}
+
+impl Site {
+    /// One worker holds every shard and every key, so no node could have more to hold.
+    fn start() -> Site {
+        let options = Options {
+            memory: format!("{MEMORY_MIB}MiB"),
+            view_memory: Some("1GiB".to_owned()),
+            voters: 1,
+            workers: 1,
+            threads: 4,
+            ..Options::new(env!("CARGO_BIN_EXE_weir"))
+        };
+        let cluster = Cluster::start(options).unwrap();
+        let mut client = cluster.workers[0].connect().unwrap();
+        client.batch_execute(TABLES).unwrap();
+        Site { cluster, client }
+    }
+
+    fn run(&mut self, sql: &str) {
+        self.client.batch_execute(sql).unwrap();
+    }
+
+    /// Adds stories with long titles, of which story `n` has `n % 2` votes.
+    fn add_stories(&mut self, count: i64) {
+        for first in (0..count).step_by(2000) {
+            let ids = format!("generate_series({first}, {first} + 1999) n");
+            let title = format!("lpad(n::text, {TITLE_BYTES}, md5(n::text))");
+            self.run(&format!("INSERT INTO stories SELECT n, n % 100, {title} FROM {ids}"));
+            self.run(&format!("INSERT INTO votes SELECT 0, n FROM {ids} WHERE n % 2 = 1"));
+        }
+    }
+
+    fn in_parallel(&self, clients: usize, work: impl Fn(usize, &mut Client) + Sync) {
+        scope(|scope| {
+            for index in 0..clients {
+                let (work, mut client) = (&work, self.cluster.workers[0].connect().unwrap());
+                scope.spawn(move || work(index, &mut client));
+            }
+        });
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        self.cluster.metrics().unwrap().get(name).unwrap() as u64
+    }
+
+    fn assert_within_memory(&self, doing: &str) {
+        for node in self.cluster.voters.iter().chain(&self.cluster.workers) {
+            let peak_mib = node.peak_resident_bytes().unwrap() >> 20;
+            println!("{doing}: {} peaked at {peak_mib} MiB", node.name());
+            assert!(peak_mib < MEMORY_MIB, "{} took {peak_mib} MiB while {doing}", node.name());
+        }
+    }
+}
+
+fn read_stories(client: &mut Client, ids: impl Iterator<Item = i64>) {
+    let read = client.prepare("SELECT title, votes FROM story_votes WHERE id = $1").unwrap();
+    for id in ids {
+        let row = client.query_one(&read, &[&id]).unwrap();
+        assert!(row.get::<_, &str>(0).ends_with(&id.to_string()));
+        assert_eq!(row.get::<_, i64>(1), id % 2);
+    }
+}
+
+fn text_rows(client: &mut Client, sql: &str) -> Vec<String> {
+    let text = |message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|at| row.get(at).unwrap()).collect::<Vec<_>>().join(" "))
+        }
+        _ => None,
+    };
+    client.simple_query(sql).unwrap().into_iter().filter_map(text).collect()
+}
+
+#[test]
+fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot_set() {
+    const STORIES: i64 = 150_000;
+    const HOT: std::ops::Range<i64> = 0..500;
+    let mut site = Site::start();
+    site.run(STORY_VOTES);
+    site.add_stories(STORIES);
+    site.assert_within_memory("loading");
+
+    (0..3).for_each(|_| read_stories(&mut site.client, HOT));
+    site.in_parallel(8, |index, client| read_stories(client, (index as i64..STORIES).step_by(8)));
+    assert!(site.metric("weir_view_evictions_total") > 0);
+    site.assert_within_memory("reading every key");
+
+    site.in_parallel(4, |_, client| {
+        let rows = client.query_raw("SELECT * FROM stories", [0; 0]).unwrap();
+        assert_eq!(rows.count().unwrap(), STORIES as usize);
+    });
+    site.assert_within_memory("scanning");
+    site.in_parallel(4, |_, client| {
+        for too_large in [
+            "SELECT * FROM stories ORDER BY title",
+            "SELECT title, count(*) FROM stories GROUP BY title",
+        ] {
+            let error = client.batch_execute(too_large).unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{too_large}");
+        }
+    });
+    site.assert_within_memory("sorting and grouping");
+
+    let misses = site.metric("weir_view_misses_total");
+    read_stories(&mut site.client, HOT);
+    assert_eq!(site.metric("weir_view_misses_total"), misses);
+}
+
+#[test]
+fn bulk_inserts_from_many_clients_stay_within_memory() {
+    const CLIENTS: usize = 6;
+    const STATEMENTS: usize = 5;
+    const ROWS: usize = 10_000;
+    let mut site = Site::start();
+    site.run(STORY_VOTES);
+    site.in_parallel(CLIENTS, |index, client| {
+        for first in (0..STATEMENTS).map(|n| (index * STATEMENTS + n) * ROWS) {
+            let rows = (first..first + ROWS).map(|id| format!("({id}, 7, 'A story about {id}')"));
+            let rows = rows.collect::<Vec<_>>().join(", ");
+            client.batch_execute(&format!("INSERT INTO stories VALUES {rows}")).unwrap();
+        }
+    });
+    let count = text_rows(&mut site.client, "SELECT count(*) FROM stories");
+    assert_eq!(count, [(CLIENTS * STATEMENTS * ROWS).to_string()]);
+    site.assert_within_memory("inserting");
+}
+
+#[test]
+fn statements_too_large_for_the_node_are_refused_within_memory() {
+    let mut site = Site::start();
+    let long_text = format!("INSERT INTO stories VALUES (1, 1, '{}')", "x".repeat(7 << 20));
+    let many_rows = format!("INSERT INTO votes VALUES (0, 0){}", ", (0, 0)".repeat(150_000));
+    let generated = "INSERT INTO votes SELECT n, n FROM generate_series(1, 5000000) n".to_owned();
+    for sql in [long_text, many_rows, generated] {
+        site.in_parallel(3, |_, client| {
+            let error = client.batch_execute(&sql).unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{error:?}");
+            assert_eq!(text_rows(client, "SELECT count(*) FROM votes"), ["0"]);
+        });
+        site.assert_within_memory(&format!("refusing {}", &sql[..36]));
+    }
+    site.add_stories(2000);
+}
