@@ -39,6 +39,13 @@ impl Delta {
         consolidate(&mut self.errors);
     }
 
+    /// What undoes it.
+    pub(crate) fn negated(mut self) -> Delta {
+        self.rows.iter_mut().for_each(|(_, diff)| *diff = -*diff);
+        self.errors.iter_mut().for_each(|(_, diff)| *diff = -*diff);
+        self
+    }
+
     /// Adds the outcome of computing a row.
     pub(crate) fn push(&mut self, outcome: Result<Row>, diff: i64) {
         match outcome {

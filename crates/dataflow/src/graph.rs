@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use weir_expr::SortKey;
-use weir_plan::{Catalog, Found, Operator, Table};
-use weir_types::{Change, HashMap, Key, PackedRow, Position, Value};
+use weir_plan::{Catalog, Found, Operator};
+use weir_types::{Change, HashMap, Key, Position, Value};
 
 use crate::delta::Delta;
 use crate::map::Weigh;
 use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
 use crate::output::{Answer, OutputId, Outputs};
-use crate::routes::key_of;
+use crate::routes::{matters, unpack};
 use crate::upquery::{Upquery, UpqueryId};
 
 /// Operators, the keys that they hold, and the one position that those are true at.
@@ -261,6 +261,20 @@ impl Graph {
         self.fed.push((exchange, delta));
     }
 
+    pub(crate) fn shard_count(&self) -> u16 {
+        self.shards
+    }
+
+    /// The keys of leaves that a held or watched key depends on.
+    pub(crate) fn leaves_under(
+        &self,
+        output: OutputId,
+        key: &Key,
+    ) -> impl Iterator<Item = (&weir_plan::Leaf, Key)> {
+        let leaves = self.outputs.root(output).map(|root| self.network.leaves_under(root, key));
+        leaves.into_iter().flatten().map(|(_, leaf, key)| (leaf, key))
+    }
+
     /// Its size and its counters. Takes constant time.
     pub fn stats(&self) -> Stats {
         Stats {
@@ -273,22 +287,4 @@ impl Graph {
             upqueries_outstanding: self.network.upqueries.outstanding(),
         }
     }
-}
-
-/// Whether a change to `table` adds or takes away any of the rows that `leaf` selects.
-fn matters(change: &Change, table: &Table, leaf: &weir_plan::Leaf, shards: u16) -> bool {
-    let selected = |row: &Option<PackedRow>| {
-        let row = row.as_ref()?;
-        let outcome = leaf.selection.select(&unpack(table, row)).transpose()?;
-        Some((key_of(table, row, &leaf.by, shards), outcome))
-    };
-    leaf.table == table.id && selected(&change.before) != selected(&change.after)
-}
-
-/// A row with a value for every column, those added since it was written included.
-fn unpack(table: &Table, row: &PackedRow) -> Vec<Value> {
-    let mut values = Vec::with_capacity(table.columns.len());
-    PackedRow::unpack_into(row.as_bytes(), &mut values);
-    values.extend(table.columns.iter().skip(values.len()).map(|column| column.missing.clone()));
-    values
 }

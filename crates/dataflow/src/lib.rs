@@ -30,6 +30,7 @@ mod network;
 mod operators;
 mod output;
 mod routes;
+mod summary;
 mod upquery;
 
 pub use compile::{Compiled, compile};
@@ -37,4 +38,5 @@ pub use delta::Delta;
 pub use explain::explain;
 pub use graph::{Graph, Stats};
 pub use output::{Answer, OutputId};
+pub use summary::{Links, Scan, Slicing, Summary};
 pub use upquery::{MAX_UPQUERIES_OUTSTANDING, Upquery, UpqueryId};

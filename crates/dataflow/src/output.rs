@@ -192,6 +192,10 @@ impl Outputs {
         Some(output.root)
     }
 
+    pub fn root(&self, id: OutputId) -> Option<NodeId> {
+        self.get(id).map(|output| output.root)
+    }
+
     pub fn held_keys(&self) -> usize {
         self.clock.len() + self.frozen.len()
     }

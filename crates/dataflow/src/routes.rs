@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Flow, Leaf, LeafKey, Table};
-use weir_types::{FixedState, HashMap, Key, PackedRow, TableId};
+use weir_types::{Change, FixedState, HashMap, Key, PackedRow, TableId, Value};
 
 use crate::map::{Bag, Map, Weigh};
 use crate::network::NodeId;
@@ -105,6 +105,24 @@ pub(crate) fn key_of(table: &Table, row: &PackedRow, by: &LeafKey, shards: u16) 
         LeafKey::Columns(columns) => row.key_or(columns, missing),
         LeafKey::Shard(column) => Flow::shard_key(row.key_or(&[*column], missing).shard(shards)),
     }
+}
+
+/// Whether a change to `table` adds or takes away any of the rows that `leaf` selects.
+pub(crate) fn matters(change: &Change, table: &Table, leaf: &Leaf, shards: u16) -> bool {
+    let selected = |row: &Option<PackedRow>| {
+        let row = row.as_ref()?;
+        let outcome = leaf.selection.select(&unpack(table, row)).transpose()?;
+        Some((key_of(table, row, &leaf.by, shards), outcome))
+    };
+    leaf.table == table.id && selected(&change.before) != selected(&change.after)
+}
+
+/// A row with a value for every column, those added since it was written included.
+pub(crate) fn unpack(table: &Table, row: &PackedRow) -> Vec<Value> {
+    let mut values = Vec::with_capacity(table.columns.len());
+    PackedRow::unpack_into(row.as_bytes(), &mut values);
+    values.extend(table.columns.iter().skip(values.len()).map(|column| column.missing.clone()));
+    values
 }
 
 impl Weigh for Routes {

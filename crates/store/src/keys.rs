@@ -29,8 +29,8 @@ pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
 
 /// The start of every key of an index whose leading columns are `key`.
 pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
-    let first = key.columns().next().map_or(0, <[u8]>::len);
-    [&shard_prefix(index, shard)[..], &[first.min(255) as u8], key.as_bytes()].concat()
+    let (length, bytes) = key.stored_order();
+    [&shard_prefix(index, shard)[..], &[length], bytes].concat()
 }
 
 /// The index of a row's key.

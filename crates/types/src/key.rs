@@ -100,6 +100,13 @@ impl Key {
         ShardId((hash % u64::from(count)) as u16)
     }
 
+    /// How keys are ordered within a shard of the store: by the length of the first column, capped,
+    /// and then by their bytes.
+    pub fn stored_order(&self) -> (u8, &[u8]) {
+        let first = self.columns().next().map_or(0, <[u8]>::len);
+        (first.min(255) as u8, self.as_bytes())
+    }
+
     /// The bytes that this key holds beyond its own size.
     pub fn heap_size(&self) -> usize {
         if self.0.spilled() { self.0.capacity() } else { 0 }

@@ -11,9 +11,9 @@ use super::unary::{Fold, split_by};
 use crate::delta::Delta;
 use crate::map::{BLOCK_OVERHEAD, Map, Weigh};
 
-pub(super) type Groups = Map<Key, Option<Group>>;
+pub(crate) type Groups = Map<Key, Option<Group>>;
 
-pub(super) struct Grouping {
+pub(crate) struct Grouping {
     pub group: Vec<usize>,
     pub aggregates: Vec<Aggregate>,
 }

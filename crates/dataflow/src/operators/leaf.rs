@@ -41,7 +41,7 @@ struct Asked {
 }
 
 /// How a leaf reduces its rows.
-enum Shape {
+pub(crate) enum Shape {
     Rows,
     Groups(Grouping),
     Prefix(First),
@@ -49,7 +49,7 @@ enum Shape {
 
 /// What it has reduced them to.
 #[derive(Default)]
-enum Held {
+pub(crate) enum Held {
     #[default]
     Nothing,
     Rows(Bag<Row>),
@@ -59,7 +59,7 @@ enum Held {
 
 impl Shape {
     /// What a reply comes to. Its rows and failures are added to `out`.
-    fn load(&self, found: Found, out: &mut Delta) -> Held {
+    pub fn load(&self, found: Found, out: &mut Delta) -> Held {
         out.errors.extend(found.errors);
         let held = match self {
             Shape::Rows => {
@@ -91,7 +91,7 @@ impl Shape {
     }
 
     /// Applies changes to the selected rows. The result has a hole if they leave too little known.
-    fn update(&self, held: &mut Held, changes: Delta) -> Update {
+    pub fn update(&self, held: &mut Held, changes: Delta) -> Update {
         let mut out = Update::from(Delta { rows: Vec::new(), errors: changes.errors });
         match (self, held) {
             (Shape::Rows, Held::Rows(rows)) => {
@@ -120,7 +120,7 @@ impl Leaf {
                 Shape::Groups(Grouping { group, aggregates })
             }
             Reduce::First { order, limit } => {
-                let first = First { order: order.clone(), limit };
+                let first = First { order: order.clone(), limit, spare: limit / 4 + 2 };
                 Arc::make_mut(&mut question).reduce =
                     Reduce::First { order, limit: first.capacity() };
                 Shape::Prefix(first)
@@ -241,13 +241,18 @@ impl Weigh for Leaf {
 
 impl Weigh for State {
     fn weight(&self) -> usize {
-        let held = match &self.held {
+        self.held.weight() + self.asked.weight()
+    }
+}
+
+impl Weigh for Held {
+    fn weight(&self) -> usize {
+        match self {
             Held::Nothing => 0,
             Held::Rows(rows) => rows.weight(),
             Held::Groups(groups) => groups.weight(),
             Held::Prefix(prefix) => prefix.weight(),
-        };
-        held + self.asked.weight()
+        }
     }
 }
 

@@ -14,7 +14,9 @@ mod window;
 
 use weir_plan::Operator;
 
-pub(crate) use self::leaf::Leaf;
+pub(crate) use self::aggregate::Grouping;
+pub(crate) use self::leaf::{Held, Leaf, Shape};
+pub(crate) use self::prefix::First;
 use self::stateless::{Stateless, Step};
 use self::unary::Unary;
 use crate::network::{Node, NodeId};

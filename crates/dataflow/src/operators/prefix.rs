@@ -11,13 +11,15 @@ use crate::delta::Delta;
 use crate::map::{BLOCK_OVERHEAD, Weigh};
 
 /// Which rows are wanted.
-pub(super) struct First {
+pub(crate) struct First {
     pub order: Vec<SortKey>,
     pub limit: usize,
+    /// How many more are kept, so that deletes ask again only now and then.
+    pub spare: usize,
 }
 
 /// The first rows of a bag, however many.
-pub(super) struct Prefix {
+pub(crate) struct Prefix {
     rows: Vec<Row>,
     rows_weight: usize,
     /// Whether the bag may have more.
@@ -25,9 +27,9 @@ pub(super) struct Prefix {
 }
 
 impl First {
-    /// How long a prefix may be: enough to spare that deletes ask again only now and then.
+    /// How long a prefix may be.
     pub fn capacity(&self) -> usize {
-        self.limit.saturating_add(self.limit / 4 + 2)
+        self.limit.saturating_add(self.spare)
     }
 
     /// The prefix that is the store's answer to a question for [`First::capacity`] rows.

@@ -10,3 +10,4 @@ mod promises;
 mod random;
 mod site;
 mod store;
+mod summaries;

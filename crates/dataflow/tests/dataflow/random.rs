@@ -318,12 +318,16 @@ fn run(seed: u64, coverage: &mut Coverage) {
     run.finish();
 }
 
+/// The runs that `WEIR_SEEDS` chooses, or else the `usual` ones.
+pub fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| usual.to_owned());
+    let (first, end) = seeds.split_once("..").expect("WEIR_SEEDS is a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn random_views_agree_with_recomputation() {
-    let seeds = std::env::var("WEIR_SEEDS").unwrap_or_else(|_| "0..1500".to_owned());
-    let (first, end) = seeds.split_once("..").expect("WEIR_SEEDS is a range");
-    let mut coverage = Coverage::default();
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
+    let (seeds, mut coverage) = (seeds("0..1500"), Coverage::default());
     for seed in seeds.clone() {
         let run = std::panic::AssertUnwindSafe(|| run(seed, &mut coverage));
         assert!(std::panic::catch_unwind(run).is_ok(), "WEIR_SEEDS={seed}..{}", seed + 1);

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_dataflow::{Compiled, Graph, Upquery, compile};
-use weir_plan::{Catalog, Collector, Column, Edit, Found, Index, Plan, Table, Target};
+use weir_dataflow::{Compiled, Graph, Scan, Upquery, compile};
+use weir_plan::{Catalog, Collector, Column, Edit, Found, Index, Lookup, Plan, Table, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, Result, Row, TableId, Type};
 
 pub const SHARDS: u16 = 3;
@@ -122,16 +122,20 @@ impl Store {
     }
 
     pub fn answer(&self, upquery: &Upquery) -> Found {
-        let index = self.catalog.index(upquery.lookup.index).expect("an index that exists");
+        self.look_up(&upquery.lookup, upquery.at)
+    }
+
+    fn look_up(&self, lookup: &Lookup, at: Position) -> Found {
+        let index = self.catalog.index(lookup.index).expect("an index that exists");
         let table = self.catalog.table(index.table).unwrap();
         // Two pages, as a real store might send.
-        let selection = &upquery.lookup.selection;
+        let selection = &lookup.selection;
         let mut pages = [selection.collector(), selection.collector()];
-        for (number, row) in self.at(upquery.at).rows(table.id).enumerate() {
+        for (number, row) in self.at(at).rows(table.id).enumerate() {
             let missing = table.columns[row.len()..].iter().map(|column| column.missing.clone());
             let row: Row = row.iter().cloned().chain(missing).collect();
             let key = row.key(&index.columns);
-            let is_target = match &upquery.lookup.target {
+            let is_target = match &lookup.target {
                 Target::Key(prefix) => {
                     assert!(!prefix.is_empty(), "an upquery asks one shard");
                     key.as_bytes().starts_with(prefix.as_bytes())
@@ -145,6 +149,19 @@ impl Store {
         let [mut found, more] = pages.map(Collector::finish);
         selection.merge(&mut found, more);
         found
+    }
+
+    /// The first `limit` rows that `scan` asks for at `position`, and whether those are all.
+    pub fn scan(&self, scan: &Scan, position: Position, limit: usize) -> (Vec<Row>, bool) {
+        let mut rows = self.look_up(&scan.lookup, position).rows;
+        let place = |row: &Row| row.key(&[0]);
+        rows.retain(|row| {
+            scan.after.as_ref().is_none_or(|after| place(row).stored_order() > after.stored_order())
+        });
+        rows.sort_by(|a, b| place(a).stored_order().cmp(&place(b).stored_order()));
+        let are_all = rows.len() <= limit;
+        rows.truncate(limit);
+        (rows, are_all)
     }
 
     /// Answers upqueries until there are none, and gives them, round by round.

@@ -1,0 +1,321 @@
+//! Summaries: partitions of a whole view that keep only what they are reduced to.
+//!
+//! A partition is right however its driving table is divided, so it is right for *slices*: the rows
+//! with one value in the column that shards them. A slice is an ordinary key of a graph. A summary is
+//! the sum of its slices, reduced, and needs a slice only while that changes:
+//!
+//! 1. [`Summary::prepare`] finds the slices that some changes will touch, and fills them *before*
+//!    the graph moves, so that what they were is known.
+//! 2. The graph moves, and their deltas are added to the sum.
+//! 3. They stay, as a cache, until [`Summary::trim`].
+//!
+//! It is built in the same way, a [`Scan`] at a time. Slices beyond the scan are left for it to find.
+//! A partner that has the slice's own key leads back to it; for any other, [`Links`] say who asked.
+
+mod share;
+mod slicing;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_plan::{Catalog, Lookup, Target};
+use weir_types::{Change, HashMap, Key, Row, ShardId};
+
+use self::share::{Frontier, Share};
+pub use self::slicing::Slicing;
+use crate::delta::Delta;
+use crate::eviction::{Clock, Plea, Standing};
+use crate::graph::Graph;
+use crate::map::Weigh;
+use crate::output::OutputId;
+use crate::routes::{key_of, matters};
+
+/// How many slices one scan takes on, while the graph stands still.
+const SLICES_PER_SCAN: usize = 512;
+
+/// About the least that a slice takes in a graph.
+const SLICE_BYTES: usize = 1500;
+
+/// Which slices have consulted which partners: a set of pairs, as large as the driving table.
+/// A pair too many costs a needless fill. A pair too few is a wrong answer.
+pub trait Links: Send {
+    /// Adds a pair.
+    fn insert(&mut self, partner: u64, slice: &Key);
+    /// Removes a pair.
+    fn remove(&mut self, partner: u64, slice: &Key);
+    /// The slices paired with `partner`, or any `limit` of them.
+    fn slices(&mut self, partner: u64, limit: usize) -> Vec<Key>;
+}
+
+/// Asks for the first rows that an index stores in a shard, after those that start with some value.
+pub struct Scan {
+    /// What to read, at the graph's position.
+    pub lookup: Lookup,
+    /// The value, unless the rows are the shard's very first.
+    pub after: Option<Key>,
+}
+
+/// One partition, for some shards. Every call must pass the same graph.
+pub struct Summary {
+    slicing: Slicing,
+    output: OutputId,
+    shard_count: u16,
+    shares: BTreeMap<ShardId, Share>,
+    links: Box<dyn Links>,
+    /// The leaves that any link has been made to, by their place in the slicing.
+    linked: BTreeSet<usize>,
+    /// The slices that the graph watches.
+    held: HashMap<Key, Slice>,
+    clock: Clock<Key>,
+    /// Those of them that have yet to be filled. The graph must not move while there are any.
+    arriving: Vec<Key>,
+    /// Those of them that may have changed since they were last added up.
+    touched: BTreeSet<Key>,
+}
+
+#[derive(Default)]
+struct Slice {
+    /// Whether its rows, as last seen, are in the sum.
+    is_counted: bool,
+    credit: u8,
+    /// Its links, in order.
+    partners: Box<[u64]>,
+}
+
+impl Summary {
+    /// Starts on `shards`, of which nothing is scanned yet.
+    pub fn new(
+        slicing: Slicing,
+        shards: &[ShardId],
+        links: Box<dyn Links>,
+        graph: &mut Graph,
+    ) -> Summary {
+        Summary {
+            output: graph.add(&slicing.slice, &[]),
+            shard_count: graph.shard_count(),
+            shares: shards.iter().map(|&shard| (shard, Share::new(&slicing.shape))).collect(),
+            slicing,
+            links,
+            linked: BTreeSet::new(),
+            held: HashMap::default(),
+            clock: Clock::default(),
+            arriving: Vec::new(),
+            touched: BTreeSet::new(),
+        }
+    }
+
+    /// Starts to fill the slices that `changes` will touch, which are the graph's next. If those
+    /// would take more than `room` bytes, it forgets everything instead, and must be scanned again.
+    pub fn prepare<'a>(
+        &mut self,
+        entries: impl IntoIterator<Item = (&'a [Change], &'a Catalog)>,
+        room: usize,
+        graph: &mut Graph,
+    ) {
+        let (mut keys, limit) = (BTreeSet::new(), room / SLICE_BYTES + 1);
+        for (changes, catalog) in entries {
+            if !self.find_touched(changes, catalog, limit, &mut keys) {
+                let shards = Vec::from_iter(self.shares.keys().copied());
+                return shards.into_iter().for_each(|shard| self.start_over(shard, graph));
+            }
+        }
+        for key in keys {
+            match self.held.get_mut(&key) {
+                Some(slice) => Plea::earn(&mut slice.credit),
+                None => self.hold(key, true, graph),
+            }
+        }
+    }
+
+    /// Takes note of the prepared changes that the graph has just moved over.
+    pub fn advanced(&mut self, changes: &[Change], catalog: &Catalog) {
+        assert!(self.is_ready(), "the graph moved before it knew what its slices were");
+        let mut touched = std::mem::take(&mut self.touched);
+        self.find_touched(changes, catalog, usize::MAX, &mut touched);
+        self.touched = touched;
+    }
+
+    /// Adds to `keys` the scanned slices that `changes` may alter, as long as they stay below `limit`.
+    fn find_touched(
+        &mut self,
+        changes: &[Change],
+        catalog: &Catalog,
+        limit: usize,
+        keys: &mut BTreeSet<Key>,
+    ) -> bool {
+        for change in changes {
+            let Some(table) = catalog.table(change.table) else { continue };
+            for (place, leaf) in self.slicing.leaves.iter().enumerate() {
+                if !matters(change, table, leaf, self.shard_count) {
+                    continue;
+                }
+                for row in [&change.before, &change.after].into_iter().flatten() {
+                    let key = key_of(table, row, &leaf.by, self.shard_count);
+                    let mut found = match self.linked.contains(&place) {
+                        true => self.links.slices(slicing::partner(place, &key), limit),
+                        false => Vec::new(),
+                    };
+                    if found.len() >= limit || keys.len() >= limit {
+                        return false;
+                    }
+                    found.extend((key.columns().count() == 1).then_some(key));
+                    keys.extend(found.into_iter().filter(|key| {
+                        self.shares
+                            .get(&key.shard(self.shard_count))
+                            .is_some_and(|share| share.frontier.covers(key))
+                    }));
+                }
+            }
+        }
+        true
+    }
+
+    /// What to scan next, if anything is left and the last scan has been taken in.
+    pub fn scan(&self) -> Option<Scan> {
+        let unscanned = |(&shard, share): (&ShardId, &Share)| match &share.frontier {
+            Frontier::Start => Some((shard, None)),
+            Frontier::After(key) => Some((shard, Some(key.clone()))),
+            Frontier::End => None,
+        };
+        let (shard, after) = self.shares.iter().find_map(unscanned).filter(|_| self.is_ready())?;
+        let (index, selection) = (self.slicing.index, self.slicing.keys.clone());
+        Some(Scan { lookup: Lookup { index, target: Target::Shard(shard), selection }, after })
+    }
+
+    /// Takes the rows for the last [`Summary::scan`], with no other call between, and starts to fill
+    /// their slices. `are_all` says that the shard has no more.
+    pub fn scanned(&mut self, rows: &[Row], are_all: bool, graph: &mut Graph) {
+        let mut keys: Vec<_> = rows.iter().map(|row| row.key(&[0])).collect();
+        keys.dedup();
+        let mut shares = self.shares.values_mut();
+        let share = shares.find(|share| share.frontier != Frontier::End).expect("a scan was out");
+        match keys.get(SLICES_PER_SCAN - 1).or(keys.last()) {
+            _ if are_all && keys.len() <= SLICES_PER_SCAN => share.frontier = Frontier::End,
+            Some(last) => share.frontier = Frontier::After(last.clone()),
+            None => {}
+        }
+        keys.into_iter().take(SLICES_PER_SCAN).for_each(|key| self.hold(key, false, graph));
+    }
+
+    fn hold(&mut self, key: Key, is_counted: bool, graph: &mut Graph) {
+        graph.watch(self.output, &key);
+        self.held.insert(key.clone(), Slice { is_counted, ..Slice::default() });
+        self.clock.admit(key.clone(), Standing::Probation);
+        self.arriving.push(key);
+    }
+
+    /// Adds up what the graph has completed. To be called after each of its moves and replies.
+    pub fn settle(&mut self, graph: &mut Graph) {
+        let mut deltas = BTreeMap::<ShardId, Delta>::new();
+        if self.arriving.iter().all(|key| graph.is_complete(self.output, key)) {
+            for key in std::mem::take(&mut self.arriving) {
+                let rows = graph.take_delta(self.output, &key);
+                let partners = self.partners(&key, graph);
+                let slice = self.held.get_mut(&key).expect("an arriving slice is held");
+                if !std::mem::replace(&mut slice.is_counted, true) {
+                    partners.iter().for_each(|&partner| self.links.insert(partner, &key));
+                    deltas.entry(key.shard(self.shard_count)).or_default().add(rows);
+                }
+                slice.partners = partners;
+            }
+        }
+        if self.touched.iter().all(|key| graph.is_complete(self.output, key)) {
+            for key in std::mem::take(&mut self.touched) {
+                self.relink(&key, graph);
+                let delta = graph.take_delta(self.output, &key);
+                deltas.entry(key.shard(self.shard_count)).or_default().add(delta);
+            }
+        }
+        for (shard, delta) in deltas {
+            let share = self.shares.get_mut(&shard).expect("a held slice has a share");
+            if !share.add(&self.slicing.shape, delta) {
+                self.start_over(shard, graph);
+            }
+        }
+    }
+
+    /// The partners of a complete slice that do not lead back to it by their own key.
+    fn partners(&mut self, key: &Key, graph: &Graph) -> Box<[u64]> {
+        let mut partners = Vec::new();
+        for (leaf, partner) in
+            graph.leaves_under(self.output, key).filter(|(_, other)| other != key)
+        {
+            let place = self.slicing.leaves.iter().position(|known| known == leaf);
+            let place = place.expect("a leaf of the slicing");
+            self.linked.insert(place);
+            partners.push(slicing::partner(place, &partner));
+        }
+        partners.sort_unstable();
+        partners.into()
+    }
+
+    fn relink(&mut self, key: &Key, graph: &Graph) {
+        let new = self.partners(key, graph);
+        let old = &mut self.held.get_mut(key).expect("a touched slice was prepared").partners;
+        for partner in old.iter().filter(|partner| new.binary_search(partner).is_err()) {
+            self.links.remove(*partner, key);
+        }
+        for partner in new.iter().filter(|partner| old.binary_search(partner).is_err()) {
+            self.links.insert(*partner, key);
+        }
+        *old = new;
+    }
+
+    /// Whether the graph may move.
+    pub fn is_ready(&self) -> bool {
+        self.arriving.is_empty()
+    }
+
+    /// Whether it waits for no reply.
+    pub fn is_settled(&self) -> bool {
+        self.is_ready() && self.touched.is_empty()
+    }
+
+    /// Whether the deltas add up to the partition at the graph's position.
+    pub fn is_complete(&self) -> bool {
+        self.is_settled() && self.shares.values().all(|share| share.frontier == Frontier::End)
+    }
+
+    /// How the partition's rows for `shard` have changed since the last call.
+    pub fn take_delta(&mut self, shard: ShardId) -> Delta {
+        self.shares.get_mut(&shard).map(Share::take_delta).unwrap_or_default()
+    }
+
+    /// Lets go of slices until the graph weighs at most `bytes`, or has none that can go. Not to be
+    /// called between [`Summary::prepare`] and the last move that it prepared for.
+    pub fn trim(&mut self, bytes: usize, graph: &mut Graph) {
+        while self.is_settled() && graph.stats().bytes > bytes {
+            let plea = |key: &Key| Plea::spend(&mut self.held.get_mut(key).expect("held").credit);
+            let Some((key, _)) = self.clock.victim(plea) else { break };
+            self.held.remove(&key);
+            graph.unwatch(self.output, &key);
+        }
+        self.clock.end_sweep();
+        self.held.shrink_to(2 * self.held.len());
+    }
+
+    /// Stops keeping `shard`.
+    pub fn retire(&mut self, shard: ShardId, graph: &mut Graph) {
+        self.release(shard, graph);
+        self.shares.remove(&shard);
+    }
+
+    fn start_over(&mut self, shard: ShardId, graph: &mut Graph) {
+        self.release(shard, graph);
+        self.shares.get_mut(&shard).expect("a kept shard").clear(&self.slicing.shape);
+    }
+
+    fn release(&mut self, shard: ShardId, graph: &mut Graph) {
+        for key in self.clock.extract(|key| key.shard(self.shard_count) == shard) {
+            self.held.remove(&key);
+            self.touched.remove(&key);
+            graph.unwatch(self.output, &key);
+        }
+        self.arriving.retain(|key| self.held.contains_key(key));
+    }
+
+    /// The memory that it takes outside the graph.
+    pub fn bytes(&self) -> usize {
+        let held = self.held.capacity() * size_of::<(Key, Slice)>() + self.clock.weight();
+        held + self.shares.values().map(Share::weight).sum::<usize>()
+    }
+}

@@ -1,0 +1,174 @@
+//! A summary of a random partition equals the same partition held in full, whatever it has let go of.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use weir_dataflow::{Delta, Graph, Links, Slicing, Summary};
+use weir_plan::{Flow, Operator};
+use weir_types::{Change, Key, Position, ShardId};
+
+use crate::generate::Generator;
+use crate::oracle;
+use crate::store::{SHARDS, Store};
+
+const ROUNDS: usize = 40;
+const MAX_ROWS: usize = 400;
+
+#[derive(Default)]
+struct Pairs(BTreeMap<u64, BTreeSet<Key>>);
+
+impl Links for Pairs {
+    fn insert(&mut self, partner: u64, slice: &Key) {
+        self.0.entry(partner).or_default().insert(slice.clone());
+    }
+
+    fn remove(&mut self, partner: u64, slice: &Key) {
+        self.0.entry(partner).or_default().remove(slice);
+    }
+
+    fn slices(&mut self, partner: u64, limit: usize) -> Vec<Key> {
+        self.0.get(&partner).into_iter().flatten().take(limit).cloned().collect()
+    }
+}
+
+struct Run {
+    generator: Generator,
+    store: Store,
+    partition: Arc<Operator>,
+    graph: Graph,
+    summary: Summary,
+    /// The sum of the deltas taken for each shard.
+    shown: BTreeMap<ShardId, Delta>,
+    rows_compared: usize,
+}
+
+fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Vec<Change> {
+    for _ in 0..generator.below(at_most + 1) {
+        let (table, row) = generator.row();
+        match generator.one_in(4) {
+            true => store.delete(table, &row),
+            false => store.put(table, row),
+        }
+    }
+    store.commit_unseen()
+}
+
+/// A partition of some random whole view that can be sliced.
+fn partition(generator: &mut Generator, store: &mut Store) -> (Arc<Operator>, Slicing) {
+    loop {
+        let (plan, spare) = (generator.view(), generator.below(4) + 1);
+        let Flow::Whole { partitions, .. } = store.compile(&plan, &[]).unwrap().flow else {
+            continue;
+        };
+        let sliced = partitions.iter().find_map(|p| Some((p.clone(), Slicing::of(p, spare)?)));
+        let is_small = |plan| oracle::evaluate(plan, store.at(store.position())).len() <= MAX_ROWS;
+        if let Some(sliced) = sliced
+            && Vec::from_iter(plan.operators()).into_iter().rev().all(is_small)
+        {
+            return sliced;
+        }
+    }
+}
+
+impl Run {
+    fn new(seed: u64) -> Run {
+        let mut store = Store::new();
+        let mut generator = Generator::new(StdRng::seed_from_u64(seed), &mut store);
+        (0..3).for_each(|_| drop(commit(&mut generator, &mut store, 80)));
+        let (partition, slicing) = partition(&mut generator, &mut store);
+        let (mut graph, shards) = (store.graph(), Vec::from_iter((0..SHARDS).map(ShardId)));
+        let summary = Summary::new(slicing, &shards, Box::<Pairs>::default(), &mut graph);
+        let shown = shards.into_iter().map(|shard| (shard, Delta::default())).collect();
+        Run { generator, store, partition, graph, summary, shown, rows_compared: 0 }
+    }
+
+    fn serve(&mut self) {
+        self.store.serve(&mut self.graph);
+        self.summary.settle(&mut self.graph);
+    }
+
+    /// Moves over a few entries, which are prepared for together.
+    fn write(&mut self) {
+        let count = self.generator.below(3) + 1;
+        let entries: Vec<_> =
+            (0..count).map(|_| commit(&mut self.generator, &mut self.store, 4)).collect();
+        let room = if self.generator.one_in(20) { 2000 } else { usize::MAX };
+        let prepared = entries.iter().map(|changes| (&changes[..], &self.store.catalog));
+        self.summary.prepare(prepared, room, &mut self.graph);
+        if !self.summary.is_ready() {
+            self.serve();
+        }
+        for changes in entries {
+            self.graph.advance(
+                Position::next(self.graph.position()),
+                0,
+                &changes,
+                &self.store.catalog,
+            );
+            self.summary.advanced(&changes, &self.store.catalog);
+            self.summary.settle(&mut self.graph);
+        }
+    }
+
+    fn scan(&mut self) {
+        if let Some(scan) = self.summary.scan() {
+            let (rows, are_all) =
+                self.store.scan(&scan, self.graph.position(), self.generator.below(12));
+            self.summary.scanned(&rows, are_all, &mut self.graph);
+            self.serve();
+        }
+    }
+
+    fn check(&mut self) {
+        let mut full = self.store.graph();
+        let output = full.add(&self.partition, &[]);
+        for (&shard, shown) in &mut self.shown {
+            shown.add(self.summary.take_delta(shard));
+            shown.consolidate();
+            full.watch(output, &Flow::shard_key(shard));
+            self.store.serve(&mut full);
+            assert_eq!(
+                *shown,
+                full.take_delta(output, &Flow::shard_key(shard)),
+                "{:#?}",
+                self.partition
+            );
+            self.rows_compared += shown.rows.len();
+        }
+    }
+
+    fn round(&mut self) {
+        (0..self.generator.below(4)).for_each(|_| self.scan());
+        self.write();
+        if !self.generator.one_in(4) {
+            self.serve();
+        }
+        if self.summary.is_complete() {
+            self.check();
+        }
+        let bytes = self.generator.below(self.graph.stats().bytes + 1);
+        self.summary.trim(bytes, &mut self.graph);
+    }
+}
+
+#[test]
+fn random_summaries_equal_their_partitions() {
+    let seeds = crate::random::seeds("0..600");
+    let mut rows_compared = 0;
+    for seed in seeds.clone() {
+        let run = std::panic::catch_unwind(|| {
+            let mut run = Run::new(seed);
+            (0..ROUNDS).for_each(|_| run.round());
+            run.serve();
+            run.summary.trim(0, &mut run.graph);
+            assert_eq!(run.graph.stats().bytes, 0);
+            run.rows_compared
+        });
+        rows_compared += run.unwrap_or_else(|_| panic!("WEIR_SEEDS={seed}..{}", seed + 1));
+    }
+    println!("{rows_compared} rows compared");
+    let runs = seeds.count();
+    assert!(runs < 100 || rows_compared > 20 * runs);
+}
