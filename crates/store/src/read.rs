@@ -111,12 +111,13 @@ impl Version {
 
         let mut collector = lookup.selection.collector();
         let mut values = Vec::with_capacity(layout.table.columns.len());
-        let mut next = None;
+        let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut visit = |key: &[u8], row: &[u8]| {
-            if budget.is_spent() {
+            if budget.is_spent() || room == 0 {
                 next = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
+            room -= 1;
             let held = collector.held();
             layout.unpack(row, &mut values);
             collector.push(&values);
@@ -153,7 +154,7 @@ impl Version {
                 continue;
             }
             self.rows.scan(prefix, from.max(prefix), &mut |key, row| {
-                if budget.is_spent() {
+                if budget.is_spent() || page.rows.len() == self.rows.rows_per_page() {
                     page.resume = Some(Bytes::copy_from_slice(key));
                     return ControlFlow::Break(());
                 }

@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use weir_net::Address;
+use weir_plan::Catalog;
 use weir_store::Engine;
-use weir_types::ShardId;
+use weir_types::{IndexId, PackedRow, ShardId, Value};
 
-use crate::node::Disk;
+use crate::node::{Disk, Node};
 use crate::world::World;
 
 /// A store's keys start with an index, which is zero for its own records, and then a shard.
@@ -32,8 +33,8 @@ pub fn await_health(world: &mut World) -> Result<()> {
     })
 }
 
-/// Waits until no migration runs, and each disk has its own shards and no others, the same on all.
-/// Nobody may be writing.
+/// Waits until no migration runs, and each disk has its own shards and no others, the same on all,
+/// with every index equal to its table. Nobody may be writing.
 pub fn await_equal_replicas(world: &mut World) -> Result<()> {
     world.until(500, |world| {
         for worker in world.nodes.values().filter_map(|node| node.worker()) {
@@ -50,6 +51,7 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
                 disks.insert(name.address(), shards_on(engine)?);
             }
         }
+        let mut all_rows = Rows::new();
         for (shard, replicas) in placement.shards() {
             let mut copies: BTreeMap<Rows, Vec<&Address>> = BTreeMap::new();
             for address in replicas.iter().map(|replica| placement.address(replica.worker)) {
@@ -63,12 +65,36 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
             let sizes =
                 || Vec::from_iter(copies.iter().map(|(rows, holders)| (holders, rows.len())));
             ensure!(copies.len() == 1, "the replicas of {shard:?} differ: {:?}", sizes());
+            all_rows.extend(copies.into_keys().flatten());
         }
         for (address, strays) in disks {
             ensure!(strays.is_empty(), "{address} still has rows of {:?}", strays.keys());
         }
-        Ok(())
+        let worker = world.nodes.values().find_map(Node::worker).context("no worker runs")?;
+        compare_indexes(&worker.stream().head().state.catalog, &all_rows)
     })
+}
+
+fn compare_indexes(catalog: &Catalog, rows: &Rows) -> Result<()> {
+    let mut by_index = BTreeMap::<IndexId, Vec<Vec<Value>>>::new();
+    for (key, row) in rows {
+        let index = IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key has an index")));
+        let table = catalog.index(index).and_then(|index| catalog.table(index.table));
+        let columns =
+            &table.with_context(|| format!("{index:?} is dropped, but has rows"))?.columns;
+        let mut values = Vec::new();
+        PackedRow::unpack_into(row, &mut values);
+        values.extend(columns[values.len()..].iter().map(|column| column.missing.clone()));
+        let live = values.into_iter().zip(columns).filter(|(_, column)| !column.dropped);
+        by_index.entry(index).or_default().push(live.map(|(value, _)| value).collect());
+    }
+    by_index.values_mut().for_each(|rows| rows.sort());
+    for index in catalog.indexes() {
+        let primary = catalog.table(index.table).expect("an index has a table").primary;
+        let (found, expected) = (by_index.get(&index.id), by_index.get(&primary));
+        ensure!(found == expected, "{index:?} is not its table:\n{found:?}\n{expected:?}");
+    }
+    Ok(())
 }
 
 fn shards_on(engine: &impl Engine) -> Result<BTreeMap<ShardId, Rows>> {

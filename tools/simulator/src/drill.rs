@@ -12,6 +12,7 @@ use weir_net::Address;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::run::Gateways;
+use crate::shape::Shape;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,7 +53,9 @@ pub fn run(seed: u64) -> Result<String> {
         STEPS[(rest / VICTIMS.len() + rest + seed as usize % CHANGES.len()) % STEPS.len()],
     );
     let title = format!("{}, {victim:?} killed when {step:?}", change.name);
-    let ending = play(&mut World::new(seed), change, step, victim);
+    // The large COPY does not fit in the least memory that a seed can draw.
+    let roomy = |shape| Shape { worker_memory_bytes: 64 << 20, ..shape };
+    let ending = play(&mut World::new(seed, roomy), change, step, victim);
     ending.map(|ending| format!("{title}: {ending}")).map_err(|error| error.context(title))
 }
 

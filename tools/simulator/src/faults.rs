@@ -9,19 +9,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, ops::Range, time::Duration};
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinHandle;
 use tracing::info;
+use weir_store::Engine;
 
 use crate::network::{Millis, Name};
 use crate::node::Disk;
 use crate::shape::one_of;
+use crate::sql;
 use crate::world::World;
 
 const STEP: Millis = 10;
 const MAX_WORKERS: usize = 14;
+const MAX_INDEXES: u64 = 6;
 /// With fewer, no shard could be fully replicated.
 const MIN_WORKERS: usize = 3;
 /// A status asked for this long after a loss owes nothing to reports from before it.
@@ -32,7 +36,7 @@ type Remedy = Box<dyn FnOnce(&mut World)>;
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Fault {
     Crash,
-    StopAVoter,
+    Terminate,
     LoseAllPower,
     Pause,
     Isolate,
@@ -52,6 +56,7 @@ pub enum Fault {
     AddAWorker,
     DrainAWorker,
     OutrunAndRollBack,
+    BuildAnIndex,
 }
 
 pub struct Nemesis {
@@ -65,6 +70,7 @@ pub struct Nemesis {
     /// The last moment at which workers lost data, until the cluster has been healthy since.
     replicas_lost_at: Option<Millis>,
     draining: BTreeMap<Name, JoinHandle<()>>,
+    indexes: u64,
     pub faults: u64,
 }
 
@@ -73,7 +79,10 @@ impl Nemesis {
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
         let all = Fault::value_variants();
         let size = world.random.random_range(2..=all.len());
-        let drawn = all.choose_multiple(&mut world.random, size).copied().chain([Fault::Crash]);
+        let drawn = all
+            .choose_multiple(&mut world.random, size)
+            .copied()
+            .chain([Fault::Crash, Fault::BuildAnIndex]);
         Self {
             mix: if chosen.is_empty() { drawn.collect() } else { chosen.to_vec() },
             mean_gap: world.random.random_range(500..2500),
@@ -82,13 +91,15 @@ impl Nemesis {
             forgetful: BTreeSet::new(),
             replicas_lost_at: None,
             draining: BTreeMap::new(),
+            indexes: 0,
             faults: 0,
         }
     }
 
-    /// Runs the world under faults, until it is told that they are `enough`.
-    pub fn rage(&mut self, world: &mut World, enough: impl Fn(&World) -> bool) {
-        while !enough(world) {
+    /// Runs the world under faults, for the length of its storm.
+    pub fn rage(&mut self, world: &mut World) -> Result<()> {
+        let end = world.now() + world.shape.storm;
+        while world.now() < end {
             if world.random.random_range(0..self.mean_gap) < STEP {
                 // The likeliest time for a fault to matter is just after another.
                 for _ in 0..one_of(&mut world.random, &[1, 1, 1, 2, 3]) {
@@ -99,17 +110,19 @@ impl Nemesis {
                 }
             }
             self.wait(world, STEP);
+            world.check()?;
         }
+        Ok(())
     }
 
     /// Undoes every fault, and waits for the workers that are being drained.
-    pub fn relent(mut self, world: &mut World) -> anyhow::Result<()> {
+    pub fn relent(mut self, world: &mut World) -> Result<()> {
         self.remedies.drain(..).for_each(|(_, remedy)| remedy(world));
         info!("every fault is over");
         world.until(100, |world| {
             self.retire_the_drained(world);
             let (left, status) = (self.draining.keys(), world.status_since(0));
-            anyhow::ensure!(self.draining.is_empty(), "{left:?} never drains: {status:?}");
+            ensure!(self.draining.is_empty(), "{left:?} never drains: {status:?}");
             Ok(())
         })
     }
@@ -163,6 +176,12 @@ impl Nemesis {
     }
 
     fn stop_for(&mut self, world: &mut World, name: Name, duration: Millis) {
+        // A real engine also flushes when it likes.
+        if let Disk::Store(engine) = &world.nodes[&name].disk
+            && world.random.random_ratio(1, 4)
+        {
+            engine.flush().expect("a simulated flush succeeds");
+        }
         if world.random.random() {
             info!("{name} is killed for {duration} ms");
             world.node(name).kill();
@@ -199,7 +218,7 @@ impl Nemesis {
         self.faults += 1;
         match fault {
             Fault::Crash => self.crash(world),
-            Fault::StopAVoter => self.stop_a_voter(world),
+            Fault::Terminate => self.terminate(world),
             Fault::LoseAllPower => self.lose_all_power(world),
             Fault::Pause => self.pause(world),
             Fault::Isolate => self.isolate(world),
@@ -218,6 +237,7 @@ impl Nemesis {
             Fault::DestroyAWorker => self.destroy_a_worker(world),
             Fault::AddAWorker => self.add_a_worker(world),
             Fault::DrainAWorker => self.drain_a_worker(world),
+            Fault::BuildAnIndex => self.build_an_index(world),
             Fault::OutrunAndRollBack => self.outrun_and_roll_back(world),
         }
     }
@@ -227,13 +247,16 @@ impl Nemesis {
         self.stop_for(world, name, duration);
     }
 
-    fn stop_a_voter(&mut self, world: &mut World) {
-        let (name, duration) = (voter(world), Self::duration(world));
+    fn terminate(&mut self, world: &mut World) {
+        let (name, duration) = (victim(world), Self::duration(world));
         info!("{name} hands over");
         world.node(name).hand_over();
-        let grace = world.random.random_range(0..200);
+        let grace = world.random.random_range(0..500);
         self.wait(world, grace);
-        self.stop_for(world, name, duration);
+        // It may have been drained meanwhile.
+        if world.nodes.contains_key(&name) {
+            self.stop_for(world, name, duration);
+        }
     }
 
     fn lose_all_power(&mut self, world: &mut World) {
@@ -410,6 +433,21 @@ impl Nemesis {
             while weir_log::drain(&endpoint, &voters, name.address()).await.is_err() {}
         });
         self.draining.insert(name, drain);
+    }
+
+    fn build_an_index(&mut self, world: &mut World) {
+        if self.indexes == MAX_INDEXES {
+            return;
+        }
+        self.indexes += 1;
+        let (name, text) = (worker(world), sql::create_index(&mut world.random, self.indexes));
+        info!("{name} is told: {text}");
+        let build = sql::execute(world.network.clone(), name, text);
+        world.outside.spawn(async move {
+            if let Err(error) = build.await {
+                assert!(sql::is_excused(&error), "an index could not be built: {error:?}");
+            }
+        });
     }
 
     /// The leader commits with a bare majority, of which one then forgets, and the rest vanish.

@@ -9,6 +9,7 @@ extern crate weir_store;
 
 mod convergence;
 mod drill;
+mod editions;
 mod entropy;
 mod faults;
 mod network;
@@ -16,6 +17,7 @@ mod node;
 mod process;
 mod run;
 mod shape;
+mod sql;
 mod sweep;
 mod world;
 
@@ -54,9 +56,9 @@ struct Flags {
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.
     #[arg(long, conflicts_with = "faults")]
     drill: bool,
-    /// Restarts a node that panics, and leaves it to the checker to tell whether harm was done.
+    /// Leaves the verdict to the checker: restarts a node that panics, and compares no editions.
     #[arg(long)]
-    forgive_panics: bool,
+    checker_only: bool,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
@@ -83,7 +85,7 @@ impl Flags {
         let clock: fn(&mut Writer) -> fmt::Result = |line| line.write_str(&whereabouts());
         let logs = tracing_subscriber::fmt().with_env_filter(&self.log).with_ansi(false);
         logs.with_timer(clock).init();
-        let forgive = self.forgive_panics;
+        let forgive = self.checker_only;
         // Tokio would catch a task's panic, and let the rest of its node go on.
         std::panic::set_hook(Box::new(move |panic| {
             if forgive && RUNNING.get().1 != Name::Outside {
@@ -93,7 +95,11 @@ impl Flags {
             eprintln!("{} {panic}\n{trace}", whereabouts().trim());
             std::process::exit(1);
         }));
-        let summary = if self.drill { drill::run(seed) } else { run::run(seed, &self.faults) }?;
+        let summary = if self.drill {
+            drill::run(seed)
+        } else {
+            run::run(seed, &self.faults, self.checker_only)
+        }?;
         println!("seed {seed}: {summary}");
         Ok(())
     }
@@ -102,7 +108,7 @@ impl Flags {
         let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let faults = self.faults.iter().filter_map(Fault::to_possible_value);
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
-        let flags = flags.chain(self.forgive_panics.then(|| "--forgive-panics".into()));
+        let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
         sweep::sweep(seeds, jobs.get(), &Vec::from_iter(flags))
     }

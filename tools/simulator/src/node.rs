@@ -2,16 +2,17 @@
 
 use std::sync::{Arc, OnceLock};
 
+use tokio::task::JoinHandle;
+use weir_cluster::{Command, Setting, Submission};
 use weir_log::{SimulatedDisk, Voter};
 use weir_net::{Endpoint, Host};
 use weir_store::{Engine, MemoryEngine};
+use weir_types::Error;
 use weir_worker::{Config, Worker};
 
 use crate::network::{Millis, Name, Network};
 use crate::process::{Process, Quirks};
 use crate::shape::Shape;
-
-const WORKER_MEMORY_BYTES: u64 = 64 << 20;
 
 /// Clones are the same disk.
 #[derive(Clone)]
@@ -99,12 +100,27 @@ impl Node {
         self.kill();
     }
 
-    /// Has a voter do what it does on SIGTERM, before it exits.
+    /// Has it do what it does on SIGTERM, before it exits.
     pub fn hand_over(&self) {
-        if let Some((process, Role::Voter(voter))) = self.role() {
-            let voter = voter.clone();
-            process.spawn(async move { voter.hand_over().await });
-        }
+        let Some((process, role)) = self.role() else { return };
+        let role = role.clone();
+        process.spawn(async move {
+            match role {
+                Role::Voter(voter) => voter.hand_over().await,
+                Role::Worker(worker) => worker.hand_over().await,
+            }
+        });
+    }
+
+    /// Has a worker change settings of the cluster.
+    pub fn configure(&self, settings: Vec<Setting>) -> Option<JoinHandle<anyhow::Result<()>>> {
+        let stream = self.worker()?.stream().clone();
+        Some(self.life.as_ref()?.process.spawn(async move {
+            let commands = settings.into_iter().map(Command::Set).collect();
+            let empty = Submission::new(stream.next_id(), stream.head().position);
+            stream.submit(Submission { commands, ..empty }).await.map_err(Error::from)?;
+            Ok(())
+        }))
     }
 
     pub fn run(&mut self, now: Millis) {
@@ -156,10 +172,11 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
             let config = Config {
                 voters,
                 zone: format!("zone{}", shape.zone_of(name)),
-                memory_bytes: WORKER_MEMORY_BYTES,
+                memory_bytes: shape.worker_memory_bytes,
                 view_memory_bytes: shape.view_memory_bytes,
                 threads: shape.lanes,
             };
+            engine.limit_pages(shape.rows_per_page);
             let sql = host.listen(&name.sql_address()).await?;
             let worker = Worker::start(host, endpoint, Arc::new(engine), config)?;
             tokio::spawn(weir_postgres::serve(sql, worker.clone()));

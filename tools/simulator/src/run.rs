@@ -9,37 +9,40 @@ use weir_checker::{Config, Connect, Counts, Workload};
 use weir_net::Socket;
 
 use crate::convergence::{await_equal_replicas, await_health};
+use crate::editions::Editions;
 use crate::faults::{Fault, Nemesis};
-use crate::network::{Millis, Name, Network};
+use crate::network::{Name, Network};
 use crate::shape::one_of;
 use crate::world::World;
 
-/// Long enough for the log to be truncated, and for a worker to be given up and rebuilt.
-const STORM: Millis = 30_000;
 /// The least that the clients must get done: in the whole run, and once the cluster has healed.
 const MIN_ROUNDS: u64 = 4;
 const CALM_WRITES: u64 = 30;
 
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
-pub fn run(seed: u64, faults: &[Fault]) -> Result<String> {
-    let mut world = World::new(seed);
+pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
+    let mut world = World::new(seed, |shape| shape);
+    world.editions = (!checker_only).then(Editions::default);
     tracing::info!("{:?}", world.shape);
     world.create_cluster()?;
+    world.configure()?;
     let workload = set_up(&mut world)?;
+    let watched = workload.clone();
+    world.verdict_so_far = Box::new(move || {
+        watched.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
+    });
 
     let stop = Rc::new(Cell::new(false));
     let clients = world.outside.spawn({
         let (workload, stop) = (workload.clone(), stop.clone());
         async move { workload.run(|| stop.get()).await }
     });
-    let (mut nemesis, end) = (Nemesis::new(&mut world, faults), world.now() + STORM);
-    nemesis.rage(&mut world, |world| world.now() >= end || check(&workload).is_err());
-    check(&workload)?;
-
+    let mut nemesis = Nemesis::new(&mut world, faults);
+    nemesis.rage(&mut world)?;
     let faults = nemesis.faults;
-    let calm = nemesis.relent(&mut world).and_then(|()| resume_service(&mut world, &workload));
-    // A broken promise stops the clients, and so is the cause of whatever else went wrong.
-    check(&workload).and(calm)?;
+    nemesis.relent(&mut world)?;
+    await_health(&mut world)?;
+    await_service(&mut world, &workload)?;
     stop.set(true);
     world.join("the clients stop", clients)?;
     let report = world.perform("all is read again", async move { workload.settle().await })?;
@@ -63,39 +66,21 @@ fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
         kept_rounds: one_of(&mut world.random, &[2, 8]),
         ..Config::new(world.random.random())
     };
-    let give_up =
-        format!("ALTER SYSTEM SET weir.give_up_after = '{}s'", world.shape.give_up_after_s);
     world.perform("the schema is created", async move {
-        let mut login = tokio_postgres::Config::new();
-        let socket = gateways.connect(0).await?;
-        let login = login.user("weir").dbname("weir").connect_raw(socket, tokio_postgres::NoTls);
-        let (client, connection) = login.await?;
-        tokio::spawn(connection);
-        client.batch_execute(&give_up).await?;
-
         let workload = Workload::new(gateways, config);
         workload.set_up().await?;
         Ok(Rc::new(workload))
     })?
 }
 
-/// Waits until the cluster is healthy, and then until the clients have had some work done.
-fn resume_service(world: &mut World, workload: &Workload<Gateways>) -> Result<()> {
-    await_health(world)?;
+/// Waits until the clients have had more writes acknowledged, and have done enough in all.
+fn await_service(world: &mut World, workload: &Workload<Gateways>) -> Result<()> {
     let writes = workload.report().counts.writes + CALM_WRITES;
     world.until(100, |_| {
         let report = workload.report();
-        if report.violations.is_empty() {
-            ensure!(report.counts.writes >= writes, "writes do not resume");
-            report.verdict(MIN_ROUNDS)?;
-        }
-        Ok(())
+        ensure!(report.counts.writes >= writes, "writes do not resume");
+        Ok(report.verdict(MIN_ROUNDS)?)
     })
-}
-
-/// Fails if a promise has been broken so far.
-fn check(workload: &Workload<Gateways>) -> Result<()> {
-    workload.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
 }
 
 pub struct Gateways {

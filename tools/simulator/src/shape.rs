@@ -1,6 +1,9 @@
 //! The cluster that a seed draws.
 
+use std::{num::NonZero, time::Duration};
+
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use weir_cluster::Setting;
 use weir_net::Address;
 
 use crate::network::{Millis, Name};
@@ -17,6 +20,14 @@ pub struct Shape {
     pub view_memory_bytes: u64,
     /// Sometimes so little that the leader forgets what it needs to check a write.
     pub voter_memory_bytes: u64,
+    /// Sometimes so little that the stream's window is a second or two long.
+    pub worker_memory_bytes: u64,
+    /// Mostly so few that every scan, copy and backfill takes several pages.
+    pub rows_per_page: Option<usize>,
+    /// In rows a second. Sometimes so low that a backfill outlasts several faults.
+    pub backfill_rate: u32,
+    /// How long the faults last. The log is first truncated after about twenty seconds.
+    pub storm: Millis,
     pub give_up_after_s: u64,
     pub max_latency: Millis,
     pub max_blocking: Millis,
@@ -34,7 +45,18 @@ impl Shape {
             give_up_after_s: one_of(random, &[2, 4, 8, 20]),
             max_latency: one_of(random, &[1, 2, 5, 12]),
             max_blocking: one_of(random, &[0, 0, 1, 4]),
+            worker_memory_bytes: one_of(random, &[2 << 20, 64 << 20]),
+            rows_per_page: one_of(random, &[Some(1), Some(3), None]),
+            storm: one_of(random, &[25_000, 25_000, 25_000, 60_000]),
+            backfill_rate: one_of(random, &[20, 100, 1_000_000]),
         }
+    }
+
+    pub fn settings(&self) -> Vec<Setting> {
+        vec![
+            Setting::GiveUpAfter(Duration::from_secs(self.give_up_after_s)),
+            Setting::MaxBackfillRate(NonZero::new(self.backfill_rate)),
+        ]
     }
 
     pub fn voter_addresses(&self) -> Vec<Address> {

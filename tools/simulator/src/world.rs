@@ -14,6 +14,7 @@ use weir_cluster::Placement;
 use weir_log::LogStatus;
 use weir_net::Endpoint;
 
+use crate::editions::Editions;
 use crate::network::{Millis, Name, Network};
 use crate::node::Node;
 use crate::process::{PANICKED, Process, Quirks};
@@ -38,20 +39,23 @@ pub struct World {
     pub endpoint: Endpoint,
     /// The numbers of the workers among `nodes`, for clients to choose from.
     pub roster: Rc<RefCell<Vec<usize>>>,
+    /// Fails once the clients have seen a promise broken.
+    pub verdict_so_far: Box<dyn Fn() -> Result<()>>,
+    pub editions: Option<Editions>,
     workers_added: usize,
     /// The latest `weir status`, and when it was asked for.
     status: Rc<RefCell<Option<(Millis, LogStatus)>>>,
 }
 
 impl World {
-    /// Draws a cluster, and starts its nodes.
-    pub fn new(seed: u64) -> Self {
+    /// Draws a cluster, lets the caller `adjust` it, and starts its nodes.
+    pub fn new(seed: u64, adjust: fn(Shape) -> Shape) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let shape = Shape::draw(&mut random);
+        let shape = adjust(Shape::draw(&mut random));
         let network = Network::new(random.random(), shape.max_latency);
         let outside = Process::new(Name::Outside, &network, &Arc::default(), random.random());
         let endpoint = Endpoint::client(outside.host().clone());
-        let (nodes, roster, status) = Default::default();
+        let (nodes, roster, editions, status) = Default::default();
         let mut world = Self {
             shape,
             random,
@@ -60,6 +64,8 @@ impl World {
             outside,
             endpoint,
             roster,
+            verdict_so_far: Box::new(|| Ok(())),
+            editions,
             workers_added: 0,
             status,
         };
@@ -75,6 +81,12 @@ impl World {
         let workers = self.shape.workers as u32;
         let init = async move { weir_log::init(&endpoint, &voters, workers).await };
         Ok(self.perform("the cluster is created", init)??)
+    }
+
+    /// Makes the settings that the seed drew.
+    pub fn configure(&mut self) -> Result<()> {
+        let configured = self.nodes[&Name::Worker(0)].configure(self.shape.settings());
+        self.join("the settings are made", configured.context("the worker has not started")?)?
     }
 
     pub fn add_worker(&mut self) -> Name {
@@ -165,6 +177,14 @@ impl World {
         }
     }
 
+    /// Fails if anything is known to have gone wrong.
+    pub fn check(&mut self) -> Result<()> {
+        (self.verdict_so_far)()?;
+        let Some(editions) = &mut self.editions else { return Ok(()) };
+        let mut workers = self.nodes.values().filter_map(Node::worker);
+        workers.try_for_each(|worker| editions.compare(worker))
+    }
+
     /// Runs until `attempt`, which is made every `interval`, succeeds. Fails with its last error.
     pub fn until<T>(
         &mut self,
@@ -173,6 +193,7 @@ impl World {
     ) -> Result<T> {
         let deadline = self.now() + PATIENCE;
         loop {
+            self.check()?;
             let outcome = attempt(self);
             if outcome.is_ok() || self.now() >= deadline {
                 return outcome.with_context(|| format!("after {} s", PATIENCE / 1000));
@@ -192,7 +213,9 @@ impl World {
     }
 
     pub fn join<T>(&mut self, goal: &str, mut task: JoinHandle<T>) -> Result<T> {
-        let ended = |_: &mut Self| (&mut task).now_or_never().context("still waiting");
-        Ok(self.until(10, ended).with_context(|| format!("until {goal}"))??)
+        let ended = |_: &mut Self| {
+            (&mut task).now_or_never().with_context(|| format!("waiting until {goal}"))
+        };
+        Ok(self.until(10, ended)??)
     }
 }

@@ -15,7 +15,7 @@ const LOST_WRITE: &[Kind] = &[Unserializable, WrongAnswer, Stale, Consistency];
 fn is_caught(bug: Bug, faults: &str, expected: &[Kind]) {
     let complaint = |seed: u64| {
         let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
-        simulate.args([&seed.to_string(), "--log", "off", "--forgive-panics", "--faults", faults]);
+        simulate.args([&seed.to_string(), "--log", "off", "--checker-only", "--faults", faults]);
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
         let complaint = String::from_utf8(output.stderr).unwrap();
         println!("{bug:?}, seed {seed}: {:.200}", complaint.lines().next().unwrap_or("passed"));

@@ -84,8 +84,9 @@ impl Version {
         let prefix = &keys::shard_prefix(layout.table.primary, pull.source)[..];
         let mut page = Rows { at, scanned: 0, resume: None, runs: Vec::new() };
         let (mut rows, mut bytes) = (Vec::new(), 0);
+        let max_rows = pull.max_rows.min(self.rows.rows_per_page() as u64);
         self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, row| {
-            if page.scanned >= pull.max_rows || bytes >= PAGE_BYTES {
+            if page.scanned >= max_rows || bytes >= PAGE_BYTES {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }

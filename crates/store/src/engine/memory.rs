@@ -21,6 +21,7 @@ struct Disk {
     flushed: Map,
     /// Shared with the snapshots, since damage reaches those already taken.
     corrupt: Arc<AtomicBool>,
+    rows_per_page: Option<usize>,
 }
 
 impl MemoryEngine {
@@ -34,6 +35,11 @@ impl MemoryEngine {
     pub fn copy_of_disk(&self) -> Self {
         let flushed = self.0.lock().flushed.clone();
         Self(Arc::new(Mutex::new(Disk { written: flushed.clone(), flushed, ..Disk::default() })))
+    }
+
+    /// Sets [`Snapshot::rows_per_page`], or takes the limit away.
+    pub fn limit_pages(&self, rows: Option<usize>) {
+        self.0.lock().rows_per_page = rows;
     }
 
     /// Makes every read of a row fail its checksum, until the disk is wiped.
@@ -65,7 +71,8 @@ impl Engine for MemoryEngine {
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
         let disk = self.0.lock();
-        Box::new(MemorySnapshot { map: disk.written.clone(), corrupt: disk.corrupt.clone() })
+        let (map, corrupt) = (disk.written.clone(), disk.corrupt.clone());
+        Box::new(MemorySnapshot { map, corrupt, rows_per_page: disk.rows_per_page })
     }
 
     fn flush(&self) -> Result<(), EngineError> {
@@ -75,7 +82,8 @@ impl Engine for MemoryEngine {
     }
 
     fn wipe(&self) -> Result<(), EngineError> {
-        *self.0.lock() = Disk::default();
+        let mut disk = self.0.lock();
+        *disk = Disk { rows_per_page: disk.rows_per_page, ..Disk::default() };
         Ok(())
     }
 }
@@ -83,6 +91,7 @@ impl Engine for MemoryEngine {
 struct MemorySnapshot {
     map: Map,
     corrupt: Arc<AtomicBool>,
+    rows_per_page: Option<usize>,
 }
 
 impl MemorySnapshot {
@@ -104,6 +113,10 @@ impl Snapshot for MemorySnapshot {
         self.verify(prefix)?;
         let _ = range(&self.map, prefix, from).try_for_each(|(key, value)| visit(key, value));
         Ok(())
+    }
+
+    fn rows_per_page(&self) -> usize {
+        self.rows_per_page.unwrap_or(usize::MAX)
     }
 }
 

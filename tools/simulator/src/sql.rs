@@ -1,0 +1,58 @@
+//! The operator's own SQL, which the checker knows nothing of.
+
+use std::{io, time::Duration};
+
+use anyhow::Result;
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+
+use crate::network::{Name, Network};
+use crate::shape::one_of;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The checker's tables: for each, a column that makes any two of the others unique.
+const TABLES: [(&str, &str, &[&str]); 3] = [
+    ("accounts", "id", &["round", "balance"]),
+    ("posts", "id", &["round", "author", "slug", "score"]),
+    ("votes", "post", &["round", "voter"]),
+];
+
+/// Runs `text` on a connection of its own.
+pub async fn execute(network: Network, worker: Name, text: String) -> Result<()> {
+    let call = async {
+        let socket = network.connect(Name::Outside, &worker.sql_address()).await?;
+        let mut login = tokio_postgres::Config::new();
+        let (client, driver) = login.user("weir").dbname("weir").connect_raw(socket, NoTls).await?;
+        tokio::spawn(driver);
+        Ok(client.batch_execute(&text).await?)
+    };
+    tokio::time::timeout(TIMEOUT, call).await.map_err(io::Error::from)?
+}
+
+/// Whether faults excuse an error from [`execute`].
+pub fn is_excused(error: &anyhow::Error) -> bool {
+    const CODES: [SqlState; 3] = [
+        SqlState::T_R_SERIALIZATION_FAILURE,
+        SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN,
+        SqlState::CANNOT_CONNECT_NOW,
+    ];
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    code.is_none_or(|code| CODES.contains(code))
+}
+
+/// Creates an index that is never dropped, so that it can be compared with its table in the end.
+pub fn create_index(random: &mut StdRng, number: u64) -> String {
+    let (table, key, others) = one_of(random, &TABLES);
+    let leading = Vec::from_iter(others.choose_multiple(random, 2).copied()).join(", ");
+    let unique = if random.random() { "UNIQUE" } else { "" };
+    let create = format!("CREATE {unique} INDEX lasting_{number} ON {table} ({leading}, {key})");
+    if random.random() {
+        return create;
+    }
+    // A transaction that also writes must hold its migration open, and may die doing so.
+    let write =
+        format!("CREATE TABLE note_{number} (id int PRIMARY KEY); INSERT INTO note_{number}");
+    format!("BEGIN; {write} VALUES (1); {create}; COMMIT")
+}
