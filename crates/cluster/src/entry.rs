@@ -106,6 +106,13 @@ pub enum Command {
         /// The first draw that is left for others.
         to: u64,
     },
+    /// Makes `next` the next draw of a sequence, and voids the draws that are reserved but unused.
+    Restart {
+        /// The sequence.
+        sequence: SequenceId,
+        /// What [`ClusterState::drawn`](crate::ClusterState::drawn) becomes.
+        next: u64,
+    },
     /// Changes a cluster setting.
     Set(Setting),
 }

@@ -32,6 +32,7 @@ pub struct ClusterState {
     pub settings: Settings,
     aborts: VecDeque<(MigrationId, Error)>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
+    restarts: Arc<BTreeMap<SequenceId, u64>>,
 }
 
 /// Settings of the whole cluster.
@@ -72,6 +73,11 @@ impl ClusterState {
         self.drawn.get(&sequence).copied().unwrap_or(0)
     }
 
+    /// How often a sequence has been restarted. A reservation is good only until this changes.
+    pub fn restarts(&self, sequence: SequenceId) -> u64 {
+        self.restarts.get(&sequence).copied().unwrap_or(0)
+    }
+
     /// Why a recent migration was aborted, if it was.
     pub fn abort_reason(&self, id: MigrationId) -> Option<&Error> {
         self.aborts.iter().find(|(aborted, _)| *aborted == id).map(|(_, reason)| reason)
@@ -108,7 +114,7 @@ impl ClusterState {
             Command::Reserve { sequence, from, to } => {
                 expect(*from == self.drawn(*sequence) && from < to, "the sequence has moved on")
             }
-            Command::Set(_) => Ok(()),
+            Command::Restart { .. } | Command::Set(_) => Ok(()),
         }
     }
 
@@ -163,6 +169,10 @@ impl ClusterState {
             }
             Command::Reserve { sequence, to, .. } => {
                 Arc::make_mut(&mut self.drawn).insert(*sequence, *to);
+            }
+            Command::Restart { sequence, next } => {
+                Arc::make_mut(&mut self.drawn).insert(*sequence, *next);
+                *Arc::make_mut(&mut self.restarts).entry(*sequence).or_default() += 1;
             }
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,

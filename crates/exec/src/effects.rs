@@ -4,7 +4,9 @@
 //! evaluate expressions over some rows first stocks every value that they could draw.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use weir_expr::{Context, Effects, Expr};
 use weir_plan::Sequence;
 use weir_types::{Error, Result, SequenceId, SqlState};
@@ -14,9 +16,31 @@ use crate::scope::Scope;
 /// Draws that are reserved but not yet used.
 #[derive(Default)]
 pub(crate) struct Stock {
-    draws: BTreeMap<SequenceId, VecDeque<u64>>,
+    pub draws: BTreeMap<SequenceId, VecDeque<u64>>,
     /// How often each sequence that the transaction itself created has been drawn from.
     pub private: BTreeMap<SequenceId, u64>,
+}
+
+/// What one session has last drawn from each sequence. Clones share it, and no rollback undoes it.
+#[derive(Clone, Default)]
+pub struct LastValues(Arc<Mutex<Latest>>);
+
+#[derive(Default)]
+struct Latest {
+    values: BTreeMap<SequenceId, i64>,
+    sequence: Option<SequenceId>,
+}
+
+impl LastValues {
+    /// Makes `value` the sequence's `currval`.
+    pub fn set(&self, sequence: SequenceId, value: i64) {
+        self.0.lock().values.insert(sequence, value);
+    }
+
+    /// Forgets everything.
+    pub fn clear(&self) {
+        *self.0.lock() = Latest::default();
+    }
 }
 
 impl Scope {
@@ -65,7 +89,29 @@ impl Effects for Scope {
             *count += 1;
             *count - 1
         };
-        value_of(sequence, draw)
+        let value = value_of(sequence, draw)?;
+        let mut latest = self.last_values.0.lock();
+        if latest.values.insert(id, value).is_none() {
+            latest.values.retain(|&id, _| self.catalog.sequence(id).is_some());
+        }
+        latest.sequence = Some(id);
+        Ok(value)
+    }
+
+    fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64> {
+        let latest = self.last_values.0.lock();
+        sequence.or(latest.sequence).and_then(|id| latest.values.get(&id).copied()).ok_or_else(
+            || {
+                let what = match sequence.and_then(|id| self.catalog.sequence(id)) {
+                    Some(sequence) => format!("currval of sequence \"{}\"", sequence.name),
+                    None => "lastval".to_owned(),
+                };
+                Error::new(
+                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    format!("{what} is not yet defined in this session"),
+                )
+            },
+        )
     }
 }
 

@@ -19,6 +19,7 @@ mod violation;
 mod write;
 
 pub use constraint::Constraint;
+pub use effects::LastValues;
 pub use memory::MemorySnapshot;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use weir_plan::{Catalog, Index, Table};
 use weir_types::{Error, Result, SqlState, TableId};
 
-use crate::effects::Stock;
+use crate::effects::{LastValues, Stock};
 use crate::overlay::Overlay;
 use crate::reads::Reads;
 use crate::{Budget, Snapshot};
@@ -27,6 +27,7 @@ pub(crate) struct Scope {
     /// The snapshot's catalog, with the transaction's own changes.
     pub catalog: Arc<Catalog>,
     pub overlay: Arc<Overlay>,
+    pub last_values: LastValues,
 }
 
 impl Scope {

@@ -16,7 +16,7 @@ use crate::overlay::{RowId, Version};
 use crate::planner::Planner;
 use crate::run;
 use crate::scope::{Scope, Shared};
-use crate::{Budget, Snapshot};
+use crate::{Budget, LastValues, Snapshot};
 
 /// A query's rows, in batches that are never empty. It ends after an error.
 pub type RowStream = BoxStream<'static, Result<Vec<Row>>>;
@@ -51,7 +51,8 @@ impl Transaction {
         let lease = budget.lease();
         let (reads, stock) = Default::default();
         let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
-        let scope = Scope { shared, catalog, overlay: Arc::default() };
+        let scope =
+            Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
         Transaction { scope, undo: Vec::new(), lease }
     }
 
@@ -133,11 +134,29 @@ impl Transaction {
         !self.scope.overlay.is_empty()
     }
 
+    /// Says which session the statements from now on draw from sequences for.
+    pub fn draw_for(&mut self, session: &LastValues) {
+        self.scope.last_values = session.clone();
+    }
+
+    /// Makes `next` the next draw of a sequence, if the transaction created it, and says whether it did.
+    pub fn restart_private(&self, sequence: SequenceId, next: u64) -> bool {
+        let is_private = self.scope.shared.stored.sequence(sequence).is_none();
+        let mut stock = self.scope.shared.stock.lock();
+        stock.draws.remove(&sequence);
+        if is_private {
+            stock.private.insert(sequence, next);
+        }
+        is_private
+    }
+
     /// How many draws were made from each sequence that the transaction itself created.
     pub fn private_draws(&self) -> Vec<(SequenceId, u64)> {
         let stock = self.scope.shared.stock.lock();
         let draws = stock.private.iter().map(|(&id, &count)| (id, count));
-        draws.filter(|&(id, _)| self.scope.catalog.sequence(id).is_some()).collect()
+        draws
+            .filter(|&(id, count)| count > 0 && self.scope.catalog.sequence(id).is_some())
+            .collect()
     }
 
     /// What has been read so far.

@@ -1,7 +1,7 @@
 //! Conversions between types: which are allowed where, and what they do to a value.
 
 use serde::{Deserialize, Serialize};
-use weir_types::datetime::{self, DAY};
+use weir_types::datetime::{self, DAY, Zone};
 use weir_types::{Error, Json, Numeric, Result, SqlState, Type, Value, check_size};
 
 use crate::builtins::checked_float;
@@ -24,6 +24,7 @@ impl CastContext {
         Some(match (from, to) {
             (Unknown, _) => Self::Implicit,
             (Array(from), Array(to)) => Self::required(from, to)?,
+            (Numbered(from), Numbered(to)) if from != to => return None,
             (Int2Vector, Array(to)) => Self::required(&Int2, to)?,
             _ if from.oid() == to.oid() => Self::Implicit,
             _ if let (Some(from), Some(to)) = (number_rank(from), number_rank(to)) => {
@@ -87,6 +88,8 @@ pub struct Cast {
     /// The result's type.
     pub to: Type,
     pub(crate) method: Method,
+    /// The session's time zone, if it matters and is not UTC.
+    pub(crate) zone: Option<Zone>,
 }
 
 /// Whether every value of `from` is, unchanged, the same value of `to`.
@@ -110,7 +113,36 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
 
 impl Cast {
     pub(crate) fn apply(&self, value: Value) -> Result<Value> {
-        convert(value, &self.from, &self.to, self.method)
+        match &self.zone {
+            Some(zone) => convert_in(value, &self.from, &self.to, self.method, zone),
+            None => convert(value, &self.from, &self.to, self.method),
+        }
+    }
+}
+
+/// Converts to or from `timestamptz`, by way of the time that the clocks of `zone` show.
+fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone) -> Result<Value> {
+    use Type::*;
+    match (&value, from, to) {
+        (Value::Null, ..) => Ok(value),
+        (Value::Array(elements), Array(from), Array(to)) => {
+            let elements = elements.iter().map(|e| convert_in(e.clone(), from, to, method, zone));
+            elements.collect::<Result<_>>().map(Value::Array)
+        }
+        (Value::Text(text), ..) => Value::parse_text_in(to, text, zone),
+        (Value::Timestamp(utc), TimestampTz, Timestamp | Date | Time) => {
+            convert(Value::Timestamp(zone.to_local(*utc)?), from, to, method)
+        }
+        (Value::Timestamp(local), Timestamp, _) => zone.to_utc(*local).map(Value::Timestamp),
+        (Value::Date(date), ..) => zone.to_utc(datetime::midnight(*date)?).map(Value::Timestamp),
+        (Value::Array(_), ..) if method != Method::Document => {
+            Value::from(value.shown_in(zone, false).to_text(&Text))
+                .fit(to, method == Method::Truncate)
+        }
+        _ => {
+            let shown = if from.element().is_some() { Type::array(Text) } else { Text };
+            convert(value.shown_in(zone, method == Method::Document), &shown, to, method)
+        }
     }
 }
 

@@ -13,6 +13,8 @@ pub trait Effects: Send + Sync {
     fn random(&self) -> u64;
     /// The next value of a sequence.
     fn next_value(&self, sequence: SequenceId) -> Result<i64>;
+    /// What the session last drew from a sequence, or from any.
+    fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64>;
 }
 
 /// All that an expression may depend on besides its row.

@@ -134,6 +134,13 @@ impl Function {
         Self::find(signature).unwrap_or_else(|| panic!("{signature} is built in"))
     }
 
+    /// If its result depends on the time zone, the function that takes the zone as a last argument.
+    pub(crate) fn zoned(self) -> Option<Self> {
+        let id = self.signature().id;
+        let may_have_twin = id.contains("timestamptz") || id.starts_with("to_timestamp");
+        may_have_twin.then(|| Self::find(&format!("zoned {}, text)", id.trim_end_matches(')'))))?
+    }
+
     pub(crate) fn named(name: &str) -> impl Iterator<Item = Self> {
         BY_NAME.get(name).into_iter().flatten().map(Self)
     }

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Expr, SortKey};
-use weir_types::{IndexId, ReaderId, SequenceId, TableId, Type, Value, ViewId};
+use weir_types::{
+    Error, IndexId, ReaderId, Result, SequenceId, SqlState, TableId, Type, Value, ViewId,
+};
 
 use crate::{Flow, ObjectId, Query};
 
@@ -246,4 +248,26 @@ pub struct Sequence {
     pub max: i64,
     /// The serial or identity column that it is dropped along with.
     pub owner: Option<(TableId, usize)>,
+}
+
+impl Sequence {
+    /// The draw, counted from zero, that gives `value`.
+    pub fn draw_of(&self, value: i64) -> Result<u64> {
+        let Sequence { name, min, max, .. } = self;
+        if !(min..=max).contains(&&value) {
+            let message = format!(
+                "setval: value {value} is out of bounds for sequence \"{name}\" ({min}..{max})"
+            );
+            return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message));
+        }
+        let (distance, step) =
+            (i128::from(value) - i128::from(self.start), i128::from(self.increment));
+        let draw =
+            i64::try_from(distance / step).ok().filter(|&draw| draw >= 0 && distance % step == 0);
+        draw.map(i64::unsigned_abs).ok_or_else(|| {
+            Error::unsupported(
+                "setval to a value that the sequence would never reach from its start",
+            )
+        })
+    }
 }

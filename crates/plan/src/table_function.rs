@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr};
+use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Value};
 
 /// A call of a function that yields rows.
@@ -21,7 +22,7 @@ pub struct TableFunction {
 /// The functions that yield rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TableFunctionKind {
-    /// The integers or timestamps from a start to a stop, by a step.
+    /// The integers or timestamps from a start to a stop, by a step, and in a time zone if one follows.
     Series,
     /// The elements of some arrays, side by side, the shorter ones padded with NULLs.
     Unnest,
@@ -61,9 +62,19 @@ impl TableFunction {
                 let numbers = series(start, stop, step, move |n| n.checked_add(step))?;
                 Box::new(numbers.map(|number| vec![Value::Int(number)]))
             }
-            (_, &[Value::Timestamp(start), Value::Timestamp(stop), Value::Interval(step)]) => {
+            (
+                _,
+                &[
+                    Value::Timestamp(start),
+                    Value::Timestamp(stop),
+                    Value::Interval(step),
+                    ref zone @ ..,
+                ],
+            ) => {
                 let direction = step.span().signum() as i64;
-                let times = series(start, stop, direction, move |time| step.after(time).ok())?;
+                let zone = Zone::of_session(zone.first().and_then(Value::as_str).unwrap_or("UTC"))?;
+                let times =
+                    series(start, stop, direction, move |time| zone.after(time, step).ok())?;
                 Box::new(times.map(|time| vec![Value::Timestamp(time)]))
             }
             (kind, args) => panic!("{} was bound to {args:?}", kind.name()),

@@ -8,6 +8,7 @@ use pgwire::messages::Message;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
+use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Severity, Type, Value};
 use weir_worker::{Rows, Tag, TransactionStatus};
 
@@ -98,12 +99,16 @@ impl Output {
         rows: &mut Rows,
         columns: &[OutputColumn],
         formats: &Formats,
+        zone: &Zone,
     ) -> bool {
         let Some(row) = rows.next_row() else { return false };
         self.frame(b'D', |body| {
             body.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
-                put_field(body, row.get(index), &column.ty, formats.get(index));
+                put_field(body, row.get(index), |value, body| match formats.get(index) {
+                    Format::Text => value.write_text_in(&column.ty, zone, body),
+                    Format::Binary => value.write_binary(&column.ty, body),
+                });
             }
         });
         true
@@ -129,16 +134,17 @@ impl Output {
 }
 
 /// Writes a value after its length, which is -1 for NULL.
-pub(crate) fn put_field(body: &mut BytesMut, value: &Value, ty: &Type, format: Format) {
+pub(crate) fn put_field(
+    body: &mut BytesMut,
+    value: &Value,
+    write: impl FnOnce(&Value, &mut BytesMut),
+) {
     body.put_i32(-1);
     if value.is_null() {
         return;
     }
     let start = body.len();
-    match format {
-        Format::Text => value.write_text(ty, body),
-        Format::Binary => value.write_binary(ty, body),
-    }
+    write(value, body);
     let length = (body.len() - start) as u32;
     body[start - 4..start].copy_from_slice(&length.to_be_bytes());
 }

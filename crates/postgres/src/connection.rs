@@ -280,7 +280,7 @@ impl Connection {
         let columns = request.statement.columns().expect("it has returned rows");
         let mut count = 0;
         while Some(count) != max_rows {
-            if self.wire.output.row(&mut rows, columns, request.formats) {
+            if self.wire.output.row(&mut rows, columns, request.formats, self.session.zone()) {
                 count += 1;
                 if self.wire.is_full() {
                     self.wire.flush().await?;

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Result, SqlState, Type, Value, utf8};
 use weir_worker::{Company, Outcome, Prepared, Rows, TransactionStatus};
 
@@ -87,7 +88,7 @@ impl Connection {
 
     pub(crate) fn bind(&mut self, bind: &Bind) -> Result<()> {
         let statement = self.session.statement(bind.statement)?.clone();
-        let params = decode_params(bind, &statement)?;
+        let params = decode_params(bind, &statement, self.session.zone())?;
         let formats = bind.result_formats.clone();
         let portal = Portal { statement, params, formats, progress: Progress::Unstarted };
         self.portals.put(bind.portal, portal)?;
@@ -101,6 +102,10 @@ impl Connection {
                 let statement = self.session.statement(name)?;
                 self.wire.output.describe_parameters(statement.params());
                 self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
+            }
+            // To PostgreSQL a cursor is a portal, and drivers learn its columns this way.
+            Target::Portal(name) if let Ok(columns) = self.session.cursor_columns(name) => {
+                self.wire.output.describe_rows(Some(columns), &Formats::TEXT);
             }
             Target::Portal(name) => {
                 let portal = self.portals.get(name)?;
@@ -154,7 +159,7 @@ pub(crate) fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
 }
 
 /// A Bind's parameters, once it is found to suit its statement.
-pub(crate) fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params> {
+pub(crate) fn decode_params(bind: &Bind, statement: &Prepared, zone: &Zone) -> Result<Params> {
     let types = statement.params();
     if bind.parameter_count != types.len() {
         return Err(violation(format!(
@@ -172,7 +177,7 @@ pub(crate) fn decode_params(bind: &Bind, statement: &Prepared) -> Result<Params>
     for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
         params.push(match (bytes, bind.parameter_formats.get(index)) {
             (None, _) => Value::Null,
-            (Some(bytes), Format::Text) => Value::parse_text(ty, utf8(bytes)?)?,
+            (Some(bytes), Format::Text) => Value::parse_text_in(ty, utf8(bytes)?, zone)?,
             (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
         });
     }

@@ -141,7 +141,7 @@ impl Connection {
                     if reply.0.len() > TRANSCRIPT_BYTES {
                         let message = "could not repeat a batch whose results have grown";
                         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
-                    } else if reply.row(&mut rows, columns, formats) {
+                    } else if reply.row(&mut rows, columns, formats, self.session.zone()) {
                         count += 1;
                     } else {
                         self.session.fetch(&mut rows).await?;

@@ -57,7 +57,7 @@ impl Connection {
             writes.push((statement, Input::Params(params.as_slice().into())));
             if let Some(Message::Bind(bind @ Bind { portal: "", .. })) = messages.next()
                 && let Ok(statement) = self.session.statement(bind.statement)
-                && let Ok(params) = decode_params(&bind, statement)
+                && let Ok(params) = decode_params(&bind, statement, self.session.zone())
             {
                 messages.next_if(is_describe);
                 if let Some(Message::Execute { portal: "", .. }) = messages.next() {
@@ -118,7 +118,9 @@ impl Connection {
                         _ => self.session.statement(bind.statement),
                     };
                     let Ok(statement) = statement.cloned() else { return };
-                    let Ok(params) = decode_params(&bind, &statement) else { return };
+                    let Ok(params) = decode_params(&bind, &statement, self.session.zone()) else {
+                        return;
+                    };
                     if !self.session.read_ahead(&statement, &params) {
                         return;
                     }

@@ -22,5 +22,5 @@ pub use bind::{Arguments, Environment, bind};
 pub use footprint::footprint;
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
-pub use statement::{Bound, Isolation, Statement, TransactionModes};
+pub use statement::{Bound, Effect, Isolation, Statement, TransactionModes};
 pub use system::SystemTable;

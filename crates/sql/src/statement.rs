@@ -1,6 +1,7 @@
 //! Bound statements: everything that a session can be asked to do, with every name resolved.
 
 use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Query, Update};
+use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
 
 use crate::ddl::Ddl;
@@ -13,6 +14,8 @@ pub struct Bound {
     pub statement: Statement,
     /// The type of each parameter. `$1` is `Expr::Param(0)`.
     pub params: Vec<Type>,
+    /// The time zone that it was bound in, if it would mean something else in another.
+    pub zone: Option<Zone>,
     /// Whether it holds a setting's present value, and so must be bound anew for each execution.
     pub reads_settings: bool,
 }
@@ -96,8 +99,37 @@ pub enum Statement {
     Show(Option<String>),
     /// `DISCARD ALL`.
     DiscardAll,
-    /// `DISCARD` of something that a session does not keep. Holds the command tag.
-    Discard(&'static str),
+    /// `DISCARD SEQUENCES`.
+    DiscardSequences,
+    /// A request to tidy or forget something that Weir does not keep. Holds the command tag.
+    Nothing(&'static str),
+    /// `DECLARE ... CURSOR`.
+    Declare {
+        /// The cursor's name.
+        name: String,
+        /// Its query, which has the statement's parameters.
+        query: Parsed,
+    },
+    /// `FETCH` or `MOVE`, forward.
+    Fetch {
+        /// The cursor.
+        name: String,
+        /// The most rows to pass.
+        count: u64,
+        /// Whether it is `FETCH`.
+        returns_rows: bool,
+    },
+    /// `CLOSE` of one cursor, or of all.
+    Close(Option<String>),
+    /// A `SELECT` of nothing but a call that changes something.
+    Perform {
+        /// The function.
+        effect: Effect,
+        /// A query with a row of arguments for each call, and the statement's parameters.
+        arguments: Parsed,
+        /// The column of the calls' results.
+        column: OutputColumn,
+    },
     /// `PREPARE`.
     Prepare {
         /// The name to keep it under.
@@ -120,11 +152,21 @@ pub enum Statement {
     Explain(Box<Statement>),
 }
 
+/// A function that only a session can call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// `setval`, of an oid, a `bigint` and perhaps a boolean.
+    SetValue,
+    /// `set_config`, of two strings and a boolean.
+    SetConfig,
+}
+
 impl Statement {
     /// The columns of a query, or of a write's `RETURNING`.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
         match self {
             Statement::Query { query, .. } => Some(&query.columns),
+            Statement::Perform { column, .. } => Some(std::slice::from_ref(column)),
             Statement::Insert(Insert { returning, .. })
             | Statement::Update(Update { returning, .. })
             | Statement::Delete(Delete { returning, .. }) => Some(&returning.as_ref()?.columns),

@@ -135,6 +135,11 @@ impl Type {
         matches!(self, Self::RegClass | Self::RegNamespace)
     }
 
+    /// Whether this is `timestamptz` or an array of it.
+    pub fn has_zone(&self) -> bool {
+        matches!(self.element().unwrap_or(self), Self::TimestampTz)
+    }
+
     /// The element type, if this is an array.
     pub fn element(&self) -> Option<&Type> {
         match self {
@@ -154,6 +159,7 @@ impl Type {
 
     /// The type with this catalog name (`int4`, `_int4`) or SQL name (`integer`).
     pub fn from_name(name: &str) -> Option<Self> {
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
         let scalar =
             |name| SCALARS.iter().find(|e| e.4 == name || e.5 == name).map(|e| e.0.clone());
         match name.strip_prefix('_').or(name.strip_suffix("[]")) {

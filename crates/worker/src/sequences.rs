@@ -1,4 +1,4 @@
-//! Draws of sequences. No draw is handed out twice, by any worker in any of its lives.
+//! Draws of sequences. Short of `setval`, no draw is handed out twice, by any worker in any life.
 //!
 //! A worker reserves blocks of draws through the log and hands them out from memory. Blocks grow
 //! while they are used up quickly, so a busy sequence seldom waits and a quiet one leaves few gaps.
@@ -30,6 +30,8 @@ struct Block {
     reserved: Option<Instant>,
     /// Where the log has the reservation.
     position: Position,
+    /// How often the sequence had been restarted before the reservation.
+    restarts: u64,
 }
 
 impl Worker {
@@ -37,6 +39,9 @@ impl Worker {
     pub(crate) async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
         let block = self.block(sequence);
         let mut block = block.lock().await;
+        if block.restarts < self.stream().head().state.restarts(sequence) {
+            block.unused = 0..0;
+        }
         let mut draws = Vec::with_capacity(count);
         loop {
             draws.extend(block.unused.by_ref().take(count - draws.len()));
@@ -45,6 +50,16 @@ impl Worker {
             }
             self.reserve(sequence, &mut block, (count - draws.len()) as u64).await?;
         }
+    }
+
+    /// Makes `next` the next draw, and returns once no worker that is fresh uses an older block.
+    pub(crate) async fn restart_sequence(&self, sequence: SequenceId, next: u64) -> Result<()> {
+        let stream = self.stream();
+        let mut submission = Submission::new(stream.next_id(), stream.head().position);
+        submission.commands.push(Command::Restart { sequence, next });
+        let position = self.submit(submission).await?;
+        stream.everywhere(position).await;
+        self.reach(position).await.map(drop)
     }
 
     fn block(&self, sequence: SequenceId) -> Arc<tokio::sync::Mutex<Block>> {
@@ -63,6 +78,7 @@ impl Worker {
         block.size = if busy { block.size * 2 } else { block.size / 2 }.clamp(1, MAX_BLOCK);
         let head = self.reach(block.position).await?;
         let from = head.state.drawn(sequence);
+        block.restarts = head.state.restarts(sequence);
         let to = from + block.size.max(at_least);
         let mut submission = Submission::new(self.stream().next_id(), head.position);
         submission.commands.push(Command::Reserve { sequence, from, to });

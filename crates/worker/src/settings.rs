@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_sql::Isolation;
+use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 /// How many settings of its own, and of what size, an application may keep in a session.
@@ -46,6 +47,7 @@ enum Domain {
     Only(&'static [&'static str]),
     /// A list of schemas that reaches `public`.
     SearchPath,
+    Zone,
 }
 
 struct Definition {
@@ -66,8 +68,6 @@ const fn quiet(name: &'static str, default: &'static str, domain: Domain) -> Def
 
 const LEVELS: Domain =
     Domain::Choice(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
-const UTC: &[&str] =
-    &["etc/utc", "gmt", "etc/gmt", "uct", "zulu", "universal", "0", "+00", "+00:00"];
 
 #[rustfmt::skip]
 static DEFINITIONS: &[Definition] = &[
@@ -77,6 +77,7 @@ static DEFINITIONS: &[Definition] = &[
     reported("client_encoding", "UTF8", Domain::Only(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
     quiet("client_min_messages", "notice", Domain::Choice(&["debug", "log", "notice", "warning", "error"])),
     reported("DateStyle", "ISO, MDY", Domain::Only(&["iso", "mdy", "mdy,iso"])),
+    quiet("default_table_access_method", "heap", Domain::Only(&[])),
     quiet(DEFAULT_ISOLATION, "serializable", LEVELS),
     reported(DEFAULT_READ_ONLY, "off", Domain::Bool),
     // Every value above zero asks for the shortest exact form.
@@ -102,7 +103,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet("statement_timeout", "0", Domain::Duration),
     // Each value permits more than it demands, and every commit is durable on a majority.
     quiet("synchronous_commit", "on", Domain::Choice(&["on", "off", "local", "remote_write"])),
-    reported("TimeZone", "UTC", Domain::Only(UTC)),
+    reported("TimeZone", "UTC", Domain::Zone),
     quiet(ISOLATION, "serializable", LEVELS),
     quiet(READ_ONLY, "off", Domain::Bool),
     quiet("weir.consistency", "session", Domain::Choice(&["session", "strict", "bounded"])),
@@ -140,7 +141,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     };
     let default = definition(name).map_or("", |definition| definition.default);
     let invalid = || {
-        let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
+        let message = format!("invalid value for parameter \"{}\": \"{value}\"", spelling(name));
         Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
     };
     let unsupported = || Error::unsupported(format_args!("{} = '{value}'", spelling(name)));
@@ -152,6 +153,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
         }
         Domain::Text => Ok(value.to_owned()),
+        Domain::Zone => Ok(Zone::of_session(value).map_err(|_| invalid())?.name().to_owned()),
         Domain::Bool => {
             let value = Value::parse_text(&Type::Bool, value).map_err(|_| invalid())?;
             Ok(on_off(value.is_true()).to_owned())
@@ -207,6 +209,7 @@ pub(crate) struct Values {
     /// `None` defers to the cluster.
     pub max_staleness: Option<Duration>,
     pub statement_timeout: Option<Duration>,
+    pub zone: Zone,
 }
 
 impl Values {
@@ -232,6 +235,10 @@ impl Values {
         let duration = |name| parse_duration(assigned.get(name)?);
         self.max_staleness = duration(MAX_STALENESS);
         self.statement_timeout = duration("statement_timeout").filter(|limit| !limit.is_zero());
+        if name == "timezone" {
+            let zone = self.get(name).and_then(|zone| Zone::of_session(zone).ok());
+            self.zone = zone.expect("it was checked when set");
+        }
         self.consistency = match self.get("weir.consistency") {
             Some("strict") => Consistency::Strict,
             Some("bounded") => Consistency::Bounded,

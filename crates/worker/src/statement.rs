@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
-use weir_sql::{Bound, Environment, Parsed, Statement};
+use weir_sql::{Bound, Effect, Environment, Parsed, Statement};
+use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Position, Result, SqlState, Type};
 
 use crate::access::{ViewRead, is_stored};
@@ -34,8 +35,8 @@ impl Source {
     }
 
     /// The binding that it has for `catalog`, if any.
-    pub(crate) fn bound_to(&self, catalog: &Arc<Catalog>) -> Option<Arc<Binding>> {
-        self.latest.lock().clone().filter(|binding| binding.suits(catalog))
+    pub(crate) fn bound_to(&self, catalog: &Arc<Catalog>, zone: &Zone) -> Option<Arc<Binding>> {
+        self.latest.lock().clone().filter(|binding| binding.suits(catalog, zone))
     }
 
     /// Binds it to `catalog`, which is known to be in force from `since`.
@@ -45,7 +46,7 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Arc<Binding>> {
-        let Bound { statement, params, reads_settings } =
+        let Bound { statement, params, zone, reads_settings } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let query = match &statement {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
@@ -57,6 +58,7 @@ impl Source {
             inlined: OnceLock::new(),
             catalog,
             since,
+            zone,
             reads_settings,
             statement,
             params,
@@ -71,6 +73,8 @@ pub(crate) struct Binding {
     pub catalog: Arc<Catalog>,
     /// A position at which `catalog` is in force. Reads must not be from before it.
     pub since: Position,
+    /// The session's time zone, if the statement depends on it.
+    zone: Option<Zone>,
     reads_settings: bool,
     pub statement: Statement,
     pub params: Vec<Type>,
@@ -81,8 +85,10 @@ pub(crate) struct Binding {
 }
 
 impl Binding {
-    pub(crate) fn suits(&self, catalog: &Arc<Catalog>) -> bool {
-        Arc::ptr_eq(&self.catalog, catalog) && !self.reads_settings
+    pub(crate) fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone) -> bool {
+        Arc::ptr_eq(&self.catalog, catalog)
+            && !self.reads_settings
+            && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
     /// The statement with its views replaced by their definitions, which most reads never need.
@@ -182,9 +188,16 @@ impl Prepared {
 
     /// Whether a rollback undoes all that it does, so that it can be run again from its parameters.
     pub fn is_repeatable(&self) -> bool {
-        use Statement::{CopyIn, CopyOut, Deallocate, Prepare};
+        use Statement::{CopyIn, CopyOut, Deallocate, Perform, Prepare};
         let statement = &self.binding.lock().statement;
-        !matches!(statement, CopyIn(_) | CopyOut { .. } | Prepare { .. } | Deallocate(_))
+        !matches!(
+            statement,
+            CopyIn(_)
+                | CopyOut { .. }
+                | Prepare { .. }
+                | Deallocate(_)
+                | Perform { effect: Effect::SetValue, .. }
+        )
     }
 }
 

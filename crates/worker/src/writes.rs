@@ -44,6 +44,7 @@ pub(crate) struct Job {
     pub binding: Arc<Binding>,
     pub input: Input,
     pub guard: Guard,
+    pub last_values: weir_exec::LastValues,
 }
 
 /// How a job ended.
@@ -255,6 +256,7 @@ impl Worker {
                 continue;
             }
             let before = workspace.transaction.savepoint();
+            workspace.transaction.draw_for(&job.last_values);
             let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
             match &result {
                 Err(error) if is_transient(error) => return Err(error.clone()),

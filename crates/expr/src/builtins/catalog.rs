@@ -11,7 +11,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("entry for(T, T[], T[]) -> T", |a| ok(a.array(1).binary_search(&a.values[0]).ok().and_then(|at| a.array(2).get(at)).cloned())),
     strict("name parts(text) -> text[]", name_parts),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| vec![x.clone(), n.into()].into()).collect::<Vec<Value>>())),
-    strict("vector subscripts(int2vector) -> int4[]", |a| ok((0..a.array(0).len() as i64).map(Value::Int).collect::<Vec<_>>())),
+    strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
     strict("type named(text) -> regtype", |a| ok(Type::from_name(a.text(0)).map(|ty| ty.oid()))),
     lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))))),
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),

@@ -1,6 +1,7 @@
 //! Operators and functions of dates, times and intervals.
 //!
-//! Sessions are in UTC, so most functions of `timestamp` and `timestamptz` share a body.
+//! These work in UTC, where most functions of `timestamp` and `timestamptz` share a body. For a
+//! session in another zone, see [`zoned`](super::zoned).
 
 use weir_types::datetime::{
     self, Civil, DAY, HOUR, MINUTE, SECOND, Zone, is_finite, midnight, out_of_range,
@@ -8,6 +9,7 @@ use weir_types::datetime::{
 use weir_types::{Error, Interval, Result, SqlState, Value};
 
 use super::calendar::{age, extract, truncate, truncate_interval};
+use super::zoned::truncate_in;
 use super::{Args, ok, template};
 use crate::function::{Builtin, strict};
 
@@ -51,7 +53,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("date_part(text, interval) -> float8", |a| date_part(a, false)),
     strict("date_trunc(text, timestamp) -> timestamp", |a| moment(truncate(a.text(0), a.timestamp(1)))),
     strict("date_trunc(text, timestamptz) -> timestamptz", |a| moment(truncate(a.text(0), a.timestamp(1)))),
-    strict("date_trunc(text, timestamptz, text) -> timestamptz", truncate_in_zone),
+    strict("date_trunc(text, timestamptz, text) -> timestamptz", |a| truncate_in(a.text(0), a.timestamp(1), &Zone::named(a.text(2))?)),
     strict("date_trunc(text, interval) -> interval", |a| ok(truncate_interval(a.text(0), a.interval(1))?)),
     strict("date_bin(interval, timestamp, timestamp) -> timestamp", date_bin),
     strict("date_bin(interval, timestamptz, timestamptz) -> timestamptz", date_bin),
@@ -74,11 +76,11 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("to_timestamp(float8) -> timestamptz", from_epoch),
     strict("to_timestamp(text, text) -> timestamptz", |a| moment(template::parse(a.text(0), a.text(1)))),
     strict("to_date(text, text) -> date", |a| Ok(Value::Date(datetime::date_of(template::parse(a.text(0), a.text(1))?)))),
-    strict("to_char(timestamp, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "")?)),
-    strict("to_char(timestamptz, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "UTC")?)),
+    strict("to_char(timestamp, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "", 0)?)),
+    strict("to_char(timestamptz, text) -> text", |a| ok(template::format(a.timestamp(0), a.text(1), "UTC", 0)?)),
 ];
 
-fn moment(micros: Result<i64>) -> Result<Value> {
+pub(super) fn moment(micros: Result<i64>) -> Result<Value> {
     micros.map(Value::Timestamp)
 }
 
@@ -139,11 +141,6 @@ fn date_part(a: Args, zoned: bool) -> Result<Value> {
     ok(extract(a.text(0), &a.values[1], zoned)?.map(|number| number.to_f64()))
 }
 
-fn truncate_in_zone(a: Args) -> Result<Value> {
-    let zone = Zone::named(a.text(2))?;
-    moment(zone.to_utc(truncate(a.text(0), zone.to_local(a.timestamp(1))?)?))
-}
-
 fn date_bin(a: Args) -> Result<Value> {
     let (stride, source, origin) = (a.interval(0), a.timestamp(1), a.timestamp(2));
     if !is_finite(source) {
@@ -196,8 +193,13 @@ fn make_time(a: Args, first: usize) -> Result<i64> {
     })
 }
 
+/// The timestamp in the first six arguments.
+pub(super) fn local_timestamp(a: Args) -> Result<i64> {
+    datetime::timestamp(make_days(a)?, make_time(a, 3)?)
+}
+
 fn make_timestamp(a: Args) -> Result<Value> {
-    let local = datetime::timestamp(make_days(a)?, make_time(a, 3)?)?;
+    let local = local_timestamp(a)?;
     moment(a.maybe_text(6).map_or(Ok(local), |zone| Zone::named(zone)?.to_utc(local)))
 }
 

@@ -13,11 +13,12 @@ mod pattern;
 mod picture;
 mod string;
 mod template;
+mod zoned;
 
-use weir_types::{Error, Interval, Json, Numeric, Result, SqlState, Value};
+use weir_types::{Error, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
 
 use crate::Context;
-use crate::function::{Builtin, lenient, volatile};
+use crate::function::{Builtin, lenient, strict, volatile};
 pub(crate) use math::checked_float;
 pub use string::quote_ident;
 
@@ -30,6 +31,10 @@ static GENERAL: &[Builtin] = &[
     lenient("num_nulls(printed...) -> int4", |a| count(a.values.len() - a.present().count())),
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
     volatile("gen_random_uuid() -> uuid", random_uuid),
+    volatile("current value(regclass) -> int8", |a| a.maybe_int(0).map_or(Ok(Value::Null), |oid| ok(a.context.effects()?.last_value(Some(SequenceId(oid as u32)))?))),
+    volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
+    // No advisory lock can be taken, but pools release them all before they lend a connection again.
+    strict("pg_advisory_unlock_all() -> void", |_| ok("")),
     volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.now))),
 ];
 
@@ -43,6 +48,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         math::TABLE,
         pattern::TABLE,
         string::TABLE,
+        zoned::TABLE,
     ];
     tables.into_iter().flatten()
 }

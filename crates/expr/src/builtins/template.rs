@@ -1,7 +1,7 @@
 //! The templates of `to_char`, `to_timestamp` and `to_date`, such as `YYYY-MM-DD HH24:MI`.
 
 use weir_types::datetime::{
-    self, Civil, FIRST_DATE, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, is_finite, split,
+    self, Civil, FIRST_DATE, HOUR, MINUTE, MONTHS, SECOND, WEEKDAYS, is_finite, offset_text, split,
 };
 use weir_types::{Error, Result, SqlState, check_size};
 
@@ -80,7 +80,7 @@ impl Field<'_> {
         }
     }
 
-    fn format(&self, civil: Civil, time: i64, zone: &str) -> String {
+    fn format(&self, civil: Civil, time: i64, zone: &str, offset: i64) -> String {
         let (month, weekday) =
             (MONTHS[civil.month as usize - 1], WEEKDAYS[civil.weekday() as usize % 7]);
         match self.name {
@@ -113,19 +113,25 @@ impl Field<'_> {
             "J" => self.number(civil.days() - FIRST_DATE, 0),
             "BC" | "AD" => self.word(if civil.year > 0 { "AD" } else { "BC" }, 0),
             "TZ" => self.word(zone, 0),
-            "TZM" => "00".to_owned(),
-            _ => "+00".to_owned(),
+            "TZH" => offset_text(offset)[..3].to_owned(),
+            "TZM" => format!("{:02}", offset.abs() % HOUR / MINUTE),
+            _ => offset_text(offset / MINUTE * MINUTE),
         }
     }
 }
 
 /// A timestamp as a template lays it out. An infinity or an empty template gives nothing.
-pub(super) fn format(micros: i64, template: &str, zone: &str) -> Result<Option<String>> {
+pub(super) fn format(
+    micros: i64,
+    template: &str,
+    zone: &str,
+    offset: i64,
+) -> Result<Option<String>> {
     check_size(8 * template.len())?;
     let (civil, time) = split(micros);
     let text = pieces(template).map(|piece| match piece {
         Piece::Literal(text) => text.to_owned(),
-        Piece::Field(field) => field.format(civil, time, zone),
+        Piece::Field(field) => field.format(civil, time, zone, offset),
     });
     Ok((is_finite(micros) && !template.is_empty()).then(|| text.collect()))
 }

@@ -4,14 +4,16 @@
 //! `varchar = text` remain equalities between columns, which planners can trace to indexes.
 
 mod overload;
+mod zone;
 
 use std::sync::LazyLock;
 
+use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use crate::cast::{Method, is_identity, number_rank};
 use crate::function::{Signature, Slot};
-use crate::{Aggregate, AggregateFunction, Cast, CastContext, Comparison, Expr, Function};
+use crate::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Function};
 use overload::{Category, Miss};
 
 /// An expression and its type. [`Type::Unknown`] goes with a string literal, NULL or a parameter.
@@ -22,6 +24,10 @@ pub type Typed = (Expr, Type);
 pub struct Resolver {
     /// The type of each parameter; [`Type::Unknown`] while it is open.
     pub params: Vec<Type>,
+    /// The session's time zone, which is written into the expressions that depend on it.
+    pub zone: Zone,
+    /// Whether another zone could have given another expression.
+    pub used_zone: bool,
 }
 
 static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new(|| {
@@ -62,7 +68,7 @@ static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new
 impl Resolver {
     /// A resolver for a statement whose client gave these parameter types.
     pub fn new(params: Vec<Type>) -> Self {
-        Self { params }
+        Self { params, ..Self::default() }
     }
 
     /// A parameter, counted from zero, with its type as far as that is known.
@@ -96,12 +102,13 @@ impl Resolver {
                 }
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown)
-                if let Some(moment) = relative_moment(text, to) =>
+                if let Some(moment) = self.relative_moment(text, to) =>
             {
                 return self.cast(moment, to, CastContext::Assignment);
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
-                let value = Value::parse_text(&to.base(), text)?;
+                self.used_zone |= to.has_zone();
+                let value = Value::parse_text_in(&to.base(), text, &self.zone)?;
                 return self.cast((Expr::Literal(value), to.base()), to, context);
             }
             _ => {}
@@ -113,7 +120,8 @@ impl Resolver {
         let from = if from == Type::Unknown { Type::Text } else { from };
         let method =
             if context == CastContext::Explicit { Method::Truncate } else { Method::Assign };
-        Ok(if is_identity(&from, to) { expr } else { convert((expr, from), to.clone(), method) })
+        let unchanged = is_identity(&from, to) && self.zone_between(&from, to).is_none();
+        Ok(if unchanged { expr } else { self.convert((expr, from), to.clone(), method) })
     }
 
     /// Gives an operand whose type is still open the type `text`.
@@ -277,7 +285,7 @@ impl Resolver {
         let function = overload::choose_operator(symbol, &types)
             .map_err(|miss| miss.of_operator(symbol, &types))?;
         let (args, ty) = self.arguments(function.signature(), args)?;
-        Ok((folded(Expr::Call(function, args)), ty))
+        Ok((self.call(function, args), ty))
     }
 
     /// A call of a scalar function, or of `coalesce`, `nullif`, `greatest` or `least`.
@@ -298,7 +306,7 @@ impl Resolver {
                 return Ok((Expr::literal(i64::from(ty.oid())), Type::RegType));
             }
             ("age", [_]) => {
-                args.insert(0, (today(), Type::Date));
+                args.insert(0, (self.today(), Type::Date));
             }
             (_, [_]) if let Some(ty) = Type::from_name(name) => {
                 return Ok((self.cast(args.remove(0), &ty, CastContext::Explicit)?, ty));
@@ -310,7 +318,7 @@ impl Resolver {
         let (signature, function) =
             overload::choose(candidates, &types).map_err(|miss| miss.of_function(name, &types))?;
         let (args, ty) = self.arguments(signature, args)?;
-        Ok((folded(Expr::Call(function, args)), ty))
+        Ok((self.call(function, args), ty))
     }
 
     /// Whether a name is that of an aggregate function.
@@ -366,9 +374,15 @@ impl Resolver {
         let mut exprs = Vec::with_capacity(args.len());
         for (index, arg) in args.into_iter().enumerate() {
             exprs.push(match signature.param(index) {
-                Slot::Printed => convert(self.settle(arg)?, Type::Text, Method::Print),
-                Slot::PrintedArray => convert(arg, Type::array(Type::Text), Method::Print),
-                Slot::Document => convert(self.settle(arg)?, Type::Jsonb, Method::Document),
+                Slot::Printed => {
+                    let arg = self.settle(arg)?;
+                    self.convert(arg, Type::Text, Method::Print)
+                }
+                Slot::PrintedArray => self.convert(arg, Type::array(Type::Text), Method::Print),
+                Slot::Document => {
+                    let arg = self.settle(arg)?;
+                    self.convert(arg, Type::Jsonb, Method::Document)
+                }
                 Slot::Stringified => self.cast(arg, &Type::Text, CastContext::Explicit)?,
                 slot => self.cast(arg, &concrete(slot)?, CastContext::Implicit)?,
             });
@@ -384,36 +398,6 @@ fn types_of(args: &[Typed]) -> Vec<Type> {
 fn folded(mut expr: Expr) -> Expr {
     expr.fold_node();
     expr
-}
-
-fn convert((expr, from): Typed, to: Type, method: Method) -> Expr {
-    if from == to {
-        expr
-    } else {
-        folded(Expr::Cast(Box::new(Cast { from, to, method }), Box::new(expr)))
-    }
-}
-
-fn today() -> Expr {
-    convert((Expr::Now, Type::TimestampTz), Type::Date, Method::Assign)
-}
-
-/// What a literal such as `'today'` means, if it is wanted as a date or a timestamp.
-fn relative_moment(text: &str, wanted: &Type) -> Option<Typed> {
-    if !matches!(wanted, Type::Date | Type::Timestamp | Type::TimestampTz) {
-        return None;
-    }
-    let days = match text.trim_ascii().to_ascii_lowercase().as_str() {
-        "now" => return Some((Expr::Now, Type::TimestampTz)),
-        "yesterday" => -1,
-        "today" => 0,
-        "tomorrow" => 1,
-        _ => return None,
-    };
-    Some((
-        Expr::Call(Function::known("+(date, int4)"), vec![today(), Expr::literal(days)]),
-        Type::Date,
-    ))
 }
 
 fn array_of(element: Type) -> Result<Type> {

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
+use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Row, SqlState, Value, utf8};
 use weir_worker::{Gathered, Lease};
 
@@ -14,6 +15,7 @@ fn malformed(message: impl Into<String>) -> Error {
 pub(super) struct Decoder<'a> {
     format: &'a CopyFormat,
     columns: &'a [OutputColumn],
+    zone: Zone,
     /// The data since the last whole record.
     pending: BytesMut,
     search: LineSearch,
@@ -60,11 +62,13 @@ impl<'a> Decoder<'a> {
     pub(super) fn new(
         format: &'a CopyFormat,
         columns: &'a [OutputColumn],
+        zone: Zone,
         lease: &'a mut Lease,
     ) -> Self {
         Decoder {
             format,
             columns,
+            zone,
             pending: BytesMut::new(),
             search: LineSearch::default(),
             records: 0,
@@ -169,7 +173,7 @@ impl<'a> Decoder<'a> {
             // The marker counts only as written, so quoting or escaping it gives the string.
             values.push(match &data[..length] == self.format.null.as_bytes() {
                 true => Value::Null,
-                false => Value::parse_text(&column.ty, utf8(&field)?)?,
+                false => Value::parse_text_in(&column.ty, utf8(&field)?, &self.zone)?,
             });
             rest = data.get(length + 1..);
         }
@@ -307,7 +311,7 @@ mod tests {
     fn decode(format: &CopyFormat, data: &[u8], piece: usize) -> Result<Vec<Row>> {
         let columns = columns();
         let mut lease = weir_worker::Budget::new(1 << 16).lease();
-        let mut decoder = Decoder::new(format, &columns, &mut lease);
+        let mut decoder = Decoder::new(format, &columns, Zone::default(), &mut lease);
         data.chunks(piece).try_for_each(|piece| decoder.push(piece))?;
         decoder.finish()
     }
@@ -324,7 +328,7 @@ mod tests {
         let backslashed = CopyEncoding::Csv { quote: b'"', escape: b'\\' };
         for encoding in [CopyEncoding::Text, CSV, backslashed, CopyEncoding::Binary] {
             let (format, columns, mut data) = (format(encoding), columns(), BytesMut::new());
-            let mut encoder = Encoder::new(&format, &columns);
+            let mut encoder = Encoder::new(&format, &columns, Zone::default());
             rows.iter().for_each(|row| encoder.row(row.iter(), &mut data));
             if encoding == CopyEncoding::Binary {
                 encoder.binary_trailer(&mut data);

@@ -3,14 +3,15 @@
 use bytes::{BufMut, BytesMut};
 use weir_plan::{CopyEncoding, CopyFormat, OutputColumn};
 use weir_types::Value;
+use weir_types::datetime::Zone;
 
 use super::SIGNATURE;
 use crate::backend::put_field;
-use crate::frontend::Format;
 
 pub(super) struct Encoder<'a> {
     format: &'a CopyFormat,
     columns: &'a [OutputColumn],
+    zone: Zone,
     /// A field before it is escaped.
     scratch: BytesMut,
     /// Whether the binary format's header has been written.
@@ -18,8 +19,8 @@ pub(super) struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    pub(super) fn new(format: &'a CopyFormat, columns: &'a [OutputColumn]) -> Self {
-        Encoder { format, columns, scratch: BytesMut::new(), signed: false }
+    pub(super) fn new(format: &'a CopyFormat, columns: &'a [OutputColumn], zone: Zone) -> Self {
+        Encoder { format, columns, zone, scratch: BytesMut::new(), signed: false }
     }
 
     /// The line of column names.
@@ -38,7 +39,9 @@ impl<'a> Encoder<'a> {
         if self.format.encoding == CopyEncoding::Binary {
             self.sign(out);
             out.put_i16(self.columns.len() as i16);
-            fields.for_each(|(value, column)| put_field(out, value, &column.ty, Format::Binary));
+            fields.for_each(|(value, column)| {
+                put_field(out, value, |value, out| value.write_binary(&column.ty, out))
+            });
             return;
         }
         for (index, (value, column)) in fields.enumerate() {
@@ -49,7 +52,7 @@ impl<'a> Encoder<'a> {
                 out.put_slice(self.format.null.as_bytes());
             } else {
                 self.scratch.clear();
-                value.write_text(&column.ty, &mut self.scratch);
+                value.write_text_in(&column.ty, &self.zone, &mut self.scratch);
                 self.escape(&self.scratch, out);
             }
         }

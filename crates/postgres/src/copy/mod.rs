@@ -54,7 +54,8 @@ impl Connection {
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
-        let mut decoder = Decoder::new(&copy.format, &copy.fields, lease);
+        let mut decoder =
+            Decoder::new(&copy.format, &copy.fields, self.session.zone().clone(), lease);
         let mut load: Option<Box<Load>> = None;
         loop {
             let Some(frame) = self.wire.take_frame()? else {
@@ -100,7 +101,7 @@ impl Connection {
         let CopyOut { format, columns, mut rows } = copy;
         let (whole, count, formats) = formats(&format, columns.len());
         self.wire.output.message(CopyOutResponse::new(whole, count, formats));
-        let mut encoder = Encoder::new(&format, &columns);
+        let mut encoder = Encoder::new(&format, &columns, self.session.zone().clone());
         if format.header {
             self.wire.output.frame(b'd', |body| encoder.header(body));
         }

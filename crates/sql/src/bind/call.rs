@@ -6,11 +6,11 @@ use pg_query::protobuf::{
     FuncCall, SortBy, SortByDir, SortByNulls, SqlValueFunction, SqlValueFunctionOp, WindowDef,
 };
 use weir_expr::{Aggregate, CastContext, Expr, Resolver, SortKey, Typed};
-use weir_plan::{Numbering, Object, TableFunctionKind};
-use weir_types::{Error, Result, Type, Value};
+use weir_plan::{Numbering, TableFunctionKind};
+use weir_types::{Error, Result, SequenceId, Type, Value};
 
 use super::deferred::{Kind, WindowFunction};
-use super::introspect::internal;
+use super::introspect::{internal, search};
 use super::{Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::Symbol;
@@ -188,8 +188,8 @@ impl Binder<'_> {
                 (Series, vec![ty.clone(); types.len()], ty)
             }
             ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
-            ("generate_subscripts", [Type::Int2Vector, _]) if args[1].0 == Expr::literal(1) => {
-                let subscripts = internal("vector subscripts(int2vector)", [args[0].0.clone()]);
+            ("generate_subscripts", [Type::Int2Vector, _]) => {
+                let (subscripts, _) = self.resolver.function("vector subscripts", args.to_vec())?;
                 return Ok(Some((Unnest, vec![subscripts], Type::Int4)));
             }
             ("_pg_expandarray", [Type::Array(element)]) => {
@@ -213,6 +213,9 @@ impl Binder<'_> {
         }
         if kind == Series && exprs.len() == 2 {
             exprs.push(Expr::literal(1));
+        }
+        if kind == Series && yields.has_zone() {
+            exprs.extend(self.resolver.zone_unless_utc().map(|zone| Expr::literal(zone.name())));
         }
         Ok(Some((kind, exprs, yields)))
     }
@@ -250,6 +253,8 @@ impl Binder<'_> {
                 let version = format!("PostgreSQL {number} (Weir {})", env!("CARGO_PKG_VERSION"));
                 (Expr::literal(version), Type::Text)
             }
+            // Every worker takes writes.
+            ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
             ("current_database", []) => (Expr::literal("weir"), Type::Name),
             ("current_schema", []) => (Expr::literal("public"), Type::Name),
             ("current_schemas", [Some(Value::Bool(implicit))]) => {
@@ -265,29 +270,38 @@ impl Binder<'_> {
                 }
                 (Expr::literal(value), Type::Text)
             }
-            ("nextval", [Some(sequence)]) => {
-                let object = match sequence {
-                    Value::Text(name) => Some(self.object_in_text(name)?),
-                    _ => self
-                        .catalog
-                        .objects()
-                        .find(|o| sequence.as_int() == Some(o.id().oid().into())),
-                };
-                let Some(Object::Sequence(sequence)) = object else {
-                    bail!(WRONG_OBJECT_TYPE, "the argument of nextval is not a sequence");
-                };
-                (Expr::NextValue(sequence.id), Type::Int8)
+            ("current_setting", [None]) => {
+                let name = self.cast(args[0].clone(), &Type::Text, CastContext::Implicit)?;
+                let all = self.session()?.settings().into_iter();
+                let known = search(
+                    internal("lower(text)", [name]),
+                    all.map(|(n, value)| (n.to_lowercase(), value)),
+                );
+                let refusal =
+                    Error::unsupported("current_setting of a computed name that SHOW ALL lacks");
+                (Expr::Coalesce(vec![known, Expr::Fail(refusal)]), Type::Text)
             }
-            // Tools have these in branches that they never take here, so the refusal waits for a row.
-            ("current_setting", [None, ..]) => (
-                Expr::Fail(Error::unsupported("current_setting of other than a constant")),
-                Type::Text,
-            ),
-            ("nextval", [None]) => {
-                return Err(Error::unsupported("nextval of other than a constant"));
+            ("nextval" | "currval", [_]) => {
+                let oid = self.cast(args[0].clone(), &Type::RegClass, CastContext::Implicit)?;
+                let Some(&Value::Int(constant)) = oid.as_literal() else {
+                    return Err(Error::unsupported(format!("{name} of other than a constant")));
+                };
+                let Some(sequence) = self.catalog.sequence(SequenceId(constant as u32)) else {
+                    bail!(WRONG_OBJECT_TYPE, "the argument of {name} is not a sequence");
+                };
+                match name {
+                    "nextval" => (Expr::NextValue(sequence.id), Type::Int8),
+                    _ => self.resolver.function("current value", vec![(oid, Type::RegClass)])?,
+                }
             }
-            ("currval" | "lastval" | "setval" | "set_config", _) => {
-                return Err(Error::unsupported(format!("the function {name}")));
+            ("current_setting", [None, _] | [_, None]) => {
+                return Err(Error::unsupported(
+                    "current_setting of two arguments that are not constants",
+                ));
+            }
+            ("setval" | "set_config", _) => {
+                return Err(Error::unsupported(format!("{name} in this place"))
+                    .with_hint("It must be all that a plain SELECT selects."));
             }
             _ => return Ok(None),
         }))
@@ -304,20 +318,6 @@ impl Binder<'_> {
         };
         self.reads_settings = true;
         Ok(environment)
-    }
-
-    /// The object that a string such as `'public."Votes"'` names.
-    pub(super) fn object_in_text(&self, text: &str) -> Result<&Object> {
-        let name =
-            text.strip_prefix("public.").or(text.strip_prefix("\"public\".")).unwrap_or(text);
-        let name = match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
-            Some(quoted) => quoted.replace("\"\"", "\""),
-            None => name.to_ascii_lowercase(),
-        };
-        let Some(object) = self.catalog.named(&name) else {
-            bail!(UNDEFINED_TABLE, "relation \"{name}\" does not exist");
-        };
-        Ok(object)
     }
 }
 

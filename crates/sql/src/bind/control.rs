@@ -1,13 +1,13 @@
 //! Statements that touch no rows: transaction control, settings, prepared statements and `EXPLAIN`.
 
 use pg_query::protobuf::{
-    DiscardMode, ExplainStmt, TransactionStmt, TransactionStmtKind, VariableSetKind,
+    DiscardMode, ExplainStmt, TransactionStmt, TransactionStmtKind, VacuumStmt, VariableSetKind,
     VariableSetStmt,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column};
-use weir_types::{Error, Result, Type};
+use weir_types::{Error, Interval, Result, Type, datetime};
 
 use super::scope::Scope;
 use super::{Binder, type_name};
@@ -40,11 +40,15 @@ pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
             Statement::Show(Some(show.name.to_lowercase()).filter(|name| name != "all"))
         }
         NodeEnum::DiscardStmt(discard) => match discard.target() {
-            DiscardMode::DiscardPlans => Statement::Discard("DISCARD PLANS"),
-            DiscardMode::DiscardSequences => Statement::Discard("DISCARD SEQUENCES"),
-            DiscardMode::DiscardTemp => Statement::Discard("DISCARD TEMP"),
+            DiscardMode::DiscardPlans => Statement::Nothing("DISCARD PLANS"),
+            DiscardMode::DiscardSequences => Statement::DiscardSequences,
+            DiscardMode::DiscardTemp => Statement::Nothing("DISCARD TEMP"),
             _ => Statement::DiscardAll,
         },
+        NodeEnum::ClosePortalStmt(close) => {
+            Statement::Close(Some(close.portalname.clone()).filter(|name| !name.is_empty()))
+        }
+        NodeEnum::UnlistenStmt(_) => Statement::Nothing("UNLISTEN"),
         NodeEnum::PrepareStmt(prepare) => {
             let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName)));
             Statement::Prepare {
@@ -109,6 +113,14 @@ fn modes(options: &[Node]) -> Result<TransactionModes> {
 fn set(set: &VariableSetStmt) -> Result<Statement> {
     let (name, local) = (set.name.to_lowercase(), set.is_local);
     Ok(match (set.kind(), name.as_str()) {
+        // As a string, the same offset would be westward.
+        (VariableSetKind::VarSetValue, "timezone")
+            if let [offset @ Node { node: Some(NodeEnum::TypeCast(_)) }] = &set.args[..] =>
+        {
+            let offset: Interval = ast::constant_text(offset).unwrap_or_default().parse()?;
+            let hours = offset.span() as f64 / datetime::HOUR as f64;
+            Statement::Set { name, value: Some(hours.to_string()), local }
+        }
         (VariableSetKind::VarSetValue, _) => {
             let values = set.args.iter().map(ast::constant_text).collect::<Option<Vec<_>>>();
             let Some(values) = values else { bail!(SYNTAX_ERROR, "SET {name} takes constants") };
@@ -131,6 +143,16 @@ fn set(set: &VariableSetStmt) -> Result<Statement> {
 }
 
 impl Binder<'_> {
+    /// Weir keeps no dead rows and no statistics, so there are only the names to check.
+    pub(super) fn vacuum(&self, vacuum: &VacuumStmt) -> Result<Statement> {
+        for relation in &vacuum.rels {
+            self.object(
+                cast!(relation, VacuumRelation).relation.as_ref().ok_or_else(ast::malformed)?,
+            )?;
+        }
+        Ok(Statement::Nothing(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" }))
+    }
+
     pub(super) fn explain(&mut self, explain: &ExplainStmt, parsed: &Parsed) -> Result<Statement> {
         for option in &explain.options {
             let option = cast!(option, DefElem);
@@ -153,11 +175,18 @@ pub struct Arguments(Vec<Node>);
 
 impl Arguments {
     /// An expression, naming no columns, for each of the prepared statement's `params`.
-    pub fn bind(&self, params: &[Type], catalog: &Catalog) -> Result<Vec<Expr>> {
+    pub fn bind(
+        &self,
+        params: &[Type],
+        catalog: &Catalog,
+        zone: &datetime::Zone,
+    ) -> Result<Vec<Expr>> {
         if self.0.len() != params.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement");
         }
-        Binder::new(catalog, None).within(Scope::default(), |binder| {
+        let mut binder = Binder::new(catalog, None);
+        binder.resolver.zone = zone.clone();
+        binder.within(Scope::default(), |binder| {
             let argument = |(index, (node, ty)): (usize, (&Node, &Type))| {
                 let value = binder.expr(node)?;
                 binder.require_simple(&value.0, "EXECUTE parameters")?;

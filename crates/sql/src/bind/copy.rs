@@ -7,7 +7,7 @@ use weir_plan::{CopyEncoding, CopyFormat, CopyIn, OutputColumn};
 use weir_types::{Error, Result};
 
 use super::Binder;
-use super::insert::{defaults, listed_columns};
+use super::insert::listed_columns;
 use super::query::Rows;
 use crate::Statement;
 use crate::ast::{self, bail, cast, refuse};
@@ -42,9 +42,9 @@ impl Binder<'_> {
         Ok(Statement::CopyOut { query: self.finish(rows)?, format })
     }
 
-    fn copy_in(&self, copy: &CopyStmt, format: CopyFormat) -> Result<CopyIn> {
+    fn copy_in(&mut self, copy: &CopyStmt, format: CopyFormat) -> Result<CopyIn> {
         let table = self.target(copy.relation.as_ref())?;
-        let (mut row, mut fields) = (defaults(table), Vec::new());
+        let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
         for number in listed_columns(table, &ast::names(&copy.attlist)?)? {
             let column = &table.columns[number];
             row[number] = column.rounded(Expr::Column(fields.len()));

@@ -6,9 +6,10 @@ use pg_query::protobuf::{
     InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
 };
 use pg_query::{Node, NodeEnum};
+use weir_expr::CastContext;
 use weir_expr::Expr;
 use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Table};
-use weir_types::{Error, IndexId, Result, SqlState};
+use weir_types::{Error, IndexId, Result, SqlState, Type};
 
 use super::Binder;
 use super::scope::{Relation, Scope};
@@ -71,7 +72,9 @@ impl Binder<'_> {
             overriding: insert.r#override(),
         };
         let source = match insert.select_stmt.as_deref() {
-            None => Plan::Constant { rows: vec![defaults(table)], width: table.columns.len() },
+            None => {
+                Plan::Constant { rows: vec![self.defaults(table)?], width: table.columns.len() }
+            }
             Some(select) => match cast!(select, SelectStmt) {
                 values if is_plain_values(values) => {
                     let rows = &values.values_lists;
@@ -103,7 +106,7 @@ impl Binder<'_> {
         }
         // Defaults take memory that the length of the text does not account for.
         self.budget.charge((table.columns.len() - length) / 4)?;
-        let mut row = defaults(table);
+        let mut row = self.defaults(table)?;
         for (item, &column) in items.iter().zip(&destination.columns) {
             if !is_default(item) {
                 let value = self.expr(item)?;
@@ -138,7 +141,7 @@ impl Binder<'_> {
     fn selected_rows(&mut self, destination: &Destination, select: &SelectStmt) -> Result<Plan> {
         let rows = self.query(select)?;
         destination.check_count(rows.columns.len())?;
-        let mut row = defaults(destination.table);
+        let mut row = self.defaults(destination.table)?;
         for (value, &column) in rows.values().into_iter().zip(&destination.columns) {
             let value = self.assign(value, &destination.table.columns[column])?;
             destination.set(&mut row, column, value)?;
@@ -211,13 +214,34 @@ impl Binder<'_> {
     }
 }
 
-/// The row that `DEFAULT VALUES` would add.
-pub(super) fn defaults(table: &Table) -> Vec<Expr> {
-    table.columns.iter().map(default_of).collect()
-}
+impl Binder<'_> {
+    /// The row that `DEFAULT VALUES` would add.
+    pub(super) fn defaults(&mut self, table: &Table) -> Result<Vec<Expr>> {
+        table.columns.iter().map(|column| self.default_of(column)).collect()
+    }
 
-pub(super) fn default_of(column: &Column) -> Expr {
-    column.default.clone().filter(|_| !column.dropped).unwrap_or(Expr::NULL)
+    /// A default was bound in UTC. But the present time, in a column that has no zone, is the
+    /// writer's local time, unless the default names a zone itself.
+    pub(super) fn default_of(&mut self, column: &Column) -> Result<Expr> {
+        let mut default = column.default.clone().filter(|_| !column.dropped).unwrap_or(Expr::NULL);
+        let names_zone = |expr: &Expr| matches!(expr, Expr::Call(f, _) if f.name() == "timezone");
+        if matches!(column.ty, Type::Timestamp | Type::Date | Type::Time)
+            && default.uses_now()
+            && !default.contains(&names_zone)
+        {
+            let local = self.cast(
+                (Expr::Now, Type::TimestampTz),
+                &Type::Timestamp,
+                CastContext::Assignment,
+            )?;
+            default.visit_mut(&mut |node| {
+                if *node == Expr::Now {
+                    node.clone_from(&local)
+                }
+            });
+        }
+        Ok(default)
+    }
 }
 
 pub(super) fn is_default(node: &Node) -> bool {

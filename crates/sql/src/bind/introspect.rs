@@ -37,7 +37,7 @@ pub(super) fn internal(signature: &str, args: impl Into<Vec<Expr>>) -> Expr {
 }
 
 /// The answer that goes with `key`, or NULL.
-fn search<K: Into<Value>, A: Into<Value>>(
+pub(super) fn search<K: Into<Value>, A: Into<Value>>(
     key: Expr,
     answers: impl IntoIterator<Item = (K, A)>,
 ) -> Expr {
@@ -109,6 +109,10 @@ impl Binder<'_> {
             ("pg_table_size" | "pg_relation_size" | "pg_total_relation_size", 1) => {
                 (&[Type::RegClass], Int8)
             }
+            ("has_table_privilege", 2) => (&[Type::RegClass, Text], Bool),
+            ("has_schema_privilege", 2) => (&[Type::RegNamespace, Text], Bool),
+            ("has_database_privilege", 2) => (&[Text, Text], Bool),
+            ("pg_database_size", 1) => (&[Text], Int8),
             (_, 1 | 2) if OF_NOTHING.contains(&name) => (&[Oid, Text], Text),
             _ => return Ok(None),
         };
@@ -117,15 +121,22 @@ impl Binder<'_> {
         for (arg, ty) in args.iter().zip(takes) {
             exprs.push(self.cast(arg.clone(), ty, CastContext::Assignment)?);
         }
-        Ok(Some((self.answer(name, exprs), yields)))
+        let answer = |pretty| self.answer(name, exprs.clone(), pretty);
+        let answer = match exprs.last().filter(|_| takes[exprs.len() - 1] == Bool) {
+            Some(Expr::Literal(pretty)) => answer(pretty.is_true()),
+            Some(pretty) => Expr::when(pretty.clone(), answer(true), answer(false)),
+            None => answer(false),
+        };
+        // The arguments may be in it twice, which nested calls would make exponential.
+        self.budget.charge(crate::limits::size(&answer))?;
+        Ok(Some((answer, yields)))
     }
 
-    fn answer(&self, name: &str, args: Vec<Expr>) -> Expr {
+    fn answer(&self, name: &str, args: Vec<Expr>, pretty: bool) -> Expr {
         let catalog = self.catalog;
         let all = relations(catalog);
         let first = args[0].clone();
         let second = args.get(1).cloned();
-        let pretty = args.last() == Some(&Expr::TRUE);
         match name {
             "format_type" => internal("type name(oid, int4)", args),
             // Expressions are held in the system tables as SQL already.
@@ -177,6 +188,8 @@ impl Binder<'_> {
             }
             "pg_relation_is_publishable" => Expr::FALSE,
             _ if name.ends_with("_is_visible") => Expr::TRUE,
+            // The one user may do everything.
+            _ if name.ends_with("_privilege") => Expr::TRUE,
             // No one node knows a table's size.
             _ => Expr::NULL,
         }

@@ -16,6 +16,7 @@ mod operator;
 mod query;
 mod scope;
 mod select;
+mod session;
 mod subquery;
 mod types;
 mod update;
@@ -25,6 +26,7 @@ use std::collections::BTreeSet;
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver};
 use weir_plan::{Catalog, Column, ObjectId, Query, Table};
+use weir_types::datetime::Zone;
 use weir_types::{Result, Type};
 
 pub use self::control::Arguments;
@@ -43,6 +45,11 @@ pub trait Environment {
     /// The value of a setting, as `SHOW` gives it. `session_authorization` is the user's name.
     fn setting(&self, name: &str) -> Option<String>;
 
+    /// The session's time zone.
+    fn zone(&self) -> Zone {
+        Zone::default()
+    }
+
     /// The settings that `SHOW ALL` lists, with their values.
     fn settings(&self) -> Vec<(&'static str, String)> {
         Vec::new()
@@ -58,7 +65,7 @@ pub fn bind(
     environment: &dyn Environment,
 ) -> Result<Bound> {
     let mut binder = Binder::new(catalog, Some(environment));
-    binder.resolver.params = params.to_vec();
+    (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
     let statement = match parsed.node.as_deref() {
         Some(node) => binder.statement(node, parsed)?,
         None => Statement::Empty,
@@ -67,7 +74,8 @@ pub fn bind(
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
-    Ok(Bound { statement, params, reads_settings: binder.reads_settings })
+    let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
+    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings })
 }
 
 /// A column's `DEFAULT`.
@@ -81,6 +89,10 @@ pub(crate) fn default(node: &Node, column: &Column, catalog: &Catalog) -> Result
         weir_types::Error::new(weir_types::SqlState::FEATURE_NOT_SUPPORTED, message)
     })?;
     binder.require_simple(&value.0, "DEFAULT expressions")?;
+    if matches!((&value.1, &column.ty), (Type::Int4 | Type::Numeric(_), Type::Numeric(_))) {
+        // Not folded, so that the catalogs show the number as it was written.
+        return Ok(binder.assign((Expr::Column(0), value.1), column)?.substitute(&[value.0]));
+    }
     binder.assign(value, column)
 }
 
@@ -143,6 +155,14 @@ impl<'a> Binder<'a> {
 
     fn statement(&mut self, node: &NodeEnum, parsed: &Parsed) -> Result<Statement> {
         Ok(match node {
+            NodeEnum::SelectStmt(select)
+                if let Some(call) = self.effect(select, parsed.text())? =>
+            {
+                call
+            }
+            NodeEnum::DeclareCursorStmt(declare) => self.declare(declare, parsed.text())?,
+            NodeEnum::FetchStmt(fetch) => session::fetch(fetch)?,
+            NodeEnum::VacuumStmt(vacuum) => self.vacuum(vacuum)?,
             NodeEnum::SelectStmt(select) => {
                 let rows = self.query(select)?;
                 let rows = self.with_names_for_oids(rows)?;

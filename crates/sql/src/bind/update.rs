@@ -11,7 +11,7 @@ use weir_types::{Error, Result, SqlState, TableId};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
-use super::insert::{column_of, default_of, is_default};
+use super::insert::{column_of, is_default};
 use crate::algebra::columns;
 use crate::ast::{self, bail, cast, refuse};
 use crate::optimize::optimize;
@@ -81,7 +81,7 @@ impl Binder<'_> {
                 _ => self.unless_default(node)?,
             };
             let value = match value {
-                None => default_of(column),
+                None => self.default_of(column)?,
                 Some(_) if column.identity == Some(Identity::Always) => {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }

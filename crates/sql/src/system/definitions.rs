@@ -118,7 +118,10 @@ impl Writer<'_> {
     /// The type of `expr`, if that is plain to see.
     fn type_of<'e>(&'e self, expr: &'e Expr) -> Option<&'e Type> {
         match expr {
-            Expr::Column(column) => Some(&self.columns[*column].ty),
+            Expr::Column(column) => match &self.columns[*column].ty {
+                Type::Varchar(_) => Some(&Type::Text),
+                ty => Some(ty),
+            },
             Expr::Cast(cast, _) => Some(&cast.to),
             Expr::Now => Some(&Type::TimestampTz),
             _ => None,
@@ -129,7 +132,7 @@ impl Writer<'_> {
         use Binding::{And, Atom, Not, Or};
         let test = |text| (Binding::Comparison, text);
         match expr {
-            Expr::Column(column) => (Atom, quote_ident(&self.columns[*column].name)),
+            Expr::Column(column) => (Atom, self.column(&self.columns[*column])),
             Expr::Literal(Value::Array(all)) if !self.columns.is_empty() && !all.is_empty() => {
                 let all: Vec<_> = all.iter().cloned().map(Expr::Literal).collect();
                 self.bare(&Expr::Array(all), ty)
@@ -144,9 +147,9 @@ impl Writer<'_> {
             Expr::Compare(comparison, a, b) => test(self.infix(a, comparison.symbol(), b)),
             Expr::NotDistinct(a, b) => test(self.infix(a, "IS NOT DISTINCT FROM", b)),
             Expr::Any(comparison, value, array) => test(self.any(value, *comparison, "ANY", array)),
-            Expr::IsNull(operand) => test(format!("{} IS NULL", self.operand(operand, None))),
+            Expr::IsNull(operand) => test(format!("{} IS NULL", self.tested(operand))),
             Expr::Not(operand) => match &**operand {
-                Expr::IsNull(inner) => test(format!("{} IS NOT NULL", self.operand(inner, None))),
+                Expr::IsNull(inner) => test(format!("{} IS NOT NULL", self.tested(inner))),
                 Expr::Any(comparison, value, array) => {
                     test(self.any(value, comparison.negated(), "ALL", array))
                 }
@@ -170,6 +173,13 @@ impl Writer<'_> {
                 (Atom, format!("{}::{}", self.operand(operand, Some(&cast.from)), cast.to))
             }
             Expr::Call(function, args) => match (function.name(), &args[..]) {
+                ("time rounded", [Expr::Now, digits]) => {
+                    (Atom, format!("CURRENT_TIMESTAMP({digits})"))
+                }
+                ("array element", [array, index]) => (
+                    Atom,
+                    format!("{}[{}]", self.operand(array, None), self.within(Or, index, None)),
+                ),
                 (name, _) if name.starts_with(char::is_alphabetic) => {
                     (Atom, format!("{name}({})", self.list(args, Or, None, ", ")))
                 }
@@ -179,6 +189,21 @@ impl Writer<'_> {
                 (symbol, _) => test(format!("{symbol} {}", self.list(args, Atom, None, ""))),
             },
         }
+    }
+
+    /// PostgreSQL's operators take `text`, and it shows the cast from `varchar`.
+    fn column(&self, column: &Column) -> String {
+        match (quote_ident(&column.name), &column.ty) {
+            (name, Type::Varchar(_)) if self.pretty => format!("{name}::text"),
+            (name, Type::Varchar(_)) => format!("({name})::text"),
+            (name, _) => name,
+        }
+    }
+
+    /// The operand of `IS NULL`, which needs no cast.
+    fn tested(&self, expr: &Expr) -> String {
+        let name = expr.as_column().map(|column| quote_ident(&self.columns[column].name));
+        name.unwrap_or_else(|| self.operand(expr, None))
     }
 
     fn any(&self, value: &Expr, comparison: Comparison, word: &str, array: &Expr) -> String {

@@ -1,8 +1,8 @@
 //! Dates, times and intervals, on the proleptic Gregorian calendar.
 //!
 //! A date is a count of days and a timestamp a count of microseconds, both since 1970, and the
-//! extremes of each stand for the infinities. Sessions are always in UTC, so a `timestamp` and a
-//! `timestamptz` differ only in how they are read and written.
+//! extremes of each stand for the infinities. A `timestamptz` is held in UTC, and meets a
+//! session's [`Zone`] only when it is read, written or converted.
 
 mod interval;
 mod parse;
@@ -13,7 +13,7 @@ use std::fmt::{self, Write};
 use crate::{Error, Result, SqlState};
 pub use interval::{Interval, Unit};
 pub(crate) use parse::{parse_date, parse_time, parse_timestamp};
-pub use zone::Zone;
+pub use zone::{Zone, offset_text};
 
 /// Microseconds in a second.
 pub const SECOND: i64 = 1_000_000;

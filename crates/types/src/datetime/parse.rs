@@ -135,7 +135,7 @@ impl Fields {
             ("am", Some(time)) => self.time = Some(time % (12 * HOUR)),
             ("pm", Some(time)) => self.time = Some(time % (12 * HOUR) + 12 * HOUR),
             ("epoch", None) if self.numbers.is_empty() => {
-                self.numbers = vec![(1970, 4), (1, 1), (1, 1)]
+                (self.numbers, self.offset) = (vec![(1970, 4), (1, 1), (1, 1)], Some(0))
             }
             _ if let Some(month) = position_of_name(&MONTHS, &word) => {
                 self.named_month = Some(month as i64 + 1)
@@ -204,15 +204,15 @@ pub(crate) fn parse_time(text: &str) -> Result<i64> {
     time.map_err(|fault| fault.error(&Type::Time, text))
 }
 
-/// A `timestamp` without zone ignores any zone in its text.
-pub(crate) fn parse_timestamp(ty: &Type, text: &str) -> Result<i64> {
+/// A `timestamp` without zone ignores any zone in its text. A `timestamptz` without one is in `local`.
+pub(crate) fn parse_timestamp(ty: &Type, text: &str, local: Option<&Zone>) -> Result<i64> {
     if let Some(positive) = infinity(text) {
         return Ok(if positive { i64::MAX } else { i64::MIN });
     }
     let fields = Fields::read(text).map_err(|fault| fault.error(ty, text))?;
     let (days, time) =
         (fields.days().map_err(|fault| fault.error(ty, text))?, fields.time.unwrap_or(0));
-    match (ty, fields.offset, fields.zone) {
+    match (ty, fields.offset, fields.zone.as_ref().or(local)) {
         (Type::TimestampTz, Some(offset), _) => timestamp(days, time - offset),
         (Type::TimestampTz, None, Some(zone)) => zone.to_utc(timestamp(days, time)?),
         _ => timestamp(days, time),

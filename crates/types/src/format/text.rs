@@ -1,4 +1,5 @@
-//! The text format, as under `DateStyle = ISO`, `IntervalStyle = postgres` and `TimeZone = UTC`.
+//! The text format, as under `DateStyle = ISO` and `IntervalStyle = postgres`, and in UTC unless a
+//! zone is given.
 
 use std::fmt::{self, Display, Write};
 use std::num::IntErrorKind;
@@ -7,7 +8,7 @@ use bytes::BytesMut;
 
 use super::{array, utf8};
 use crate::datetime::{
-    parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
+    Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
 };
 use crate::{Error, Json, Result, SqlState, Type, Value};
 
@@ -40,7 +41,9 @@ impl Value {
             Type::Uuid => Self::Uuid(parse_uuid(text).ok_or_else(invalid)?),
             Type::Date => Self::Date(parse_date(text)?),
             Type::Time => Self::Int(parse_time(text)?),
-            Type::Timestamp | Type::TimestampTz => Self::Timestamp(parse_timestamp(ty, text)?),
+            Type::Timestamp | Type::TimestampTz => {
+                Self::Timestamp(parse_timestamp(ty, text, None)?)
+            }
             Type::Interval => Self::Interval(text.parse()?),
             Type::Json => text.parse::<Json>().map(|_| text.into())?,
             Type::Jsonb => text.parse::<Json>()?.into(),
@@ -53,6 +56,42 @@ impl Value {
             Type::Numbered(_) => return Err(Error::unsupported("input of a record")),
         };
         value.fit(ty, false)
+    }
+
+    /// Like [`parse_text`](Self::parse_text), for a session in `zone`.
+    pub fn parse_text_in(ty: &Type, text: &str, zone: &Zone) -> Result<Value> {
+        let read =
+            |text: &str| parse_timestamp(&Type::TimestampTz, text, Some(zone)).map(Self::Timestamp);
+        match ty {
+            _ if !ty.has_zone() || zone.is_utc() => Self::parse_text(ty, text),
+            Type::TimestampTz => read(text),
+            _ => {
+                let texts = array::parse(&Type::Text, text)?;
+                let times = texts.iter().map(|text| text.as_str().map_or(Ok(Self::Null), read));
+                times.collect::<Result<_>>().map(Self::Array)
+            }
+        }
+    }
+
+    /// Like [`write_text`](Self::write_text), for a session in `zone`.
+    pub fn write_text_in(&self, ty: &Type, zone: &Zone, out: &mut BytesMut) {
+        if ty.has_zone() && !zone.is_utc() {
+            self.shown_in(zone, false).write_text(&Type::Text, out);
+        } else {
+            self.write_text(ty, out);
+        }
+    }
+
+    /// A `timestamptz` as [`Zone::show`] has it, or an array of them as an array of such strings.
+    #[must_use]
+    pub fn shown_in(&self, zone: &Zone, iso: bool) -> Value {
+        match self {
+            Self::Timestamp(utc) => zone.show(*utc, iso).into(),
+            Self::Array(all) => {
+                Self::Array(all.iter().map(|one| one.shown_in(zone, iso)).collect())
+            }
+            _ => self.clone(),
+        }
     }
 
     /// Appends the text format, with no length before it. NULL writes nothing.

@@ -3,6 +3,7 @@
 mod client;
 mod guarantees;
 mod malformed;
+mod sharing;
 mod transcripts;
 
 use weir_harness::{Cluster, Options};

@@ -7,6 +7,7 @@ use weir_cluster::{Command, Setting, Submission};
 use weir_log::Step;
 use weir_plan::OutputColumn;
 use weir_sql::{Environment, Isolation, TransactionModes};
+use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 
 use super::Session;
@@ -40,6 +41,10 @@ impl Environment for VisibleSettings {
         })
     }
 
+    fn zone(&self) -> Zone {
+        self.values.zone.clone()
+    }
+
     fn settings(&self) -> Vec<(&'static str, String)> {
         settings::names().filter_map(|name| Some((name, self.setting(name)?))).collect()
     }
@@ -54,16 +59,14 @@ impl Session {
     /// Applies a setting that the client gave on connecting.
     pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        match self.settings.set(&name, Some(value), false) {
-            // Some drivers always send their machine's zone, and all heed the one reported back.
-            Err(error) if name == "timezone" => {
-                let message = format!("{}; the session's time zone is UTC", error.message);
-                self.notices.push(Notice::warning(SqlState::WARNING, message));
-            }
-            result => result?,
-        }
+        self.settings.set(&name, Some(value), false)?;
         self.settings.keep_as_initial();
         Ok(())
+    }
+
+    /// The time zone in which the client reads and writes times as text.
+    pub fn zone(&self) -> &Zone {
+        &self.settings.current.zone
     }
 
     /// The settings that drivers track, if they have changed since the last call.

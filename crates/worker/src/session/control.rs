@@ -38,7 +38,13 @@ impl Session {
                 ("RESET", Ok(()))
             }
             Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
-            Statement::Discard(verb) => (*verb, Ok(())),
+            Statement::DiscardSequences => {
+                self.last_values.clear();
+                ("DISCARD SEQUENCES", Ok(()))
+            }
+            Statement::Nothing(verb) => (*verb, Ok(())),
+            Statement::Close(Some(name)) => ("CLOSE CURSOR", self.close_cursor(Some(name))),
+            Statement::Close(None) => ("CLOSE CURSOR ALL", self.close_cursor(None)),
             Statement::Prepare { name, statement, params } => {
                 ("PREPARE", self.keep(name, &Source::new(statement.clone(), params.clone())).await)
             }
@@ -113,6 +119,7 @@ impl Session {
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.statements.clear();
+        self.last_values.clear();
         self.reset_settings();
         Ok(())
     }

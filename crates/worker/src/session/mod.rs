@@ -7,6 +7,8 @@
 mod ahead;
 mod configure;
 mod control;
+mod cursor;
+mod effect;
 mod load;
 mod prepare;
 mod read;
@@ -16,7 +18,7 @@ mod write;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use weir_exec::Lease;
+use weir_exec::{LastValues, Lease};
 use weir_expr::Context;
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
@@ -88,6 +90,7 @@ pub struct Session {
     uncounted_reads: u64,
     /// How many writes are to go alone before pipelined ones are tried together again.
     writes_apart: u32,
+    last_values: LastValues,
     guard: Guard,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Ticket>,
@@ -108,6 +111,7 @@ impl Session {
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             writes_apart: 0,
+            last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,
             notices: Vec::new(),
@@ -189,6 +193,15 @@ impl Session {
             }
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
+            }
+            Statement::Declare { name, query } => {
+                Box::pin(self.declare(name, query, statement, input.params())).await?
+            }
+            Statement::Fetch { name, count, .. } => {
+                Box::pin(self.advance(name, *count, statement)).await?
+            }
+            Statement::Perform { effect, arguments, .. } => {
+                Box::pin(self.perform(*effect, arguments, statement, input.params())).await?
             }
             Statement::Explain(_) => {
                 let binding = self.current_binding(statement).await?;
@@ -273,7 +286,7 @@ impl Session {
             return Err(Prepared::outdated());
         }
         let context = Context::new(input.params(), self.now());
-        let arguments = arguments.bind(target.params(), &binding.catalog)?;
+        let arguments = arguments.bind(target.params(), &binding.catalog, self.zone())?;
         let params = arguments.iter().map(|argument| argument.eval(&[], &context));
         let input = Input::Params(params.collect::<Result<_>>()?);
         self.execute(&target, &input, Company::Alone).await

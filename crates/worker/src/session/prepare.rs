@@ -50,7 +50,8 @@ impl Session {
         let binding = self.bind_source(source, &self.catalog()).await.ok()?;
         binding.view_read.as_ref()?;
         let values = binding.params.iter().zip(template.literals);
-        let values = values.map(|(ty, literal)| Value::parse_text(ty, literal).ok());
+        let values =
+            values.map(|(ty, literal)| Value::parse_text_in(ty, literal, self.zone()).ok());
         Some((source.clone(), values.collect::<Option<_>>()?))
     }
 
@@ -100,7 +101,7 @@ impl Session {
     /// The statement that [`prepare`](Self::prepare) would make, if that takes no work.
     pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         let [source] = &*self.worker.scripts().get(text, declared)? else { return None };
-        let binding = source.bound_to(&self.catalog())?;
+        let binding = source.bound_to(&self.catalog(), self.zone())?;
         let columns = self.columns_of(&binding.statement).ok()?;
         Some(Prepared::new(source.clone(), binding, columns))
     }
@@ -130,7 +131,7 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
         let binding = statement.binding.lock().clone();
-        if binding.suits(catalog) {
+        if binding.suits(catalog, self.zone()) {
             return Ok(binding);
         }
         // Clients encode parameters for the types that they were told at first.
@@ -147,7 +148,7 @@ impl Session {
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
-        if let Some(binding) = source.bound_to(catalog) {
+        if let Some(binding) = source.bound_to(catalog, self.zone()) {
             return Ok(binding);
         }
         let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
@@ -158,7 +159,7 @@ impl Session {
         self.worker.host().blocking(move || source.bind(catalog, since, &settings)).await
     }
 
-    fn catalog(&self) -> Arc<Catalog> {
+    pub(super) fn catalog(&self) -> Arc<Catalog> {
         let latest = || self.worker.stream().head().state.catalog.clone();
         self.pinned_catalog().cloned().unwrap_or_else(latest)
     }
@@ -166,6 +167,9 @@ impl Session {
     fn columns_of(&self, statement: &Statement) -> Result<Option<Vec<OutputColumn>>> {
         Ok(match statement {
             Statement::Show(name) => Some(show_columns(name.as_deref())),
+            Statement::Fetch { name, returns_rows: true, .. } => {
+                Some(self.cursor_columns(name)?.to_vec())
+            }
             Statement::Explain(_) => Some(explain::columns()),
             Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),
             other => other.columns().map(<[_]>::to_vec),

@@ -81,8 +81,10 @@ impl Session {
         if self.horizon.is_none() {
             self.horizon = self.horizon_at_hand();
         }
-        let horizon =
-            self.horizon.as_ref().filter(|horizon| binding.suits(&horizon.step.state.catalog))?;
+        let horizon = self
+            .horizon
+            .as_ref()
+            .filter(|horizon| binding.suits(&horizon.step.state.catalog, self.zone()))?;
         let keys = read.keys.list(&Context::new(params, horizon.now)).ok()??;
         Some(Wanted { read, keys, floor: self.floor_for(horizon.fresh).max(binding.since) })
     }
@@ -125,7 +127,8 @@ impl Session {
         locking: bool,
     ) -> Result<Rows> {
         let guard = self.guard.clone();
-        if !statement.binding.lock().reads_data {
+        // A sequence may exist only in the transaction.
+        if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
             let binding = self.current_binding(statement).await?;
             let context = Context::new(params, self.now());
             return self.scratch().query(&binding, &context).map(Rows::streamed);
@@ -166,7 +169,7 @@ impl Session {
             } else {
                 self.floor = self.floor.max(step.position);
                 self.worker.metrics().one_off_reads.inc();
-                let workspace = Workspace::new(&self.worker, step, Purpose::Reading);
+                let workspace = self.workspace(step, Purpose::Reading);
                 return workspace.query(&binding, &context).map(Rows::streamed);
             }
         }
@@ -224,6 +227,12 @@ impl Session {
 
     /// A workspace for a query that reads no table.
     fn scratch(&self) -> Workspace {
-        Workspace::new(&self.worker, self.worker.stream().head(), Purpose::Reading)
+        self.workspace(self.worker.stream().head(), Purpose::Reading)
+    }
+
+    pub(super) fn workspace(&self, step: Arc<Step>, purpose: Purpose) -> Workspace {
+        let mut workspace = Workspace::new(&self.worker, step, purpose);
+        workspace.transaction.draw_for(&self.last_values);
+        workspace
     }
 }

@@ -19,6 +19,7 @@ use weir_sql::ddl::Ddl;
 use weir_types::{Error, Position, Result, SqlState, Value};
 
 use super::control::outside_block;
+use super::cursor::Cursor;
 use super::{Input, Session, TransactionStatus};
 use crate::migration::{Draft, Load, concurrent_change};
 use crate::outcome::{Outcome, Rows};
@@ -45,6 +46,7 @@ pub(super) struct Transaction {
     /// What a rollback restores.
     settings: Settings,
     savepoints: Vec<Savepoint>,
+    pub cursors: Vec<Cursor>,
     data: Option<Data>,
 }
 
@@ -160,6 +162,7 @@ impl Session {
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
+                cursors: Vec::new(),
                 data: None,
             })
         })
@@ -207,9 +210,19 @@ impl Session {
         open.data.as_mut().expect("it has a snapshot")
     }
 
+    pub(super) fn has_changed_catalog(&self) -> bool {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        data.is_some_and(|data| data.draft.is_some())
+    }
+
+    /// The executor's side of the transaction, once it has a snapshot.
+    pub(super) fn executor(&self) -> Option<&weir_exec::Transaction> {
+        Some(&self.transaction.as_ref()?.data.as_ref()?.workspace.transaction)
+    }
+
     fn pin(&mut self, step: Arc<Step>) {
         self.floor = self.floor.max(step.position);
-        let data = Data::new(Workspace::new(&self.worker, step, Purpose::Writing));
+        let data = Data::new(self.workspace(step, Purpose::Writing));
         self.open_implicit().data = Some(data);
     }
 
@@ -388,7 +401,9 @@ impl Session {
 
     pub(super) fn release(&mut self, name: &str) -> Result<()> {
         let open = self.block("RELEASE SAVEPOINT")?;
-        open.savepoints.truncate(open.find_savepoint(name)?);
+        let depth = open.find_savepoint(name)?;
+        open.savepoints.truncate(depth);
+        open.cursors.iter_mut().for_each(|cursor| cursor.depth = cursor.depth.min(depth));
         Ok(())
     }
 
@@ -397,6 +412,7 @@ impl Session {
         let open = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = open.find_savepoint(name)?;
         open.savepoints.truncate(index + 1);
+        open.cursors.retain(|cursor| cursor.depth <= index);
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
             data.draft = savepoint.draft.clone();
@@ -410,6 +426,11 @@ impl Session {
 }
 
 impl Transaction {
+    /// How many savepoints there are.
+    pub(super) fn depth(&self) -> usize {
+        self.savepoints.len()
+    }
+
     fn find_savepoint(&self, name: &str) -> Result<usize> {
         self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
             let message = format!("savepoint \"{name}\" does not exist");

@@ -10,7 +10,7 @@ use weir_types::Result;
 
 use super::{Input, Session};
 use crate::outcome::Outcome;
-use crate::statement::Prepared;
+use crate::statement::{Binding, Prepared};
 use crate::writes::{Job, Verdict};
 
 /// After writes have failed to commit together, this many go alone. They may be of hot rows, and
@@ -27,7 +27,7 @@ impl Session {
         loop {
             let binding = self.current_binding(statement).await?;
             let catalog = binding.catalog.clone();
-            let job = Job { binding, input: input.clone(), guard: self.guard.clone() };
+            let job = self.job(binding, input.clone());
             let verdict = self.worker.write(job).await;
             match self.conclude(verdict) {
                 Some(Err(error)) if self.worker.migrations().casts_doubt_on(&error, &catalog) => {
@@ -43,7 +43,9 @@ impl Session {
     /// Whether a statement could be given to [`write_together`](Self::write_together) now.
     pub fn can_write_together(&self, statement: &Prepared) -> bool {
         use Statement::{Delete, Insert, Update};
-        matches!(statement.binding.lock().statement, Insert(_) | Update(_) | Delete(_))
+        let binding = statement.binding.lock();
+        matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
+            && binding.suits(&binding.catalog, self.zone())
             && self.transaction.is_none()
             && self.writes_apart == 0
             && !self.is_read_only()
@@ -56,10 +58,8 @@ impl Session {
         writes: Vec<(Arc<Prepared>, Input)>,
     ) -> Vec<Result<Outcome>> {
         self.start_clock();
-        let job = |(statement, input): (Arc<Prepared>, Input)| Job {
-            binding: statement.binding.lock().clone(),
-            input,
-            guard: self.guard.clone(),
+        let job = |(statement, input): (Arc<Prepared>, Input)| {
+            self.job(statement.binding.lock().clone(), input)
         };
         let jobs: Vec<Job> = writes.into_iter().map(job).collect();
         // They would be sure to conflict with the session's own last writes of the same rows.
@@ -69,6 +69,10 @@ impl Session {
             self.writes_apart = WRITES_APART;
         }
         verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
+    }
+
+    fn job(&self, binding: Arc<Binding>, input: Input) -> Job {
+        Job { binding, input, guard: self.guard.clone(), last_values: self.last_values.clone() }
     }
 
     /// The result of a job, unless it is to be bound again.

@@ -24,3 +24,4 @@ UPDATE rounded SET at = at + interval '0.06 seconds' RETURNING *;
 COMMENT ON COLUMN rounded.at IS 'when';
 COMMENT ON VIEW rounded IS 'not a view';
 SELECT col_description('rounded'::regclass, 1), obj_description('rounded'::regclass);
+SELECT 'pg_catalog.int4'::regtype::text, has_table_privilege('users', 'select'), pg_is_in_recovery();

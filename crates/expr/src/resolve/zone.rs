@@ -1,0 +1,63 @@
+//! Writes the session's time zone into the casts and calls that depend on it.
+//!
+//! In UTC nothing is written, and `timestamp` and `timestamptz` convert to each other for free.
+
+use weir_types::Type;
+use weir_types::datetime::Zone;
+
+use super::{Resolver, Typed, folded};
+use crate::cast::Method;
+use crate::{Cast, Expr, Function};
+
+impl Resolver {
+    /// The zone, for an expression that depends on it, unless it is UTC.
+    pub fn zone_unless_utc(&mut self) -> Option<&Zone> {
+        self.used_zone = true;
+        Some(&self.zone).filter(|zone| !zone.is_utc())
+    }
+
+    /// The zone that a conversion must go by, if any.
+    pub(super) fn zone_between(&mut self, from: &Type, to: &Type) -> Option<Zone> {
+        if from.has_zone() == to.has_zone() { None } else { self.zone_unless_utc().cloned() }
+    }
+
+    pub(super) fn convert(&mut self, (expr, from): Typed, to: Type, method: Method) -> Expr {
+        if from == to {
+            return expr;
+        }
+        let zone = self.zone_between(&from, &to);
+        folded(Expr::Cast(Box::new(Cast { from, to, method, zone }), Box::new(expr)))
+    }
+
+    pub(super) fn call(&mut self, mut function: Function, mut args: Vec<Expr>) -> Expr {
+        if let Some(twin) = function.zoned()
+            && let Some(zone) = self.zone_unless_utc()
+        {
+            function = twin;
+            args.push(Expr::literal(zone.name()));
+        }
+        folded(Expr::Call(function, args))
+    }
+
+    pub(super) fn today(&mut self) -> Expr {
+        self.convert((Expr::Now, Type::TimestampTz), Type::Date, Method::Assign)
+    }
+
+    /// What a literal such as `'today'` means, if it is wanted as a date or a timestamp.
+    pub(super) fn relative_moment(&mut self, text: &str, wanted: &Type) -> Option<Typed> {
+        if !matches!(wanted, Type::Date | Type::Timestamp | Type::TimestampTz) {
+            return None;
+        }
+        let days = match text.trim_ascii().to_ascii_lowercase().as_str() {
+            "now" => return Some((Expr::Now, Type::TimestampTz)),
+            "yesterday" => -1,
+            "today" => 0,
+            "tomorrow" => 1,
+            _ => return None,
+        };
+        Some((
+            Expr::Call(Function::known("+(date, int4)"), vec![self.today(), Expr::literal(days)]),
+            Type::Date,
+        ))
+    }
+}

@@ -1,0 +1,90 @@
+//! Statements in which the session runs a query on its own behalf: cursors, and calls of the
+//! functions that change a setting or a sequence.
+
+use pg_query::protobuf::{
+    self, DeclareCursorStmt, FetchDirection, FetchStmt, ResTarget, SelectStmt, TypeCast, TypeName,
+};
+use pg_query::{Node, NodeEnum};
+use weir_plan::OutputColumn;
+use weir_types::{Result, Type};
+
+use super::Binder;
+use crate::ast::{self, bail, cast, refuse};
+use crate::{Effect, Parsed, Statement};
+
+/// Bits of a cursor's options.
+const BINARY: i32 = 0x01;
+const SCROLL: i32 = 0x02;
+const HOLD: i32 = 0x20;
+
+impl Binder<'_> {
+    pub(super) fn declare(&mut self, declare: &DeclareCursorStmt, text: &str) -> Result<Statement> {
+        refuse(declare.options & BINARY != 0, "a BINARY cursor")?;
+        refuse(declare.options & SCROLL != 0, "a SCROLL cursor")?;
+        refuse(declare.options & HOLD != 0, "a cursor WITH HOLD")?;
+        let query = self.part(cast!(ast::required(&declare.query)?, SelectStmt), text)?;
+        Ok(Statement::Declare { name: declare.portalname.clone(), query })
+    }
+
+    /// A query for the session to bind later. Binding it now finds its errors and its parameters.
+    fn part(&mut self, select: &SelectStmt, text: &str) -> Result<Parsed> {
+        let rows = self.query(select)?;
+        self.finish(rows)?;
+        Ok(Parsed::new(NodeEnum::SelectStmt(Box::new(select.clone())), text))
+    }
+
+    /// The statement, if all that `select` selects is one call of a function with an [`Effect`].
+    pub(super) fn effect(&mut self, select: &SelectStmt, text: &str) -> Result<Option<Statement>> {
+        let [target] = &select.target_list[..] else { return Ok(None) };
+        let target = cast!(target, ResTarget);
+        let NodeEnum::FuncCall(call) = ast::node(ast::required(&target.val)?)? else {
+            return Ok(None);
+        };
+        let name = ast::builtin_name(&call.funcname)?;
+        let (effect, takes, ty): (_, [&[&str]; 3], _) = match (name, call.args.len()) {
+            ("setval", 2 | 3) => {
+                (Effect::SetValue, [&["regclass", "oid"], &["int8"], &["bool"]], Type::Int8)
+            }
+            ("set_config", 3) => (Effect::SetConfig, [&["text"], &["text"], &["bool"]], Type::Text),
+            _ => return Ok(None),
+        };
+        // These could name the column, which is about to be replaced.
+        if [&select.sort_clause, &select.group_clause, &select.distinct_clause]
+            .iter()
+            .any(|c| !c.is_empty())
+        {
+            return Ok(None);
+        }
+        let target_list = call.args.iter().zip(takes).map(|(arg, casts)| {
+            let val = Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
+            node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
+        });
+        let arguments = SelectStmt { target_list: target_list.collect(), ..select.clone() };
+        let name = if target.name.is_empty() { name } else { &target.name }.to_owned();
+        let arguments = self.part(&arguments, text)?;
+        Ok(Some(Statement::Perform { effect, arguments, column: OutputColumn { name, ty } }))
+    }
+}
+
+fn node(contents: NodeEnum) -> Node {
+    Node { node: Some(contents) }
+}
+
+fn cast_to(arg: Node, ty: &str) -> Node {
+    let names = vec![node(NodeEnum::String(protobuf::String { sval: ty.to_owned() }))];
+    let type_name = Some(TypeName { names, ..TypeName::default() });
+    node(NodeEnum::TypeCast(Box::new(TypeCast {
+        arg: Some(Box::new(arg)),
+        type_name,
+        location: 0,
+    })))
+}
+
+pub(super) fn fetch(fetch: &FetchStmt) -> Result<Statement> {
+    let (FetchDirection::FetchForward, Ok(count @ 1..)) =
+        (fetch.direction(), u64::try_from(fetch.how_many))
+    else {
+        bail!(FEATURE_NOT_SUPPORTED, "moving a cursor other than forward is not supported");
+    };
+    Ok(Statement::Fetch { name: fetch.portalname.clone(), count, returns_rows: !fetch.ismove })
+}

@@ -1,0 +1,63 @@
+//! `SELECT setval(..)` and `SELECT set_config(..)`, which act on the cluster or the session.
+//!
+//! An expression can neither wait nor reach the session. So a query computes the arguments, and the
+//! session makes the call, once for each of its rows.
+
+use weir_sql::{Effect, Environment, Parsed};
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
+
+use super::Session;
+use crate::outcome::{Outcome, Rows};
+use crate::statement::Prepared;
+
+impl Session {
+    pub(super) async fn perform(
+        &mut self,
+        effect: Effect,
+        arguments: &Parsed,
+        statement: &Prepared,
+        params: &[Value],
+    ) -> Result<Outcome> {
+        let (columns, mut calls) = self.run_part(arguments, statement, params).await?;
+        let (mut lease, mut results) = (self.lease(), Vec::<Row>::new());
+        while let Some(call) = self.next_row(&mut calls, columns.len()).await? {
+            let flag = call.get(2).is_none_or(Value::is_true);
+            let result = match (effect, &call[0], &call[1]) {
+                (Effect::SetConfig, Value::Text(name), value) => {
+                    let name = name.to_ascii_lowercase();
+                    self.set(&name, value.as_str(), flag)?;
+                    self.visible_settings().setting(&name).into()
+                }
+                (Effect::SetValue, &Value::Int(oid), &Value::Int(value))
+                    if !call.contains(&Value::Null) =>
+                {
+                    self.set_value(SequenceId(oid as u32), value, flag).await?;
+                    value.into()
+                }
+                _ => Value::Null,
+            };
+            lease.hold(std::slice::from_ref(results.push_mut([result].into())))?;
+        }
+        Ok(Outcome::Rows(Rows::selected(results)))
+    }
+
+    /// As in PostgreSQL, no rollback undoes it.
+    async fn set_value(&mut self, id: SequenceId, value: i64, is_called: bool) -> Result<()> {
+        self.check_writable("setval()")?;
+        let catalog = self.catalog();
+        let Some(sequence) = catalog.sequence(id) else {
+            return Err(Error::new(
+                SqlState::WRONG_OBJECT_TYPE,
+                "the argument of setval is not a sequence",
+            ));
+        };
+        let next = sequence.draw_of(value)?.saturating_add(is_called.into());
+        if !self.executor().is_some_and(|transaction| transaction.restart_private(id, next)) {
+            self.worker.restart_sequence(id, next).await?;
+        }
+        if is_called {
+            self.last_values.set(id, value);
+        }
+        Ok(())
+    }
+}
