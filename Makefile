@@ -9,7 +9,7 @@ TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
-.PHONY: build demo test simulate bench faults
+.PHONY: build demo test test-drivers simulate bench faults
 
 build:
 	@scripts/prerequisites build
@@ -25,6 +25,12 @@ test:
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
 	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	@$(MAKE) --no-print-directory test-drivers
+
+test-drivers: build
+	@scripts/prerequisites postgres psql drivers
+	@tools/drivers/install target/drivers
+	@target/release/drivers $(ARGS)
 
 simulate: build
 	target/release/simulate $(SEEDS) $(ARGS)
