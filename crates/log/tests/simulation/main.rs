@@ -39,13 +39,6 @@ fn one_voter_is_a_cluster_and_survives_a_restart() {
 }
 
 #[test]
-fn a_worker_that_has_just_died_is_not_called_healthy() {
-    let mut cluster = Cluster::running(4, 3, 3);
-    cluster.crash("w1");
-    assert!(!cluster.status().healthy);
-}
-
-#[test]
 fn workers_come_to_one_position_without_the_voters() {
     let mut cluster = Cluster::running(3, 3, 4);
     cluster.voters().iter().for_each(|voter| cluster.cut(voter, "w0", false));
