@@ -75,7 +75,12 @@ impl Client<'_> {
         let explain = async {
             loop {
                 tokio::time::sleep(EXPLAIN_EVERY).await;
-                eprintln!("waiting: {}", self.status().await.problems.join("; "));
+                let LogStatus { mut problems, cluster, .. } = self.status().await;
+                let moving = cluster.map(|cluster| cluster.moving_shards).filter(|n| *n > 0);
+                problems.extend(moving.map(|shards| format!("{shards} shards are moving")));
+                if !problems.is_empty() {
+                    eprintln!("waiting: {}", problems.join("; "));
+                }
             }
         };
         tokio::select! {

@@ -22,7 +22,7 @@ pub enum Kind {
     UnexpectedError,
     /// With every fault over, a worker does not serve, or deleted rows are back.
     NoConvergence,
-    /// The search gave up, so nothing is known.
+    /// The search gave up, or the database was not fresh, so nothing is known.
     Undecided,
     /// The run did too little to show anything.
     TooLittle,

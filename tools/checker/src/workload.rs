@@ -113,7 +113,9 @@ impl<C: Connect> Workload<C> {
         for text in sql::schema(self.config.groups).into_iter().chain(self.ballast.schema()) {
             self.insist(&text).await?;
         }
-        Ok(())
+        let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
+        let detail = "an earlier run has used this database".to_owned();
+        is_fresh.then_some(()).ok_or(Violation { kind: Kind::Undecided, detail })
     }
 
     /// Plays rounds and migrates until `stop` is true or a promise is broken.
@@ -136,24 +138,27 @@ impl<C: Connect> Workload<C> {
 
     /// Demands that every worker give the right answer to every query, for every round kept.
     pub async fn settle(&self) -> Report {
-        let workers = self.run.cluster.workers().into_iter();
-        let mut clients = workers
-            .map(|worker| Client::new(&self.run, Some(worker), self.config.timeout))
-            .collect_vec();
         let mut rounds = self.in_doubt.take();
-        for mut history in self.groups.iter().flat_map(|group| group.kept.take()) {
-            if self.has_failed() {
-                return self.report();
-            }
-            join_all(clients.iter_mut().map(|client| self.survey(client, history.round))).await;
-            history.events.extend(clients.iter_mut().flat_map(|client| client.events.drain(..)));
-            self.check(&history);
-            rounds.insert(history.round);
+        for group in &self.groups {
+            rounds.extend(group.kept.borrow().iter().map(|history| history.round));
         }
-        if let Err(violation) = self.check_remains(&rounds).await {
+        join_all(self.groups.iter().map(|group| self.settle_group(group))).await;
+        if !self.has_failed()
+            && let Err(violation) = self.check_remains(&rounds).await
+        {
             self.run.report.borrow_mut().add(violation);
         }
         self.report()
+    }
+
+    async fn settle_group(&self, group: &Group) {
+        let client = |worker| Client::new(&self.run, Some(worker), self.config.timeout);
+        let mut clients = self.run.cluster.workers().into_iter().map(client).collect_vec();
+        for mut history in group.kept.take().into_iter().take_while(|_| !self.has_failed()) {
+            join_all(clients.iter_mut().map(|client| self.survey(client, history.round))).await;
+            history.events.extend(clients.iter_mut().flat_map(|client| client.events.drain(..)));
+            self.check(&history);
+        }
     }
 
     /// Checks that the tables hold no other rounds than these, and all of the ballast.
