@@ -1,0 +1,48 @@
+//! The one source of randomness. The same seed gives the same throws.
+
+use std::cell::RefCell;
+use std::ops::RangeInclusive;
+
+use rand::prelude::*;
+
+/// Thrown through a shared reference, so that one throw can be an argument to another.
+pub struct Dice(RefCell<StdRng>);
+
+impl Dice {
+    pub fn new(seed: u64) -> Dice {
+        Dice(RefCell::new(StdRng::seed_from_u64(seed)))
+    }
+
+    pub fn within(&self, range: RangeInclusive<usize>) -> usize {
+        self.0.borrow_mut().random_range(range)
+    }
+
+    pub fn below(&self, bound: usize) -> usize {
+        self.within(0..=bound - 1)
+    }
+
+    pub fn one_in(&self, odds: usize) -> bool {
+        self.below(odds) == 0
+    }
+
+    pub fn pick<T: Clone>(&self, options: &[T]) -> T {
+        options[self.below(options.len())].clone()
+    }
+
+    pub fn any<T>(&self, options: impl IntoIterator<Item = T>) -> Option<T> {
+        options.into_iter().choose(&mut *self.0.borrow_mut())
+    }
+
+    pub fn shuffled<T>(&self, items: impl IntoIterator<Item = T>) -> Vec<T> {
+        let mut items = Vec::from_iter(items);
+        items.shuffle(&mut *self.0.borrow_mut());
+        items
+    }
+
+    /// An `ORDER BY` list of all of `terms`, in any order and direction.
+    pub fn order(&self, terms: impl IntoIterator<Item = String>) -> String {
+        let directions = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
+        let terms = self.shuffled(terms).into_iter().map(|term| term + self.pick(&directions));
+        terms.collect::<Vec<_>>().join(", ")
+    }
+}

@@ -1,0 +1,32 @@
+//! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
+//! a real PostgreSQL, in which each materialized view is a plain one.
+//!
+//! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
+//! reads of the same keys between bursts of writes. Rows, their order where one is asked for, column
+//! names and types, counts of rows written and SQLSTATEs must all be the same.
+//!
+//! Two things are tolerated, and counted in the [`Tally`]:
+//!
+//! - Weir may refuse to create a view, as unsupported (`0A000`) or as too complex (`54001`).
+//! - A read of one key may fail as a read of the whole view fails in PostgreSQL, which could not
+//!   have materialized such a view at all.
+//!
+//! Nothing else is, so the generator asks only what has one right answer. Every `LIMIT` has a total
+//! order; equal values are spelled alike wherever one may be chosen for the other; sums of floats
+//! are exact; an expression that can fail stands only in a view's outermost select list; and a write
+//! can break several constraints only with one row.
+
+mod dice;
+mod expression;
+mod pair;
+mod query;
+mod round;
+mod schema;
+mod shrink;
+mod tally;
+mod types;
+mod view;
+
+pub use crate::pair::Pair;
+pub use crate::round::{VIEWS_PER_ROUND, play};
+pub use crate::tally::Tally;

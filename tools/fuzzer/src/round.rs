@@ -1,0 +1,144 @@
+//! One round: what a seed makes, in the order in which it is run.
+
+use anyhow::Result;
+
+use crate::dice::Dice;
+use crate::pair::{Pair, Row, Step, Verdict};
+use crate::schema::Schema;
+use crate::shrink::shrink;
+use crate::tally::Tally;
+use crate::view::View;
+
+/// How many views one seed makes. They are created in one transaction, and share operators.
+pub const VIEWS_PER_ROUND: usize = 40;
+const READS_PER_KEY: usize = 3;
+const BURSTS: usize = 3;
+const WRITES_PER_BURST: usize = 6;
+
+/// Plays the round of `seed` on empty databases, up to its first difference.
+pub fn play(pair: &mut Pair, seed: u64) -> Result<Tally> {
+    pair.reset()?;
+    let (dice, tally) = (Dice::new(seed), Tally::default());
+    let mut round = Round { pair, dice: &dice, tally, script: Vec::new(), views: Vec::new() };
+    let Err(error) = round.play() else { return Ok(round.tally) };
+    let Difference(replies) = error.downcast()?;
+    let report = shrink(round.pair, round.script, &round.views, replies)?;
+    round.tally.differences.push(format!("-- Seed {seed} differs:\n{report}"));
+    Ok(round.tally)
+}
+
+#[derive(Debug)]
+struct Difference(String);
+
+impl std::fmt::Display for Difference {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+struct Round<'a> {
+    pair: &'a mut Pair,
+    dice: &'a Dice,
+    tally: Tally,
+    /// Every step so far.
+    script: Vec<Step>,
+    views: Vec<View>,
+}
+
+impl Round<'_> {
+    fn play(&mut self) -> Result<()> {
+        let (dice, schema) = (self.dice, Schema::new(self.dice));
+        self.write(schema.create(dice))?;
+        self.write(schema.fill(dice))?;
+        self.create_views(&schema)?;
+        let mut reads = Vec::new();
+        for index in 0..self.views.len() {
+            reads.extend(self.choose_reads(index)?);
+        }
+        for burst in 0..=BURSTS {
+            for _ in 0..if burst == 0 { 0 } else { WRITES_PER_BURST } {
+                self.write(schema.writes(dice))?;
+            }
+            // Keys that are read again soon are still held, however little memory there is.
+            reads.reverse();
+            for read in &reads {
+                self.read(read.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create_views(&mut self, schema: &Schema) -> Result<()> {
+        let mut relations = schema.tables.clone();
+        self.run(Step::new("BEGIN"))?;
+        for index in 0..VIEWS_PER_ROUND {
+            let view = View::new(self.dice, format!("v{index}"), schema, &relations);
+            let (create, is_used_later) = (view.create(), !view.can_fail);
+            self.views.push(view);
+            self.run(Step::new("SAVEPOINT s"))?;
+            match self.run(create)? {
+                Verdict::Rows(_) => {
+                    self.tally.views += 1;
+                    relations.extend(
+                        self.views.last().filter(|_| is_used_later).map(|v| v.relation.clone()),
+                    );
+                    continue;
+                }
+                Verdict::Refused(why) => *self.tally.refusals.entry(why).or_default() += 1,
+                _ => self.tally.invalid += 1,
+            }
+            self.views.pop();
+            self.run(Step::new("ROLLBACK TO s"))?;
+        }
+        self.run(Step::new("COMMIT")).map(drop)
+    }
+
+    /// Checks a view's columns and all its rows, and picks what to read of it from then on.
+    fn choose_reads(&mut self, index: usize) -> Result<Vec<Step>> {
+        let all = self.views[index].read_all();
+        self.run(Step { describes: true, ..all.clone() })?;
+        let rows = self.read(all.clone())?;
+        let (dice, view) = (self.dice, &self.views[index]);
+        if view.keys.is_empty() {
+            self.tally.whole += usize::from(view.is_materialized);
+            return Ok(vec![all, view.read(dice, &[], &rows)]);
+        }
+        let mut reads = Vec::new();
+        for key in &view.keys {
+            reads.extend((0..READS_PER_KEY).map(|_| view.read(dice, key, &rows)));
+        }
+        let plan = self.pair.explain(&all.sql)?;
+        self.tally.keys += view.keys.len();
+        self.tally.partial += plan.matches("Partial").count();
+        self.tally.partly_whole += plan.matches("Partial, with a part kept whole").count();
+        Ok(reads)
+    }
+
+    fn read(&mut self, step: Step) -> Result<Vec<Row>> {
+        self.tally.reads += 1;
+        let mut found = Vec::new();
+        match self.run(step)? {
+            Verdict::Rows(rows) => found = rows,
+            Verdict::FailedWithView => self.tally.failed_with_view += 1,
+            _ => self.tally.failed_reads += 1,
+        }
+        self.tally.reads_with_rows += usize::from(!found.is_empty());
+        Ok(found)
+    }
+
+    fn write(&mut self, statements: Vec<String>) -> Result<()> {
+        for sql in statements {
+            let verdict = self.run(Step::new(sql))?;
+            self.tally.writes += 1;
+            self.tally.failed_writes += usize::from(matches!(verdict, Verdict::SameError));
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, step: Step) -> Result<Verdict> {
+        match self.pair.run(self.script.push_mut(step))? {
+            Verdict::Different(replies) => Err(anyhow::Error::msg(Difference(replies))),
+            verdict => Ok(verdict),
+        }
+    }
+}

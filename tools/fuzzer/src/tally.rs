@@ -1,0 +1,93 @@
+//! What was tried and what came of it, so that a run which tested little cannot pass for a good one.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// The counts of one round or of many.
+#[derive(Debug, Default)]
+pub struct Tally {
+    /// Views that both created.
+    pub views: usize,
+    /// Views that both rejected with the same error.
+    pub invalid: usize,
+    /// Views that Weir alone refused, by its message.
+    pub refusals: BTreeMap<String, usize>,
+    /// Materialized views without a key.
+    pub whole: usize,
+    /// Keys of views. Some views have two.
+    pub keys: usize,
+    /// The keys that were kept partially.
+    pub partial: usize,
+    /// Those of them that keep some part whole.
+    pub partly_whole: usize,
+    /// Reads compared.
+    pub reads: usize,
+    /// Those that found a row.
+    pub reads_with_rows: usize,
+    /// Those that failed alike.
+    pub failed_reads: usize,
+    /// Those that failed in Weir as only the whole view does in PostgreSQL.
+    pub failed_with_view: usize,
+    /// Other statements compared.
+    pub writes: usize,
+    /// Those that failed alike.
+    pub failed_writes: usize,
+    /// A script that reproduces each difference.
+    pub differences: Vec<String>,
+}
+
+impl Tally {
+    /// Adds the counts of `other`.
+    pub fn add(&mut self, other: Tally) {
+        self.views += other.views;
+        self.invalid += other.invalid;
+        for (why, count) in other.refusals {
+            *self.refusals.entry(why).or_default() += count;
+        }
+        self.whole += other.whole;
+        self.keys += other.keys;
+        self.partial += other.partial;
+        self.partly_whole += other.partly_whole;
+        self.reads += other.reads;
+        self.reads_with_rows += other.reads_with_rows;
+        self.failed_reads += other.failed_reads;
+        self.failed_with_view += other.failed_with_view;
+        self.writes += other.writes;
+        self.failed_writes += other.failed_writes;
+        self.differences.extend(other.differences);
+    }
+
+    /// How many views Weir alone refused.
+    pub fn refused(&self) -> usize {
+        self.refusals.values().sum()
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let share = |part: usize, all: usize| {
+            format!("{part} ({:.2}%)", 100.0 * part as f64 / all.max(1) as f64)
+        };
+        let Tally {
+            views, invalid, whole, keys, reads, failed_reads, writes, failed_writes, ..
+        } = *self;
+        writeln!(
+            f,
+            "views        {views} compared, {whole} of them whole; {invalid} more rejected by both"
+        )?;
+        writeln!(f, "refused      {}", share(self.refused(), views + self.refused()))?;
+        for (why, count) in &self.refusals {
+            writeln!(f, "               {count}: {why}")?;
+        }
+        let (partial, partly) = (share(self.partial, keys), share(self.partly_whole, keys));
+        writeln!(
+            f,
+            "keys         {keys}: {partial} partial, counting {partly} with a part kept whole"
+        )?;
+        let with_rows = share(self.reads_with_rows, reads);
+        writeln!(f, "reads        {reads}: {with_rows} found rows, {failed_reads} failed alike")?;
+        writeln!(f, "tolerated    {} reads failed for another key's row", self.failed_with_view)?;
+        writeln!(f, "writes       {writes}: {failed_writes} failed alike")?;
+        write!(f, "differences  {}", self.differences.len())
+    }
+}

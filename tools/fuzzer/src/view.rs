@@ -1,0 +1,115 @@
+//! Random views, and random reads of them.
+
+use itertools::Itertools;
+
+use crate::dice::Dice;
+use crate::expression::Scope;
+use crate::pair::{Row, Step};
+use crate::query::{Generator, Relation, numbered};
+use crate::schema::Schema;
+use crate::types::{self, Column};
+
+/// Each fails for some values of `c0`, and always in the same way.
+const FAILURES: [&str; 3] =
+    ["6 / (c0 - 2)", "(c0 % 9 * 11000)::int2::int", "(SELECT 1 FROM t0 WHERE t0.a = s.c0)"];
+
+pub struct View {
+    pub relation: Relation,
+    /// Each list of columns that it can be read by. A whole or a plain view has none.
+    pub keys: Vec<Vec<usize>>,
+    pub is_materialized: bool,
+    pub can_fail: bool,
+    /// The relations that its query names.
+    pub uses: Vec<String>,
+    query: String,
+}
+
+impl View {
+    pub fn new(dice: &Dice, name: String, schema: &Schema, relations: &[Relation]) -> View {
+        let generator =
+            Generator::new(dice, &schema.palette, relations, dice.within(1..=schema.fuel));
+        let mut shape = generator.shape();
+        let mut query = generator.query(&shape, &[]);
+        let key = |_| match dice.below(5) {
+            0..=2 => vec![0],
+            width => dice.shuffled(0..shape.len())[..width - 2].to_vec(),
+        };
+        let is_materialized = !dice.one_in(12);
+        let count = if is_materialized { dice.pick(&[0, 0, 1, 1, 1, 1, 1, 2]) } else { 0 };
+        let keys = (0..count).map(key).collect();
+        let can_fail = dice.one_in(15);
+        if can_fail {
+            // The offset keeps PostgreSQL from folding a constant into the failure while it plans.
+            let (failure, width) = (dice.pick(&FAILURES), shape.len());
+            query = format!(
+                "SELECT *, {failure} AS c{width} FROM (SELECT * FROM ({query}) s OFFSET 0) s"
+            );
+            shape.push(types::INT);
+        }
+        let (cost, uses) = generator.finish();
+        let relation = Relation { name, columns: numbered(&shape), cost };
+        View { relation, keys, is_materialized, can_fail, uses, query }
+    }
+
+    fn key_columns(&self, key: &[usize]) -> String {
+        key.iter().map(|&column| &self.relation.columns[column].name).join(", ")
+    }
+
+    /// What creates it, and then gives it each further key.
+    pub fn create(&self) -> Step {
+        let (name, query) = (&self.relation.name, &self.query);
+        let plain = format!("CREATE VIEW {name} AS {query}");
+        let mut sql = match self.keys.first().map(|key| self.key_columns(key)) {
+            Some(key) => format!("CREATE MATERIALIZED VIEW {name} WITH (key = '{key}') AS {query}"),
+            None if self.is_materialized => format!("CREATE MATERIALIZED VIEW {name} AS {query}"),
+            None => plain.clone(),
+        };
+        for key in self.keys.iter().skip(1) {
+            sql += &format!("; CREATE INDEX ON {name} ({})", self.key_columns(key));
+        }
+        Step { for_postgres: Some(plain), view: Some(name.clone()), ..Step::new(sql) }
+    }
+
+    /// A read of all of it: once from a snapshot, unless it is whole.
+    pub fn read_all(&self) -> Step {
+        let name = &self.relation.name;
+        Step { view: Some(name.clone()), ..Step::new(format!("SELECT * FROM {name}")) }
+    }
+
+    /// A read by `key`, mostly for values that one of `rows` has, and perhaps of only a page.
+    pub fn read(&self, dice: &Dice, key: &[usize], rows: &[Row]) -> Step {
+        let columns = &self.relation.columns;
+        let mut conditions = Vec::new();
+        let row = dice.any(rows).filter(|_| !dice.one_in(5));
+        for &index in key {
+            let Column { name, ty } = &columns[index];
+            let other = types::literal(dice, ty);
+            let value =
+                row.map_or(types::literal(dice, ty), |row| types::quote(row[index].as_deref(), ty));
+            conditions.push(match dice.below(8) {
+                0 => format!("{name} IN ({value}, {other})"),
+                1 if !ty.ends_with("[]") => {
+                    format!("{name} = ANY (ARRAY[{other}, {value}, {value}])")
+                }
+                _ if *ty == "numeric" => format!("{name} = trim_scale({value})"),
+                _ => format!("{name} = {value}"),
+            });
+        }
+        if !self.can_fail && dice.one_in(5) {
+            conditions.push(Generator::new(dice, &[], &[], 0).condition(Scope::plain(columns)));
+        }
+        let mut step = Step { worker: dice.below(3), ..self.read_all() };
+        if !conditions.is_empty() {
+            step.sql += &format!(" WHERE {}", conditions.join(" AND "));
+        }
+        if self.can_fail {
+            step.may_fail_as = Some(self.read_all().sql);
+        } else if dice.one_in(3) {
+            let order = dice.order(columns.iter().map(|column| column.name.clone()));
+            let page = dice.pick(&["", " LIMIT 1", " LIMIT 3", " LIMIT 2 OFFSET 1"]);
+            step.sql += &format!(" ORDER BY {order}{page}");
+            step.is_ordered = true;
+        }
+        step
+    }
+}
