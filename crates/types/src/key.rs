@@ -31,8 +31,10 @@ const UUID: u8 = 0x34;
 const DATE: u8 = 0x35;
 const TIMESTAMP: u8 = 0x36;
 const INTERVAL: u8 = 0x37;
-const JSON: u8 = 0x38;
-const ARRAY: u8 = 0x39;
+/// The document `[]`, which sorts below every other.
+const LEAST_JSON: u8 = 0x38;
+const JSON: u8 = 0x39;
+const ARRAY: u8 = 0x3a;
 const NULL: u8 = 0xfe;
 
 type Buffer = SmallVec<[u8; 24]>;
@@ -133,6 +135,7 @@ impl Key {
             Value::Interval(interval) => {
                 self.push_fixed(INTERVAL, &(interval.span() ^ i128::MIN).to_be_bytes())
             }
+            Value::Json(json) if json.is_empty_array() => self.0.push(LEAST_JSON),
             Value::Json(json) => {
                 self.0.push(JSON);
                 self.push_json(json);
@@ -249,6 +252,7 @@ impl<'a> Reader<'a> {
             DATE => Value::Date(i32::from_be_bytes(self.fixed()) ^ i32::MIN),
             TIMESTAMP => Value::Timestamp(i64::from_be_bytes(self.fixed()) ^ i64::MIN),
             INTERVAL => Interval::from_span(i128::from_be_bytes(self.fixed()) ^ i128::MIN).into(),
+            LEAST_JSON => Json::Array(Vec::new()).into(),
             JSON => self.json().into(),
             ARRAY => {
                 let elements =

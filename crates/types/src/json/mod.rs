@@ -109,8 +109,17 @@ impl Json {
         ["null", "string", "number", "boolean", "array", "object"][usize::from(self.rank())]
     }
 
-    /// SQL's order: by kind, then by the number of elements or members, then by each in turn.
+    /// SQL's order: by kind, then by the number of elements or members, then by each in turn. But
+    /// PostgreSQL stores a scalar as an array of one, so a document that is just `[]` comes first.
     pub fn sql_cmp(&self, other: &Self) -> Ordering {
+        other.is_empty_array().cmp(&self.is_empty_array()).then_with(|| self.nested_cmp(other))
+    }
+
+    pub(crate) fn is_empty_array(&self) -> bool {
+        matches!(self, Self::Array(elements) if elements.is_empty())
+    }
+
+    fn nested_cmp(&self, other: &Self) -> Ordering {
         fn containers<T>(a: &[T], b: &[T], compare: impl Fn(&T, &T) -> Ordering) -> Ordering {
             let first_difference =
                 || a.iter().zip(b).map(|(a, b)| compare(a, b)).find(|order| order.is_ne());
@@ -118,9 +127,9 @@ impl Json {
         }
         match (self, other) {
             (Self::Number(a), Self::Number(b)) => a.sql_cmp(b),
-            (Self::Array(a), Self::Array(b)) => containers(a, b, Self::sql_cmp),
+            (Self::Array(a), Self::Array(b)) => containers(a, b, Self::nested_cmp),
             (Self::Object(a), Self::Object(b)) => {
-                containers(a, b, |a, b| a.0.cmp(&b.0).then_with(|| a.1.sql_cmp(&b.1)))
+                containers(a, b, |a, b| a.0.cmp(&b.0).then_with(|| a.1.nested_cmp(&b.1)))
             }
             _ => self.cmp(other),
         }
