@@ -22,7 +22,7 @@ struct Flags {
     #[arg(long, default_value_t = 4)]
     clusters: usize,
     /// Each cluster's `--view-memory`, in turn.
-    #[arg(long, value_delimiter = ',', default_value = "256KiB,16MiB,32KiB")]
+    #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB")]
     view_memory: Vec<String>,
     /// Stop after this many differences.
     #[arg(long, default_value_t = 10)]

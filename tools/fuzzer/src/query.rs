@@ -29,6 +29,8 @@ pub struct Generator<'a> {
     burnt: Cell<usize>,
     aliases: Cell<usize>,
     used: RefCell<Vec<String>>,
+    /// Whether to avoid the commonest ways of keeping `c0` from being traced to an index.
+    is_keyed: Cell<bool>,
 }
 
 /// A `FROM` clause, and the columns of each of its items.
@@ -53,8 +55,8 @@ fn targets(values: impl IntoIterator<Item = String>) -> String {
 impl<'a> Generator<'a> {
     pub fn new(dice: &'a Dice, palette: &'a [Type], relations: &[Relation], fuel: usize) -> Self {
         let relations = RefCell::new(relations.to_vec());
-        let (burnt, aliases, used) = Default::default();
-        Generator { dice, palette, relations, fuel, burnt, aliases, used }
+        let (burnt, aliases, used, is_keyed) = Default::default();
+        Generator { dice, palette, relations, fuel, burnt, aliases, used, is_keyed }
     }
 
     /// The fuel that was burnt, and the names of the relations that were read.
@@ -81,6 +83,18 @@ impl<'a> Generator<'a> {
         [INT].into_iter().chain(others).collect()
     }
 
+    /// A query that is likelier than most to be partial, if it is keyed by `c0`.
+    pub fn keyed_query(&self, shape: &[Type]) -> String {
+        self.is_keyed.set(true);
+        self.query(shape, &[])
+    }
+
+    /// One of `own` to stand first in a select list, if the query is to be keyed.
+    fn plain_column(&self, ty: Type, own: &[Column]) -> Option<String> {
+        let column = self.dice.any(own.iter().filter(|column| column.ty == ty));
+        column.filter(|_| self.is_keyed.get()).map(|column| column.name.clone())
+    }
+
     /// A query whose columns have the types `shape`, and which may mention `outer`.
     pub fn query(&self, shape: &[Type], outer: &[Column]) -> String {
         let dice = self.dice;
@@ -92,6 +106,7 @@ impl<'a> Generator<'a> {
                 format!("({}) {operation}{} ({})", inner(), dice.pick(&["", " ALL"]), inner())
             }
             3 => self.with(shape, outer),
+            4 | 5 | 7 | 8 if self.is_keyed.get() && outer.is_empty() => self.select(shape, outer),
             4 => {
                 let (limit, offset) = (dice.below(4), dice.below(4) / 2);
                 let select = self.select(shape, outer);
@@ -148,20 +163,24 @@ impl<'a> Generator<'a> {
             return self.grouped(shape, &from, &own);
         }
         let visible = [&own, &own, outer].concat();
-        let values = shape.iter().map(|ty| self.value(ty, Scope::with_subqueries(&visible)));
+        let value = |ty| self.value(ty, Scope::with_subqueries(&visible));
+        let first = self.plain_column(shape[0], &own).unwrap_or_else(|| value(shape[0]));
+        let values = [first].into_iter().chain(shape[1..].iter().copied().map(value));
         let distinct = if self.dice.one_in(8) { "DISTINCT " } else { "" };
         format!("SELECT {distinct}{} FROM {from}", targets(values))
     }
 
     fn grouped(&self, shape: &[Type], from: &str, own: &[Column]) -> String {
         let (mut keys, mut results) = (Vec::new(), Vec::new());
-        let is_global = self.dice.one_in(6);
+        let first = self.plain_column(shape[0], own);
+        let is_global = first.is_none() && self.dice.one_in(5);
         let hidden = self.dice.pick(self.palette);
         for (index, ty) in shape.iter().chain([&hidden]).enumerate() {
             let is_key = !is_global && self.dice.one_in(4) != (index == 0);
-            let name = match is_key {
-                true => keys.push_mut(self.value(ty, Scope::plain(own))).clone(),
-                false => self.aggregate(ty, own),
+            let name = match &first {
+                Some(first) if index == 0 => keys.push_mut(first.clone()).clone(),
+                _ if is_key => keys.push_mut(self.value(ty, Scope::plain(own))).clone(),
+                _ => self.aggregate(ty, own),
             };
             results.push(Column { name, ty });
         }

@@ -72,7 +72,11 @@ impl Round<'_> {
         let mut relations = schema.tables.clone();
         self.run(Step::new("BEGIN"))?;
         for index in 0..VIEWS_PER_ROUND {
-            let view = View::new(self.dice, format!("v{index}"), schema, &relations);
+            let (dice, name) = (self.dice, format!("v{index}"));
+            let view = match self.views.last().filter(|last| !last.can_fail && dice.one_in(12)) {
+                Some(last) => last.sibling(dice, name),
+                None => View::new(dice, name, schema, &relations),
+            };
             let (create, is_used_later) = (view.create(), !view.can_fail);
             self.views.push(view);
             self.run(Step::new("SAVEPOINT s"))?;

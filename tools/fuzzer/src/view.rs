@@ -29,14 +29,18 @@ impl View {
         let generator =
             Generator::new(dice, &schema.palette, relations, dice.within(1..=schema.fuel));
         let mut shape = generator.shape();
-        let mut query = generator.query(&shape, &[]);
+        let count = dice.pick(&[0, 1, 1, 1, 1, 1, 1, 2]);
+        let mut query = match count > 0 && !dice.one_in(5) {
+            true => generator.keyed_query(&shape),
+            false => generator.query(&shape, &[]),
+        };
         let key = |_| match dice.below(5) {
-            0..=2 => vec![0],
-            width => dice.shuffled(0..shape.len())[..width - 2].to_vec(),
+            0 => dice.shuffled(0..shape.len())[..dice.within(1..=2)].to_vec(),
+            1 => vec![dice.within(1..=shape.len() - 1), 0],
+            _ => vec![0],
         };
         let is_materialized = !dice.one_in(12);
-        let count = if is_materialized { dice.pick(&[0, 0, 1, 1, 1, 1, 1, 2]) } else { 0 };
-        let keys = (0..count).map(key).collect();
+        let keys = (0..count).filter(|_| is_materialized).map(key).collect();
         let can_fail = dice.one_in(15);
         if can_fail {
             // The offset keeps PostgreSQL from folding a constant into the failure while it plans.
@@ -49,6 +53,29 @@ impl View {
         let (cost, uses) = generator.finish();
         let relation = Relation { name, columns: numbered(&shape), cost };
         View { relation, keys, is_materialized, can_fail, uses, query }
+    }
+
+    /// A view that differs from this one only in a filter and a projection, and may share its state.
+    pub fn sibling(&self, dice: &Dice, name: String) -> View {
+        let (columns, generator) = (&self.relation.columns, Generator::new(dice, &[], &[], 0));
+        let value = |(index, Column { name, ty }): (usize, &Column)| match self
+            .keys
+            .concat()
+            .contains(&index)
+            || dice.one_in(2)
+        {
+            true => name.clone(),
+            false => format!("{} AS {name}", generator.value(ty, Scope::plain(columns))),
+        };
+        let values = columns.iter().enumerate().map(value).join(", ");
+        let condition = generator.condition(Scope::plain(columns));
+        View {
+            query: format!("SELECT {values} FROM {} WHERE {condition}", self.relation.name),
+            uses: vec![self.relation.name.clone()],
+            relation: Relation { name, ..self.relation.clone() },
+            keys: self.keys.clone(),
+            ..*self
+        }
     }
 
     fn key_columns(&self, key: &[usize]) -> String {
