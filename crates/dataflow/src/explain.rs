@@ -1,23 +1,35 @@
 //! Flows as text: one operator to a line, its inputs indented below it.
 //!
 //! `#n` is column `n` of an operator's input, except in a leaf's `where` and `select`, where it is a
-//! column of the table. `$n` is column `n` of the operator's key.
+//! column of the table. `$n` is column `n` of the operator's key. An operator whose state other views
+//! use too is marked as shared.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use weir_plan::{
     Catalog, Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Reduce, Window,
 };
+use weir_types::HashMap;
+
+use crate::compile::gathered_tables;
 
 /// What a flow holds, what it computes, and which index each of its upqueries reads.
 pub fn explain(flow: &Flow, catalog: &Catalog) -> String {
     let mut text = String::new();
+    let users = users(flow, catalog);
     let mut section = |heading: &str, root: &Operator| {
         text.push_str(heading);
-        write_tree(&mut text, root, catalog, 1);
+        write_tree(&mut text, root, catalog, &users, 1);
     };
     match flow {
-        Flow::Keyed(root) => section("Partial: a key is filled when it is read\n", root),
+        Flow::Keyed(root) => match gathered_tables(root, catalog) {
+            None => section("Partial: a key is filled when it is read\n", root),
+            Some(tables) => section(
+                &format!("Partial, with a part kept whole: what it reads of {tables}\n"),
+                root,
+            ),
+        },
         Flow::Whole { partitions, merge } => {
             section("Whole: merged from the partitions\n", merge);
             for (index, partition) in partitions.iter().enumerate() {
@@ -28,20 +40,49 @@ pub fn explain(flow: &Flow, catalog: &Catalog) -> String {
     text
 }
 
-fn write_tree(text: &mut String, operator: &Operator, catalog: &Catalog, depth: usize) {
-    text.push_str(&format!("{}{}\n", "  ".repeat(depth), describe(operator, catalog)));
+/// The views that run each operator.
+type Users<'a> = HashMap<&'a Operator, BTreeSet<&'a str>>;
+
+/// Who else runs in the same graphs as `flow`. A whole view has graphs of its own.
+fn users<'a>(flow: &Flow, catalog: &'a Catalog) -> Users<'a> {
+    let mut users = Users::default();
+    for view in catalog.views().filter(|_| matches!(flow, Flow::Keyed(_))) {
+        for reader in view.readers.iter().filter(|reader| !std::ptr::eq(&reader.flow, flow)) {
+            let Flow::Keyed(root) = &reader.flow else { continue };
+            for operator in root.operators() {
+                users.entry(operator).or_default().insert(&view.name);
+            }
+        }
+    }
+    users
+}
+
+fn write_tree(
+    text: &mut String,
+    operator: &Operator,
+    catalog: &Catalog,
+    users: &Users,
+    depth: usize,
+) {
+    const NAMES_SHOWN: usize = 3;
+    let sharing = users.get(operator).map_or_else(String::new, |views| {
+        let more = if views.len() > NAMES_SHOWN { " and others" } else { "" };
+        format!(" [shared with {}{more}]", list(views.iter().take(NAMES_SHOWN)))
+    });
+    text.push_str(&format!("{}{}{sharing}\n", "  ".repeat(depth), describe(operator, catalog)));
     let inputs = match operator {
         // Its other inputs are this one again, or a part of it.
         Operator::Shortcut(shortcut) => vec![&shortcut.short],
         _ => operator.inputs(),
     };
-    inputs.into_iter().for_each(|input| write_tree(text, input, catalog, depth + 1));
+    inputs.into_iter().for_each(|input| write_tree(text, input, catalog, users, depth + 1));
 }
 
 fn describe(operator: &Operator, catalog: &Catalog) -> String {
     match operator {
         Operator::Leaf(leaf) => describe_leaf(leaf, catalog),
         Operator::Exchange(index) => format!("Exchange from partition {index}"),
+        Operator::Gather(_) => "Gather from every shard [whole]".to_owned(),
         Operator::Constant(rows) => format!("Constant of {} rows", rows.len()),
         Operator::Map { filter, project, .. } => {
             format!("Map{}{}", clause("where", filter), clause("select", project))

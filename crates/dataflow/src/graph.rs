@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use weir_expr::SortKey;
 use weir_plan::{Catalog, Found, Operator};
-use weir_types::{Change, HashMap, Key, Position, Value};
+use weir_types::{Change, HashMap, HashSet, Key, Position, Value};
 
 use crate::delta::Delta;
+use crate::fuse::Fuse;
 use crate::map::Weigh;
 use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
@@ -21,11 +22,12 @@ use crate::upquery::{Upquery, UpqueryId};
 pub struct Graph {
     network: Network,
     outputs: Outputs,
-    shards: u16,
     /// For each merge of a whole view, a key that is held for good to keep the merge computed.
     anchors: HashMap<OutputId, (NodeId, Key)>,
     fed: Vec<(usize, Delta)>,
     evictions: u64,
+    /// Present once it has overflowed: the watched keys that have been told so.
+    overflowed: Option<HashSet<(OutputId, Key)>>,
 }
 
 /// How big a [`Graph`] is, and how busy.
@@ -54,13 +56,36 @@ impl Graph {
         outputs.position = position;
         let mut network = Network::default();
         network.set_time(time);
+        network.shards = shards;
         Graph {
             network,
             outputs,
-            shards,
             anchors: HashMap::default(),
             fed: Vec::new(),
             evictions: 0,
+            overflowed: None,
+        }
+    }
+
+    /// Has the graph *overflow* if its operators make more than `bytes` of rows in any one call. It
+    /// then drops all its state and outputs, and every key is complete and has an error for its answer.
+    pub fn with_fuse(mut self, bytes: usize) -> Graph {
+        self.network.fuse = Fuse::rated(bytes);
+        self
+    }
+
+    /// Says whether the graph has overflowed, and if so leaves it empty and fit for new outputs.
+    pub fn recover(&mut self) -> bool {
+        self.overflowed.take().is_some()
+    }
+
+    /// Ends a call that may have made rows.
+    fn check_fuse(&mut self) {
+        if self.network.fuse.reset() {
+            self.network.clear();
+            self.outputs.clear();
+            self.anchors.clear();
+            self.overflowed = Some(HashSet::default());
         }
     }
 
@@ -86,6 +111,7 @@ impl Graph {
             };
             self.network.hold(root, &anchor);
             self.anchors.insert(id, (root, anchor));
+            self.check_fuse();
         }
         id
     }
@@ -120,7 +146,7 @@ impl Graph {
             {
                 for (row, diff) in [(&change.before, -1), (&change.after, 1)] {
                     let Some(row) = row else { continue };
-                    for (fingerprint, key) in self.network.routes.keys(table, row, self.shards) {
+                    for (fingerprint, key) in self.network.routes.keys(table, row, self.network.shards) {
                         let holders = self.network.routes.holders(fingerprint);
                         leaves.extend(holders.map(|leaf| (leaf, key.clone())));
                         self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
@@ -128,7 +154,7 @@ impl Graph {
                                 change,
                                 table,
                                 self.network.get::<Leaf>(leaf).spec(),
-                                self.shards,
+                                self.network.shards,
                             )
                         });
                     }
@@ -144,6 +170,7 @@ impl Graph {
             }
         }
         self.network.settle(&mut self.outputs);
+        self.check_fuse();
     }
 
     fn deliver(&mut self, row: &[Value], diff: i64, leaves: impl Iterator<Item = (NodeId, Key)>) {
@@ -156,12 +183,20 @@ impl Graph {
 
     /// The answer for `key`, if it is held and complete.
     pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Answer> {
+        if self.overflowed.is_some() {
+            return Some(Answer {
+                rows: Err(Fuse::error()),
+                since: self.position(),
+                upto: self.position(),
+            });
+        }
         self.outputs.read(output, key, &mut self.network)
     }
 
     /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.
     pub fn pin(&mut self, output: OutputId, key: &Key) {
         self.outputs.pin(output, key, &mut self.network);
+        self.check_fuse();
     }
 
     /// The keys that are held for reading.
@@ -176,7 +211,7 @@ impl Graph {
 
     /// Whether `key` is held or watched, and waits for nothing.
     pub fn is_complete(&self, output: OutputId, key: &Key) -> bool {
-        self.outputs.is_complete(output, key)
+        self.overflowed.is_some() || self.outputs.is_complete(output, key)
     }
 
     /// The pinned or watched keys that are complete now and, since the last call, have become so or
@@ -213,6 +248,7 @@ impl Graph {
             self.network.send(leaf, &key, update, &mut self.outputs);
         }
         self.network.settle(&mut self.outputs);
+        self.check_fuse();
     }
 
     /// Gives up on an upquery. If its key is still wanted it is asked again, at the position then.
@@ -243,6 +279,7 @@ impl Graph {
     /// Holds `key` until [`Graph::unwatch`], and records its changes for [`Graph::take_delta`].
     pub fn watch(&mut self, output: OutputId, key: &Key) {
         self.outputs.watch(output, key, &mut self.network);
+        self.check_fuse();
     }
 
     /// Stops watching `key`, if it is watched.
@@ -253,6 +290,9 @@ impl Graph {
     /// How a watched key has changed since the last call, or since it was empty. The deltas taken
     /// add up to the key's query whenever the last was taken while [`Graph::is_complete`].
     pub fn take_delta(&mut self, output: OutputId, key: &Key) -> Delta {
+        if self.overflowed.as_mut().is_some_and(|told| told.insert((output, key.clone()))) {
+            return Delta { rows: Vec::new(), errors: vec![(Fuse::error(), 1)] };
+        }
         self.outputs.take_delta(output, key)
     }
 
@@ -262,7 +302,7 @@ impl Graph {
     }
 
     pub(crate) fn shard_count(&self) -> u16 {
-        self.shards
+        self.network.shards
     }
 
     /// The keys of leaves that a held or watched key depends on.

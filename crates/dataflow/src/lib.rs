@@ -24,6 +24,7 @@ mod delta;
 mod eviction;
 mod explain;
 mod frozen;
+mod fuse;
 mod graph;
 mod map;
 mod network;

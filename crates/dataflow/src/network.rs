@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Leaf, Operator};
 use weir_types::{HashMap, HashSet, Key};
 
-use crate::delta::{Batch, Update};
+use crate::delta::{Batch, Delta, Update};
+use crate::fuse::Fuse;
 use crate::map::Weigh;
 use crate::operators;
 use crate::output::{OutputId, Outputs};
@@ -80,6 +81,9 @@ pub(crate) struct Network {
     nodes_weight: usize,
     /// The time of the entry at the graph's position.
     time: i64,
+    /// How many shards the store has.
+    pub shards: u16,
+    pub fuse: Fuse,
     pub routes: Routes,
     pub upqueries: Upqueries,
 }
@@ -135,6 +139,13 @@ impl Network {
         }
     }
 
+    /// Stops every node, whatever state it is in.
+    pub fn clear(&mut self) {
+        let Network { time, shards, fuse, mut upqueries, .. } = std::mem::take(self);
+        upqueries.clear();
+        *self = Network { time, shards, fuse, upqueries, ..Network::default() };
+    }
+
     pub fn time(&self) -> i64 {
         self.time
     }
@@ -162,7 +173,9 @@ impl Network {
     /// See [`Node::hold`]. No count in the result is negative.
     pub fn hold(&mut self, id: NodeId, key: &Key) -> Update {
         let mut contents = self.run(id, |node, network| node.hold(key, network));
-        if contents.delta.rows.iter().any(|(_, diff)| *diff < 0) {
+        if self.fuse.is_blown() {
+            contents.delta = Delta::default();
+        } else if contents.delta.rows.iter().any(|(_, diff)| *diff < 0) {
             contents.delta.consolidate();
         }
         contents
@@ -209,7 +222,8 @@ impl Network {
         self.agenda.entry(id).or_default()[port].entry(key.clone()).or_default()
     }
 
-    /// Runs a round: returns once every update has reached the outputs or come to nothing.
+    /// Runs a round: returns once every update has reached the outputs or come to nothing, or the
+    /// fuse has blown.
     pub fn settle(&mut self, outputs: &mut Outputs) {
         while let Some((id, mut inbox)) = self.agenda.pop_first() {
             for batch in &mut inbox {
@@ -218,7 +232,11 @@ impl Network {
                     !update.is_empty()
                 });
             }
-            for (key, update) in self.run(id, |node, network| node.apply(inbox, network)) {
+            let updates = self.run(id, |node, network| node.apply(inbox, network));
+            if self.fuse.is_blown() {
+                return;
+            }
+            for (key, update) in updates {
                 self.send(id, &key, update, outputs);
             }
         }

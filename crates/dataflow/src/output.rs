@@ -196,6 +196,12 @@ impl Outputs {
         self.get(id).map(|output| output.root)
     }
 
+    /// Removes every output without a word to the network, which has been cleared.
+    pub fn clear(&mut self) {
+        let outputs = self.outputs.iter().map(|_| None).collect();
+        *self = Outputs { outputs, position: self.position, ..Outputs::default() };
+    }
+
     pub fn held_keys(&self) -> usize {
         self.clock.len() + self.frozen.len()
     }

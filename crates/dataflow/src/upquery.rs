@@ -70,6 +70,11 @@ impl Upqueries {
         self.outstanding.remove(&id)
     }
 
+    /// Forgets every question. Their ids stay used, so late answers are ignored.
+    pub fn clear(&mut self) {
+        *self = Upqueries { issued: self.issued, ..Upqueries::default() };
+    }
+
     pub fn outstanding(&self) -> usize {
         self.outstanding.len()
     }

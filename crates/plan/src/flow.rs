@@ -57,6 +57,8 @@ pub enum Operator {
     Leaf(Leaf),
     /// What all shards of a partition have sent. Its key has no columns.
     Exchange(usize),
+    /// What an operator that is keyed by shard has for all of them. Its key has no columns.
+    Gather(Arc<Operator>),
     /// The same rows for every key.
     Constant(Vec<Row>),
     /// A filter and then a projection.
@@ -220,7 +222,8 @@ impl Operator {
     pub fn inputs(&self) -> Vec<&Arc<Operator>> {
         match self {
             Operator::Leaf(_) | Operator::Exchange(_) | Operator::Constant(_) => Vec::new(),
-            Operator::Map { input, .. }
+            Operator::Gather(input)
+            | Operator::Map { input, .. }
             | Operator::FlatMap { input, .. }
             | Operator::Aggregate { input, .. }
             | Operator::TopK { input, .. }
@@ -236,7 +239,8 @@ impl Operator {
     pub fn inputs_mut(&mut self) -> Vec<&mut Arc<Operator>> {
         match self {
             Operator::Leaf(_) | Operator::Exchange(_) | Operator::Constant(_) => Vec::new(),
-            Operator::Map { input, .. }
+            Operator::Gather(input)
+            | Operator::Map { input, .. }
             | Operator::FlatMap { input, .. }
             | Operator::Aggregate { input, .. }
             | Operator::TopK { input, .. }

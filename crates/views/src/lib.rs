@@ -39,6 +39,8 @@ pub struct Config {
     pub replies: Budget,
     /// For the state of whole views.
     pub whole_views: Budget,
+    /// The bytes of rows that a graph may make in one step, before it gives up and drops its state.
+    pub fuse_bytes: usize,
 }
 
 /// Why a read has no answer.

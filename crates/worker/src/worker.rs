@@ -27,6 +27,10 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 /// Long enough for the others to hear that a worker is down, and to get its last replies.
 const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
 
+/// What part of the memory a view may turn into rows at one go, and how much on the smallest worker.
+const FUSE_SHARE: usize = 2;
+const MIN_FUSE_BYTES: usize = 64 << 20;
+
 /// How a worker is set up.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -82,6 +86,7 @@ impl Worker {
             pool: shares.pool.clone(),
             replies: shares.replies.clone(),
             whole_views: shares.whole_views.clone(),
+            fuse_bytes: (memory_bytes / FUSE_SHARE).max(MIN_FUSE_BYTES),
         };
         let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
         let metrics = Metrics::new(&host);

@@ -78,7 +78,7 @@ fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Op
 
 /// Whether `columns` can be written into what reads them without making it much bigger. A stack of
 /// projections that each use a column twice would otherwise double at every step.
-fn is_cheap(columns: &[Expr], filter: &Option<Expr>, project: &[Expr]) -> bool {
+pub(super) fn is_cheap(columns: &[Expr], filter: &Option<Expr>, project: &[Expr]) -> bool {
     const MAX_NODES: usize = 1000;
     let mut sizes = vec![0; columns.len()];
     for (size, column) in sizes.iter_mut().zip(columns) {
@@ -189,6 +189,11 @@ fn order_below(order: &mut [SortKey], project: &[Expr]) -> Option<()> {
 /// `rows`, tried first on a short prefix of the leaf that orders them and then on a long one. "The
 /// newest stories, with their authors" then holds a few stories and not all.
 fn shortcuts(rows: Arc<Operator>, order: &[SortKey], needed: usize) -> Arc<Operator> {
+    // A shortcut names its rows three times, and so triples with each one that it is nested in.
+    const MAX_OPERATORS: usize = 200;
+    if rows.operators().nth(MAX_OPERATORS).is_some() {
+        return rows;
+    }
     let short_length = needed.saturating_add(needed / 4 + 2);
     let mut full = rows.clone();
     for length in [short_length.saturating_mul(16), short_length] {

@@ -25,7 +25,8 @@ pub(super) fn trace(tracer: &mut Tracer, plan: &Plan, by: &By) -> Option<Arc<Ope
         let leads_with_many = !is_unique(lead.plan, &keyed, tracer.catalog);
         let is_wanted =
             |op: &&Operator| matches!(op, Operator::Leaf(leaf) if leaf.index == WANTED_INDEX);
-        let cost = (leads_with_many, joined.operators().filter(is_wanted).count());
+        let gathers = joined.operators().filter(|op| matches!(op, Operator::Gather(_))).count();
+        let cost = (gathers, leads_with_many, joined.operators().filter(is_wanted).count());
         candidates.push((cost, joined, layout));
     }
     let (_, joined, layout) = candidates.into_iter().min_by_key(|(cost, ..)| *cost)?;

@@ -1,20 +1,24 @@
 //! From a view's plan to its flow.
 //!
 //! The plan is checked (`admit`) and reshaped so that the store can do the heavy reductions
-//! (`rewrite`). Then the view's key is traced down to indexes (`trace`, `chain`). If that fails, the
-//! plan is cut into partitions and a merge (`whole`), which never fails.
+//! (`not_null`, `rewrite`). Then the view's key is traced down to indexes (`trace`, `chain`), if need
+//! be with some parts kept whole, and another view's operators are used if they serve (`share`). If
+//! the key cannot be traced, the plan is cut into partitions and a merge (`whole`), which never fails.
 
 mod admit;
 mod build;
 mod chain;
+mod not_null;
 mod rewrite;
+mod share;
 mod trace;
 mod unique;
 mod whole;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_plan::{Catalog, Flow, LeafKey, Operator, Plan};
+use weir_plan::{Catalog, Flow, Leaf, LeafKey, Operator, Plan};
 use weir_types::{IndexId, Notice, Result, TableId};
 
 use self::trace::{By, Tracer};
@@ -28,11 +32,12 @@ const WANTED_INDEX: IndexId = IndexId(0);
 pub struct Compiled {
     /// The flow.
     pub flow: Flow,
-    /// Says so if the view has a key and must be kept whole even so.
+    /// Says so if the view has a key and must be kept whole even so, or in part.
     pub notices: Vec<Notice>,
 }
 
 /// Plans how to keep `plan`, in which views are inlined, up to date for reads by the columns `key`.
+/// No key that is read may have a NULL in it.
 ///
 /// Ready indexes are used where they serve. For any other, `index_for` is given a table and columns,
 /// perhaps more than once, and must name an index that leads with those columns in that order.
@@ -44,14 +49,21 @@ pub fn compile(
 ) -> Result<Compiled> {
     let mut plan = plan.clone();
     admit::admit(&mut plan)?;
+    not_null::require(&mut plan, key);
     rewrite::rewrite(&mut plan, catalog);
 
     let mut tracer = Tracer::new(catalog);
     let mut notices = Vec::new();
     if !key.is_empty() {
-        if let Some(mut root) = tracer.trace(&plan, &By::Key(key.to_vec())) {
+        let by = By::Key(key.to_vec());
+        if let Some(mut root) =
+            tracer.trace(&plan, &by).or_else(|| tracer.trace_gathering(&plan, &by))
+        {
             name_indexes(&mut root, index_for);
-            return Ok(Compiled { flow: Flow::Keyed(root), notices });
+            notices.extend(gathered_tables(&root, catalog).map(|tables| {
+                Notice::new(format!("the view's key does not narrow down what it reads of {tables}, so that part is kept whole"))
+            }));
+            return Ok(Compiled { flow: Flow::Keyed(share::reuse(root, catalog)), notices });
         }
         notices.push(Notice::new(
             "the view's key does not narrow down every table that it reads, so all of it is kept in memory",
@@ -62,6 +74,18 @@ pub fn compile(
     let merge =
         build::narrow(all, key.len(), Vec::new(), key.iter().copied().enumerate().collect());
     Ok(Compiled { flow: Flow::Whole { partitions, merge }, notices })
+}
+
+/// The names of the tables that a keyed flow reads all of, if there are any.
+pub(crate) fn gathered_tables(root: &Operator, catalog: &Catalog) -> Option<String> {
+    let names = root.operators().filter_map(|operator| match operator {
+        Operator::Leaf(Leaf { table, by: LeafKey::Shard(_), .. }) => {
+            Some(&*catalog.table(*table)?.name)
+        }
+        _ => None,
+    });
+    let names = Vec::from_iter(names.collect::<BTreeSet<_>>());
+    (!names.is_empty()).then(|| names.join(", "))
 }
 
 fn name_indexes(

@@ -8,7 +8,7 @@ use weir_expr::Expr;
 use weir_plan::{Catalog, Join, JoinKind, KeyPart, Leaf, LeafKey, Operator, Plan, Selection};
 use weir_types::{HashMap, TableId};
 
-use super::{WANTED_INDEX, build, chain, rewrite};
+use super::{WANTED_INDEX, build, chain, rewrite, whole};
 
 /// How an operator's rows are to be divided among its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,17 +48,37 @@ impl By {
 pub(super) struct Tracer<'a> {
     pub catalog: &'a Catalog,
     /// Each order of a chain of joins traces its inputs again, and chains nest.
-    traced: HashMap<(Plan, By), Option<Arc<Operator>>>,
+    traced: HashMap<(Plan, By, bool), Option<Arc<Operator>>>,
+    /// Whether a join may keep its right side whole, if it cannot look it up.
+    may_gather: bool,
 }
 
 impl<'a> Tracer<'a> {
     pub fn new(catalog: &'a Catalog) -> Self {
-        Tracer { catalog, traced: HashMap::default() }
+        Tracer { catalog, traced: HashMap::default(), may_gather: false }
+    }
+
+    /// Like [`Tracer::trace`], but parts may be kept whole, so long as the key narrows down another.
+    pub fn trace_gathering(&mut self, plan: &Plan, by: &By) -> Option<Arc<Operator>> {
+        self.may_gather = true;
+        let root = self.trace(plan, by);
+        self.may_gather = false;
+        let is_keyed =
+            |op: &Operator| matches!(op, Operator::Leaf(Leaf { by: LeafKey::Columns(_), .. }));
+        root.filter(|root| root.operators().any(is_keyed))
+    }
+
+    /// All of `plan`, to be looked up by `key`, if this is allowed and is worth it.
+    fn gather(&mut self, plan: &Plan, key: &[usize]) -> Option<Arc<Operator>> {
+        std::mem::take(&mut self.may_gather).then_some(())?;
+        let all = whole::gather(plan, key.is_empty(), self);
+        self.may_gather = true;
+        Some(build::narrow(all?, key.len(), Vec::new(), key.iter().copied().enumerate().collect()))
     }
 
     /// An operator that gives the rows of `plan` divided `by`, if no key of it needs a whole table.
     pub fn trace(&mut self, plan: &Plan, by: &By) -> Option<Arc<Operator>> {
-        let question = (plan.clone(), by.clone());
+        let question = (plan.clone(), by.clone(), self.may_gather);
         if let Some(known) = self.traced.get(&question) {
             return known.clone();
         }
@@ -182,11 +202,12 @@ impl<'a> Tracer<'a> {
         // One order, however the condition was written, so that views share the right side.
         partner.parts.sort_by_key(|(column, _)| *column);
         partner.parts.dedup();
-        let (columns, parts) = partner.parts.into_iter().unzip();
+        let (columns, parts): (Vec<_>, _) = partner.parts.into_iter().unzip();
+        let looked_up = self.trace(right, &By::Key(columns.clone()));
         Some(Arc::new(Operator::Join(Join {
             kind,
             left,
-            right: self.trace(right, &By::Key(columns))?,
+            right: looked_up.or_else(|| self.gather(right, &columns))?,
             partner: parts,
             not_null: partner.not_null,
             residual,
@@ -237,7 +258,7 @@ pub(super) struct Partner {
 }
 
 /// The column of a plan's first input that can be restricted instead of its own `column`.
-fn source(plan: &Plan, column: usize) -> Option<usize> {
+pub(super) fn source(plan: &Plan, column: usize) -> Option<usize> {
     match plan {
         Plan::Project { exprs, .. } => exprs[column].as_column(),
         Plan::Aggregate { group, .. } => group.get(column).copied(),

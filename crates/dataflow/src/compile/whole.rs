@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use weir_expr::Aggregate;
-use weir_plan::{Cut, Join, KeyPart, Operator, Plan};
+use weir_plan::{Cut, Join, KeyPart, Leaf, LeafKey, Operator, Plan, Reduce};
 
 use super::build;
 use super::rewrite::{Stages, extremes_as_first_rows};
@@ -17,6 +17,40 @@ pub(super) fn cut(plan: &Plan, tracer: &mut Tracer) -> (Vec<Arc<Operator>>, Arc<
     let mut cutter = Cutter { tracer, partitions: Vec::new() };
     let all = cutter.all(plan);
     (cutter.partitions, all)
+}
+
+/// All rows of `plan` for the empty key, with its partitions in the same graph as their merge.
+///
+/// Every graph that serves the view will hold a copy, and scan for it again after evicting it. So
+/// this is `None` unless the store can boil each shard down to a few rows, or else `all_are_used`:
+/// every key is joined to every row, so that one key costs as much as the part does.
+pub(super) fn gather(
+    plan: &Plan,
+    all_are_used: bool,
+    tracer: &mut Tracer,
+) -> Option<Arc<Operator>> {
+    fn connect(operator: &mut Arc<Operator>, partitions: &[Arc<Operator>]) {
+        match Arc::make_mut(operator) {
+            Operator::Exchange(index) => {
+                *operator = Arc::new(Operator::Gather(partitions[*index].clone()))
+            }
+            other => other.inputs_mut().into_iter().for_each(|input| connect(input, partitions)),
+        }
+    }
+    let is_small = |operator: &Operator| match operator {
+        Operator::Leaf(Leaf { by: LeafKey::Columns(_), .. }) => false,
+        Operator::Leaf(leaf) => match &leaf.selection.reduce {
+            Reduce::First { .. } => true,
+            Reduce::Aggregate { group, .. } => group.is_empty() || all_are_used,
+            Reduce::Rows => all_are_used,
+        },
+        _ => true,
+    };
+    let (partitions, mut all) = cut(plan, tracer);
+    partitions.iter().all(|partition| partition.operators().all(is_small)).then(|| {
+        connect(&mut all, &partitions);
+        all
+    })
 }
 
 struct Cutter<'a, 'b> {

@@ -17,6 +17,7 @@ use weir_types::{Key, Row, Value};
 use super::unary::split_by;
 use crate::cell::{Cell, Cells, pick};
 use crate::delta::{Batch, Delta, Update};
+use crate::fuse::Fuse;
 use crate::map::{Bag, Map, Slot, Weigh};
 use crate::network::{Inbox, Network, Node, NodeId, Port};
 
@@ -67,7 +68,19 @@ impl Rule {
     }
 
     /// Emits the pairs of `copies` left rows with some right rows, and counts the matches.
-    fn pair(&self, left: &Row, copies: i64, right: &[(Row, i64)], out: &mut Delta) -> i64 {
+    fn pair(
+        &self,
+        left: &Row,
+        copies: i64,
+        right: &[(Row, i64)],
+        fuse: &Fuse,
+        out: &mut Delta,
+    ) -> i64 {
+        let partners: u64 = right.iter().map(|(_, diff)| diff.unsigned_abs()).sum();
+        let more = copies.unsigned_abs().saturating_mul(partners.saturating_sub(1));
+        if !fuse.allows_rows(more, self.0.left_width + self.0.right_width) {
+            return 0;
+        }
         let mut matches = 0;
         for (right, diff) in right {
             let joined: Row = left.iter().chain(right.iter()).cloned().collect();
@@ -110,7 +123,7 @@ impl Join {
         own.into_iter().chain(self.users.get(partner).into_iter().flat_map(|u| u.keys().cloned()))
     }
 
-    fn change_partner(&mut self, partner: Key, change: &Update, batch: &mut Batch) {
+    fn change_partner(&mut self, partner: Key, change: &Update, fuse: &Fuse, batch: &mut Batch) {
         let users: Vec<_> = self.users(&partner).collect();
         let partner = Some(partner);
         for key in users {
@@ -123,7 +136,7 @@ impl Join {
             for (row, tally) in rows.expect("a user names its partner").iter_mut() {
                 let before = tally.matches;
                 tally.matches +=
-                    self.rule.pair(row, tally.copies, &change.delta.rows, &mut out.delta);
+                    self.rule.pair(row, tally.copies, &change.delta.rows, fuse, &mut out.delta);
                 if (before == 0) != (tally.matches == 0) {
                     self.rule.judge(row, -tally.copies, before, &mut out.delta);
                     self.rule.judge(row, tally.copies, tally.matches, &mut out.delta);
@@ -152,8 +165,13 @@ impl Join {
                         None => Update::default(),
                     };
                     for (row, diff) in changes {
-                        let matches =
-                            self.rule.pair(&row, diff, &right.delta.rows, &mut update.delta);
+                        let matches = self.rule.pair(
+                            &row,
+                            diff,
+                            &right.delta.rows,
+                            &network.fuse,
+                            &mut update.delta,
+                        );
                         self.rule.judge(&row, diff, matches, &mut update.delta);
                         rows.update(&row, |tally| *tally = tally.plus(diff, matches));
                     }
@@ -216,7 +234,7 @@ impl Node for Join {
             let partner = partner.as_ref().filter(|_| self.rule.0.kind.keeps_right());
             let right = partner.map(|key| network.contents(self.right, key)).unwrap_or_default();
             for (row, tally) in rows.iter() {
-                self.rule.pair(row, tally.copies, &right.delta.rows, &mut out);
+                self.rule.pair(row, tally.copies, &right.delta.rows, &network.fuse, &mut out);
                 self.rule.judge(row, tally.copies, tally.matches, &mut out);
             }
         }
@@ -239,7 +257,7 @@ impl Node for Join {
     fn apply(&mut self, [left, right, _]: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
         let (mut batch, mut spent) = (Batch::default(), Vec::new());
         for (partner, change) in right {
-            self.change_partner(partner, &change, &mut batch);
+            self.change_partner(partner, &change, &network.fuse, &mut batch);
         }
         for (key, update) in left {
             let out = self.change_left(&key, update, &mut spent, network);

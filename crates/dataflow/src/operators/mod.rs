@@ -1,6 +1,7 @@
 //! The operators, one to a file. Each opens with its law, and with what it does at a hole.
 
 mod aggregate;
+mod gather;
 mod join;
 mod leaf;
 mod narrow;
@@ -32,6 +33,7 @@ pub(crate) fn start(
     match operator.clone() {
         Operator::Leaf(leaf) => Box::new(Leaf::new(id, leaf)),
         Operator::Exchange(_) => Box::new(source::Source::default()),
+        Operator::Gather(_) => Box::new(gather::Gather::new(inputs[0])),
         Operator::Constant(rows) => Box::new(source::Source::constant(&rows)),
         Operator::Map { filter, project, .. } => stateless(Step::Map { filter, project }),
         Operator::FlatMap { function, .. } => stateless(Step::FlatMap(function)),

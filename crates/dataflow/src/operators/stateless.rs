@@ -8,6 +8,7 @@ use weir_plan::{TableFunction, filter_project};
 use weir_types::{Error, Key, Result, Row, SqlState};
 
 use crate::delta::Update;
+use crate::fuse::Fuse;
 use crate::map::Weigh;
 use crate::network::{Inbox, Network, Node, NodeId, Port};
 
@@ -21,21 +22,29 @@ pub(super) enum Step {
 }
 
 impl Step {
-    fn apply(&self, mut update: Update) -> Update {
+    fn apply(&self, mut update: Update, fuse: &Fuse) -> Update {
         match self {
             Step::Pass => {}
             Step::Map { filter, project } => {
                 for (row, diff) in update.take_rows() {
-                    if let Some(outcome) =
-                        filter_project(filter.as_ref(), Some(project), &row).transpose()
-                    {
-                        update.delta.push(outcome, diff);
+                    let outcome = filter_project(filter.as_ref(), Some(project), &row).transpose();
+                    let Some(outcome) = outcome else { continue };
+                    if !fuse.allows(
+                        outcome.as_ref().map_or(0, Row::weight).saturating_sub(row.weight()),
+                    ) {
+                        break;
                     }
+                    update.delta.push(outcome, diff);
                 }
             }
             Step::FlatMap(function) => {
                 for (row, diff) in update.take_rows() {
-                    match expand(function, &row) {
+                    let expanded = expand(function, &row);
+                    let count = expanded.as_ref().map_or(0, Vec::len) as u64;
+                    if !fuse.allows_rows(diff.unsigned_abs().saturating_mul(count), row.len() + 1) {
+                        break;
+                    }
+                    match expanded {
                         Ok(rows) => update.delta.rows.extend(rows.into_iter().map(|r| (r, diff))),
                         Err(error) => update.delta.errors.push((error, diff)),
                     }
@@ -67,16 +76,16 @@ impl Stateless {
         Stateless { inputs, step }
     }
 
-    fn gather(&self, mut contents: impl FnMut(NodeId) -> Update) -> Update {
+    fn sum(&self, mut contents: impl FnMut(NodeId) -> Update) -> Update {
         let mut sum = Update::default();
         self.inputs.iter().for_each(|&input| sum.add(contents(input)));
-        self.step.apply(sum)
+        sum
     }
 }
 
 impl Node for Stateless {
     fn hold(&mut self, key: &Key, network: &mut Network) -> Update {
-        self.gather(|input| network.hold(input, key))
+        self.step.apply(self.sum(|input| network.hold(input, key)), &network.fuse)
     }
 
     fn release(&mut self, key: &Key, network: &mut Network) {
@@ -84,7 +93,7 @@ impl Node for Stateless {
     }
 
     fn contents(&self, key: &Key, network: &Network) -> Update {
-        self.gather(|input| network.contents(input, key))
+        self.step.apply(self.sum(|input| network.contents(input, key)), &network.fuse)
     }
 
     fn consulted(&self, key: &Key, found: &mut Vec<(NodeId, Key)>) {
@@ -95,8 +104,11 @@ impl Node for Stateless {
         None
     }
 
-    fn apply(&mut self, [input, ..]: Inbox, _: &mut Network) -> Vec<(Key, Update)> {
-        input.into_iter().map(|(key, update)| (key, self.step.apply(update))).collect()
+    fn apply(&mut self, [input, ..]: Inbox, network: &mut Network) -> Vec<(Key, Update)> {
+        input
+            .into_iter()
+            .map(|(key, update)| (key, self.step.apply(update, &network.fuse)))
+            .collect()
     }
 }
 

@@ -21,6 +21,7 @@ pub type Outcome = Result<Answer, ReadError>;
 pub struct Held {
     pub graph: Graph,
     shard_count: u16,
+    fuse_bytes: usize,
     catalog: Arc<Catalog>,
     outputs: HashMap<ReaderId, OutputId>,
     /// Oldest first.
@@ -48,11 +49,12 @@ pub enum Begun {
 
 impl Held {
     /// Every keyed view as of `step`, with no key held.
-    pub fn new(step: &Step) -> Self {
+    pub fn new(step: &Step, fuse_bytes: usize) -> Self {
         let shard_count = step.state.placement.shard_count();
         let mut held = Self {
-            graph: Graph::new(step.position, step.entry.time, shard_count),
+            graph: Graph::new(step.position, step.entry.time, shard_count).with_fuse(fuse_bytes),
             shard_count,
+            fuse_bytes,
             catalog: Arc::default(),
             outputs: HashMap::default(),
             waiters: BTreeMap::new(),
@@ -66,11 +68,12 @@ impl Held {
     pub fn advance(&mut self, step: &Step) {
         // The number of shards is settled by the cluster's first entry, before there are views.
         if step.state.placement.shard_count() != self.shard_count {
-            *self = Self::new(step);
+            *self = Self::new(step, self.fuse_bytes);
             return;
         }
         let catalog = &step.state.catalog;
         self.graph.advance(step.position, step.entry.time, &step.entry.changes, catalog);
+        self.recover();
         if catalog.version() != self.catalog.version() {
             self.adopt(catalog);
         }
@@ -134,7 +137,22 @@ impl Held {
             self.next_waiter,
             Waiter { output, keys: keys.to_vec(), needs, arrived: Instant::now(), reply },
         );
+        self.recover();
         Ok(Begun::Miss(outcome))
+    }
+
+    /// If some key was too large for the graph, starts again with no key held. There is no telling
+    /// which it was, so all the reads that were waiting are left to be computed from a snapshot.
+    fn recover(&mut self) {
+        if self.graph.recover() {
+            tracing::warn!("a key of some view makes too many rows to hold; evicting every key");
+            self.blocked.clear();
+            for waiter in std::mem::take(&mut self.waiters).into_values() {
+                let _ = waiter.reply.send(Err(ReadError::Lagging));
+            }
+            self.outputs.clear();
+            self.adopt(&self.catalog.clone());
+        }
     }
 
     /// The rows of `keys`, or the first of them that is not complete, looking round from `from`.
@@ -158,6 +176,7 @@ impl Held {
 
     /// Answers every read whose keys have all become complete.
     pub fn answer_waiters(&mut self) {
+        self.recover();
         for completed in self.graph.take_completed() {
             for id in self.blocked.remove(&completed).unwrap_or_default() {
                 let waiter = self.waiters.remove(&id).expect("only waiters are blocked");

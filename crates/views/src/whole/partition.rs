@@ -86,7 +86,8 @@ impl Feed {
         step: Arc<Step>,
         flow: Vec<Arc<Operator>>,
     ) {
-        let partitions = Arc::new(Mutex::new(Partitions::new(&step, &flow, self.shards())));
+        let partitions =
+            Arc::new(Mutex::new(Partitions::new(&step, &flow, self.shards(), context.fuse_bytes)));
         let mut upqueries = Upqueries::new(context.clone());
         let mut bytes = Share::of(&context.metrics.whole_bytes);
         let mut move_on = Instant::now() + PATIENCE;
@@ -165,9 +166,10 @@ struct Partitions {
 }
 
 impl Partitions {
-    fn new(step: &Step, flow: &[Arc<Operator>], shards: Vec<ShardId>) -> Self {
+    fn new(step: &Step, flow: &[Arc<Operator>], shards: Vec<ShardId>, fuse_bytes: usize) -> Self {
         let mut graph =
-            Graph::new(step.position, step.entry.time, step.state.placement.shard_count());
+            Graph::new(step.position, step.entry.time, step.state.placement.shard_count())
+                .with_fuse(fuse_bytes);
         let outputs: Vec<_> = flow.iter().map(|partition| graph.add(partition, &[])).collect();
         let shards: Vec<_> =
             shards.into_iter().map(|shard| (shard, Flow::shard_key(shard))).collect();

@@ -137,7 +137,7 @@ impl Roles {
             }
             parts.merger = merges.then(|| {
                 parts.merger.take().unwrap_or_else(|| {
-                    let merger = Merger::new(reader, merge, placement.shard_count());
+                    let merger = Merger::new(reader, merge, context);
                     let run = merger.clone().run(
                         context.clone(),
                         self.shelf.clone(),

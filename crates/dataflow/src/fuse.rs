@@ -1,0 +1,57 @@
+//! Keeps one call on a graph from making more rows than a worker has memory for.
+//!
+//! Two series of a hundred thousand rows, joined, are a short query and ten billion rows. So an
+//! operator that makes more than it is given asks the fuse first. Once that has blown, such
+//! operators yield nothing, the round is cut short, and the graph drops all its state.
+
+use std::cell::Cell;
+
+use weir_types::{Error, Row, SqlState, Value};
+
+use crate::map::BLOCK_OVERHEAD;
+
+pub(crate) struct Fuse {
+    rating_bytes: usize,
+    made_bytes: Cell<usize>,
+}
+
+impl Default for Fuse {
+    fn default() -> Fuse {
+        Fuse::rated(usize::MAX)
+    }
+}
+
+impl Fuse {
+    pub fn rated(rating_bytes: usize) -> Fuse {
+        Fuse { rating_bytes, made_bytes: Cell::new(0) }
+    }
+
+    /// Whether so many more bytes may be made.
+    pub fn allows(&self, bytes: usize) -> bool {
+        self.made_bytes.update(|made| made.saturating_add(bytes));
+        !self.is_blown()
+    }
+
+    /// Whether so many more rows of `width` columns may be made.
+    pub fn allows_rows(&self, rows: u64, width: usize) -> bool {
+        let each = size_of::<(Row, i64)>() + BLOCK_OVERHEAD + width * size_of::<Value>();
+        self.allows((rows as usize).saturating_mul(each))
+    }
+
+    pub fn is_blown(&self) -> bool {
+        self.made_bytes.get() > self.rating_bytes
+    }
+
+    /// Starts to count afresh, and says whether it had blown.
+    pub fn reset(&mut self) -> bool {
+        self.made_bytes.take() > self.rating_bytes
+    }
+
+    /// What a view whose graph was stopped has for an answer.
+    pub fn error() -> Error {
+        Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the view makes too many rows to keep")
+            .with_hint(
+                "Drop it. Give it a key or a narrower join, or give the workers more --memory.",
+            )
+    }
+}
