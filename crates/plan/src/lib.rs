@@ -5,6 +5,7 @@
 
 mod catalog;
 mod display;
+mod excerpt;
 mod flow;
 mod lookup;
 mod object;
@@ -13,6 +14,7 @@ mod table_function;
 mod write;
 
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
+pub use excerpt::Excerpt;
 pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Shortcut, Window};
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,

@@ -11,6 +11,7 @@
 mod context;
 mod keyed;
 mod metrics;
+mod paging;
 mod upqueries;
 mod whole;
 
@@ -24,6 +25,7 @@ use weir_plan::Flow;
 use weir_store::Shards;
 use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
+pub use crate::paging::Paging;
 use crate::{context::Context, keyed::Keyed, metrics::Metrics, whole::Whole};
 
 /// How much of a worker the views may use.
@@ -98,11 +100,13 @@ impl Views {
         Some(answer)
     }
 
-    /// The rows of `keys`, one key after another, all at one position.
+    /// The rows of `keys`, one key after another, all at one position. Rows that `paging` has no use
+    /// for may be left out.
     pub async fn read(
         &self,
         reader: ReaderId,
         keys: Vec<Key>,
+        paging: Option<Paging>,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let head = self.context.stream.head();
@@ -113,8 +117,8 @@ impl Views {
                 since: Position(0),
                 upto: floor.max(head.position),
             }),
-            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, floor).await,
-            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, floor).await,
+            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, paging, floor).await,
+            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, paging, floor).await,
         }
     }
 

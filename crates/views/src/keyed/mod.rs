@@ -16,6 +16,7 @@ use weir_net::{Address, Request};
 use weir_types::{Key, Position, ReaderId};
 
 use self::{heat::Heat, lane::Lane};
+use crate::paging::{Paging, trim};
 use crate::{Answer, ReadError, combine, context::Context};
 
 /// How long to wait for a key's home before filling the key here as well.
@@ -29,6 +30,7 @@ const MAX_SCATTERED_KEYS: usize = 128;
 struct Forward {
     reader: ReaderId,
     key: Key,
+    paging: Option<Paging>,
     floor: Position,
 }
 
@@ -50,9 +52,9 @@ impl Keyed {
         let lanes = (0..config.lanes).map(start).collect();
         let keyed = Arc::new(Self { context, lanes, heat: Heat::default() });
         let home = keyed.clone();
-        keyed.context.endpoint.serve(move |Forward { reader, key, floor }| {
+        keyed.context.endpoint.serve(move |Forward { reader, key, paging, floor }| {
             let lane = home.lane(&key).clone();
-            async move { lane.read(reader, vec![key], floor).await }
+            async move { Ok(trim(lane.read(reader, vec![key], floor).await?, 1, paging)) }
         });
         let warmed = keyed.clone();
         keyed.context.endpoint.serve(move |request| {
@@ -81,14 +83,16 @@ impl Keyed {
         &self,
         reader: ReaderId,
         mut keys: Vec<Key>,
+        paging: Option<Paging>,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         if keys.len() == 1 {
-            return self.read_one(reader, keys.remove(0), floor).await;
+            return self.read_one(reader, keys.remove(0), paging, floor).await;
         }
         // Most keys change rarely, so answers from wherever they are held usually share a position.
         if keys.len() <= MAX_SCATTERED_KEYS {
-            let reads = keys.iter().map(|key| self.read_one(reader, key.clone(), floor));
+            let reads =
+                keys.iter().map(|key| self.read_one(reader, key.clone(), paging.clone(), floor));
             if let Some(answer) = combine(try_join_all(reads).await?) {
                 return Ok(answer);
             }
@@ -101,6 +105,7 @@ impl Keyed {
         &self,
         reader: ReaderId,
         key: Key,
+        paging: Option<Paging>,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let lane = self.lane(&key);
@@ -110,7 +115,7 @@ impl Keyed {
         let Some(home) = home else { return lane.read(reader, vec![key], floor).await };
 
         self.context.metrics.forwards.inc();
-        let forward = Forward { reader, key: key.clone(), floor };
+        let forward = Forward { reader, key: key.clone(), paging, floor };
         let mut there = std::pin::pin!(self.context.endpoint.call(&home, forward, FORWARD_TIMEOUT));
         let here = lane.read(reader, vec![key], floor);
         match tokio::time::timeout(HOME_PATIENCE, &mut there).await {

@@ -17,7 +17,7 @@ use weir_types::{Key, Position, ReaderId};
 
 use super::bulletin::{Bulletin, FeedId, Line, Resend, Snapshot};
 use super::{exchange::Exchange, partition::HEAVY_ROWS, shelf::Shelf};
-use crate::{Answer, combine, context::Context, metrics::Share};
+use crate::{Answer, Paging, combine, context::Context, metrics::Share};
 
 /// Bulletins kept for one feed while an earlier one, or its snapshot, is awaited.
 const MAX_EARLY: usize = 4096;
@@ -36,6 +36,7 @@ const CACHE_BYTES: usize = 4 << 20;
 pub struct ReadMerged {
     pub reader: ReaderId,
     pub keys: Vec<Key>,
+    pub paging: Option<Paging>,
     pub floor: Position,
 }
 

@@ -32,7 +32,7 @@ use weir_plan::Flow;
 use weir_types::{Key, Position, ReaderId};
 
 use self::{merger::ReadMerged, roles::Roles, shelf::Shelf};
-use crate::{Answer, ReadError, context::Context};
+use crate::{Answer, Paging, ReadError, context::Context};
 
 /// How many workers keep each partition, and how many merge.
 const COPIES: usize = 2;
@@ -77,6 +77,7 @@ impl Whole {
         &self,
         reader: ReaderId,
         keys: Vec<Key>,
+        paging: Option<Paging>,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let arrived = Instant::now();
@@ -95,7 +96,7 @@ impl Whole {
                     self.context.metrics.hits.inc();
                     return Ok(answer);
                 }
-                answer = self.ask_mergers(reader, &keys, floor) => if let Some(answer) = answer {
+                answer = self.ask_mergers(reader, &keys, &paging, floor) => if let Some(answer) = answer {
                     return Ok(answer);
                 },
             }
@@ -104,7 +105,13 @@ impl Whole {
     }
 
     /// Asks each merger in turn, without giving up on the earlier ones.
-    async fn ask_mergers(&self, reader: ReaderId, keys: &[Key], floor: Position) -> Option<Answer> {
+    async fn ask_mergers(
+        &self,
+        reader: ReaderId,
+        keys: &[Key],
+        paging: &Option<Paging>,
+        floor: Position,
+    ) -> Option<Answer> {
         if self.shelf.is_stocked(reader) {
             sleep(HEDGE).await;
         }
@@ -118,7 +125,8 @@ impl Whole {
                 if turn > 0 {
                     sleep(HEDGE * turn).await;
                 }
-                let request = ReadMerged { reader, keys: keys.to_vec(), floor };
+                let request =
+                    ReadMerged { reader, keys: keys.to_vec(), paging: paging.clone(), floor };
                 self.context.endpoint.call(merger, request, DEADLINE).await.ok().flatten().ok_or(())
             })
         });

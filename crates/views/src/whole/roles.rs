@@ -16,7 +16,7 @@ use weir_types::{ReaderId, ShardId};
 use super::bulletin::{FeedId, Resend};
 use super::merger::{Merger, ReadMerged};
 use super::{COPIES, courier::Courier, mergers, partition::Feed, shelf::Shelf};
-use crate::context::Context;
+use crate::{context::Context, paging::trim};
 
 /// A shard that has gone to another worker is kept this long, while that one builds its copy.
 const LINGER: Duration = Duration::from_secs(30);
@@ -56,12 +56,12 @@ impl Roles {
             async move { host.blocking(|| feed?.snapshot()).await }
         });
         let server = roles.clone();
-        roles.context.endpoint.serve(move |ReadMerged { reader, keys, floor }| {
+        roles.context.endpoint.serve(move |ReadMerged { reader, keys, paging, floor }| {
             let (merger, hits) = (server.merger(reader), server.context.metrics.hits.clone());
             async move {
                 let answer = merger?.read(&keys, floor).await?;
                 hits.inc();
-                Some(answer)
+                Some(trim(answer, keys.len(), paging))
             }
         });
         tokio::spawn(roles.run());

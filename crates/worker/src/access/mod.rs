@@ -9,7 +9,8 @@ mod page;
 
 use weir_expr::Expr;
 use weir_plan::{Catalog, Plan, Query};
-use weir_types::ReaderId;
+use weir_types::{ReaderId, Value};
+use weir_views::Paging;
 
 pub(crate) use self::keys::{KeyList, Keys};
 pub(crate) use self::page::Page;
@@ -37,15 +38,20 @@ impl ViewRead {
             view => (view.clone(), Vec::new()),
         };
 
-        let readers = catalog
-            .view(id)?
+        let stored = catalog.view(id)?;
+        let readers = stored
             .readers
             .iter()
             .filter_map(|reader| Some((reader, Keys::find(&reader.key, &conditions)?)));
         let (reader, (keys, others)) = readers.max_by_key(|(reader, _)| reader.key.len())?;
         *scan = if others.is_empty() { view } else { view.filter(Expr::and(others)) };
-        let page = Page::plan(&rest, reader);
+        let page = Page::plan(&rest, stored, reader);
         Some(ViewRead { reader: reader.id, keys, rest, page })
+    }
+
+    /// See [`Page::paging`].
+    pub(crate) fn paging(&self, params: &[Value]) -> Option<Paging> {
+        self.page.as_ref()?.paging(params)
     }
 }
 

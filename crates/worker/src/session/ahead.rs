@@ -1,7 +1,7 @@
 //! Pipelined reads that are started before their turn, so that their waits overlap.
 //!
 //! Nothing rests on these being the reads that are really asked for. An answer is used only for the
-//! same reader and keys, and only if it is true at or after the floor that holds when its turn comes.
+//! same reader, keys and page, and only if it is true at or after the floor that holds when its turn comes.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -9,11 +9,11 @@ use std::task::Poll;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use weir_types::{Position, ReaderId, Value};
-use weir_views::{Answer, ReadError, Views};
+use weir_views::{Answer, Paging, ReadError, Views};
 
 use super::Session;
 use super::read::Wanted;
-use crate::access::KeyList;
+use crate::access::{KeyList, ViewRead};
 use crate::statement::Prepared;
 
 /// How many keys one connection may have started ahead.
@@ -29,7 +29,18 @@ pub(super) struct ReadsAhead {
 struct Started {
     reader: ReaderId,
     keys: KeyList,
+    paging: Option<Paging>,
     state: State,
+}
+
+impl Started {
+    fn is_for(&self, read: &ViewRead, keys: &KeyList, params: &[Value]) -> bool {
+        let has_page =
+            |paging| read.page.as_ref().is_some_and(|page| page.is_within(paging, params));
+        self.reader == read.reader
+            && self.keys == *keys
+            && self.paging.as_ref().is_none_or(has_page)
+    }
 }
 
 enum State {
@@ -38,14 +49,20 @@ enum State {
 }
 
 impl State {
-    fn start(views: &Views, reader: ReaderId, keys: &KeyList, floor: Position) -> State {
+    fn start(
+        views: &Views,
+        reader: ReaderId,
+        keys: &KeyList,
+        paging: &Option<Paging>,
+        floor: Position,
+    ) -> State {
         if let [key] = keys.as_slice()
             && let Some(answer) = views.try_read(reader, key, floor)
         {
             return State::Done(Ok(answer));
         }
-        let (views, keys) = (views.clone(), keys.to_vec());
-        State::Waiting(async move { views.read(reader, keys, floor).await }.boxed())
+        let (views, keys, paging) = (views.clone(), keys.to_vec(), paging.clone());
+        State::Waiting(async move { views.read(reader, keys, paging, floor).await }.boxed())
     }
 
     fn is_behind(&self, floor: Position) -> bool {
@@ -65,8 +82,9 @@ impl Session {
             return false;
         }
         self.ahead.keys += keys.len();
-        let state = State::start(self.worker.views(), read.reader, &keys, floor);
-        self.ahead.queue.push_back(Started { reader: read.reader, keys, state });
+        let paging = read.paging(params);
+        let state = State::start(self.worker.views(), read.reader, &keys, &paging, floor);
+        self.ahead.queue.push_back(Started { reader: read.reader, keys, paging, state });
         true
     }
 
@@ -89,11 +107,12 @@ impl ReadsAhead {
     /// The answer to this read, if it is next and has come.
     pub(super) fn ready(
         &mut self,
-        reader: ReaderId,
+        read: &ViewRead,
         keys: &KeyList,
+        params: &[Value],
         floor: Position,
     ) -> Option<Answer> {
-        let next = self.queue.front().filter(|next| next.reader == reader && next.keys == *keys)?;
+        let next = self.queue.front().filter(|next| next.is_for(read, keys, params))?;
         if !matches!(&next.state, State::Done(Ok(answer)) if answer.upto >= floor) {
             return None;
         }
@@ -104,11 +123,12 @@ impl ReadsAhead {
     pub(super) async fn take(
         &mut self,
         views: &Views,
-        reader: ReaderId,
+        read: &ViewRead,
         keys: &KeyList,
+        params: &[Value],
         floor: Position,
     ) -> Option<Result<Answer, ReadError>> {
-        if !self.queue.front().is_some_and(|next| next.reader == reader && next.keys == *keys) {
+        if !self.queue.front().is_some_and(|next| next.is_for(read, keys, params)) {
             self.clear();
             return None;
         }
@@ -116,7 +136,7 @@ impl ReadsAhead {
         // An earlier read has raised the floor. All that it has overtaken are asked again together.
         if self.queue[0].state.is_behind(floor) {
             for read in self.queue.iter_mut().filter(|read| read.state.is_behind(floor)) {
-                read.state = State::start(views, read.reader, &read.keys, floor);
+                read.state = State::start(views, read.reader, &read.keys, &read.paging, floor);
             }
             self.wait_for_next().await;
         }

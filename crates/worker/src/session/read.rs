@@ -53,7 +53,7 @@ impl Session {
             self.wanted(&binding, params).filter(|_| company == Company::Alone)?;
         let page = read.page.as_ref()?;
         let answer = match keys.as_slice() {
-            _ if !self.ahead.is_empty() => self.ahead.ready(read.reader, &keys, floor)?,
+            _ if !self.ahead.is_empty() => self.ahead.ready(read, &keys, params, floor)?,
             [key] => self.worker.views().try_read(read.reader, key, floor)?,
             _ => return None,
         };
@@ -159,7 +159,7 @@ impl Session {
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             if let Some(read) = &binding.view_read
                 && let Some(keys) = read.keys.list(&context)?
-                && let Some(answer) = self.read_view(read, &keys, floor).await?
+                && let Some(answer) = self.read_view(read, &keys, params, floor).await?
             {
                 let position = floor.max(answer.since);
                 self.worker.reach(position).await?;
@@ -191,15 +191,16 @@ impl Session {
         &mut self,
         read: &ViewRead,
         keys: &KeyList,
+        params: &[Value],
         floor: Position,
     ) -> Result<Option<Answer>> {
         let views = self.worker.views();
-        let result = match self.ahead.take(views, read.reader, keys, floor).await {
+        let result = match self.ahead.take(views, read, keys, params, floor).await {
             Some(result) => result,
             None if keys.is_empty() => {
                 Ok(Answer { rows: Ok([].into()), since: floor, upto: floor })
             }
-            None => views.read(read.reader, keys.to_vec(), floor).await,
+            None => views.read(read.reader, keys.to_vec(), read.paging(params), floor).await,
         };
         match result {
             Ok(answer) => Ok(Some(answer)),
