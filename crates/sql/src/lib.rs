@@ -11,6 +11,7 @@ mod bulk;
 pub mod ddl;
 mod decorrelate;
 mod footprint;
+mod depth;
 mod limits;
 mod optimize;
 mod parse;
@@ -20,6 +21,7 @@ mod system;
 
 pub use bind::{Arguments, Environment, bind};
 pub use footprint::footprint;
+pub use depth::STACK_BYTES;
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
 pub use statement::{Bound, Effect, Isolation, Statement, TransactionModes};

@@ -1,7 +1,6 @@
 //! Text to syntax trees, by PostgreSQL's own parser.
 //!
-//! A tree that comes out of here is at most 100 nodes deep. The parser checks its own stack, and the
-//! decoder of its output refuses anything deeper, so recursing over a tree is always safe.
+//! A tree that comes out of here is no deeper than [`depth`] allows, so recursing over it is safe.
 
 use std::sync::Arc;
 
@@ -9,7 +8,7 @@ use pg_query::protobuf::{RawStmt, SelectStmt, TransactionStmtKind};
 use pg_query::{NodeEnum, ParserOptions};
 use weir_types::{Error, Result, SqlState};
 
-use crate::{ast, bulk};
+use crate::{ast, bulk, depth};
 
 /// One statement, parsed but not bound. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -66,7 +65,8 @@ pub(crate) fn query(text: &str) -> Result<SelectStmt> {
 }
 
 fn trees(text: &str) -> Result<Vec<RawStmt>> {
-    Ok(pg_query::parse(text, ParserOptions::DEFAULT).map_err(refusal)?.protobuf.stmts)
+    let trees = pg_query::parse(text, ParserOptions::DEFAULT).map_err(refusal)?.protobuf.stmts;
+    if depth::is_excessive(text, &trees) { Err(too_deep()) } else { Ok(trees) }
 }
 
 /// The library reports only a message, so the code is recovered from that.

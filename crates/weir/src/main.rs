@@ -17,6 +17,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
+use weir_worker::STACK_BYTES;
 
 const _: () = assert!(!weir_planted::ENABLED, "planted bugs are for the simulator alone");
 
@@ -43,7 +44,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = Command::parse();
+    // With `--threads 1` everything runs on this thread, and the main one's stack is too small.
+    let thread = std::thread::Builder::new().name("weir".into()).stack_size(STACK_BYTES);
+    let thread = thread.spawn(|| run(command)).expect("a thread can be started");
+    thread.join().unwrap_or(ExitCode::FAILURE)
+}
+
+fn run(command: Command) -> ExitCode {
+    let outcome = match command {
         Command::Up(up) => block_on(1, up.run()),
         Command::Node(node) => node.run(),
         Command::Init(init) => block_on(1, init.run()),
@@ -62,22 +71,17 @@ fn main() -> ExitCode {
 
 /// Runs `main` on a runtime of so many threads. With one, no task ever crosses between threads.
 fn block_on(threads: usize, main: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = match threads {
-        1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-        _ => tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_stack_size(STACK_BYTES)
-            .enable_all()
-            .build()?,
+    let mut builder = match threads {
+        1 => tokio::runtime::Builder::new_current_thread(),
+        _ => tokio::runtime::Builder::new_multi_thread(),
     };
+    let runtime =
+        builder.worker_threads(threads).thread_stack_size(STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(main);
     // Stopping is a crash as far as the disks know, so there is nothing to wait for or to tidy.
     std::mem::forget(runtime);
     outcome
 }
-
-/// As much as the main thread has, so that how deep a query may nest does not depend on `--threads`.
-const STACK_BYTES: usize = 8 << 20;
 
 /// Ends at SIGINT or SIGTERM, including one that comes before it is first awaited.
 fn stop_requested() -> Result<impl Future<Output = ()>> {

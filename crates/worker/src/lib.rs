@@ -32,4 +32,5 @@ pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
 pub use session::{Company, Gathered, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Script, Source};
 pub use weir_exec::{Budget, Lease};
+pub use weir_sql::STACK_BYTES;
 pub use worker::{Config, Worker};

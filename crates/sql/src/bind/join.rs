@@ -108,15 +108,21 @@ impl Binder<'_> {
                 truncate(stage.plan, width)
             }
             JoinType::JoinLeft => {
-                let matches = self.matches(level, left.width(), right, on)?;
+                let matches = self.matches(level, left.width(), right, 0, on)?;
                 self.lateral(JoinKind::Left, level, left, matches)?
+            }
+            JoinType::JoinRight if !lateral && subqueries => {
+                let (left_width, right_width) = (left.width(), right.width());
+                let matches = self.matches(level, right_width, left, left_width, on)?;
+                let joined = self.lateral(JoinKind::Left, level, right, matches)?;
+                joined.select((right_width..right_width + left_width).chain(0..right_width))
             }
             _ if lateral => bail!(
                 INVALID_COLUMN_REFERENCE,
                 "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
             ),
             _ => {
-                refuse(subqueries, "a subquery in the condition of a RIGHT or FULL join")?;
+                refuse(subqueries, "a subquery in the condition of a FULL join")?;
                 self.keep_right(kind == JoinType::JoinFull, left, right, on)?
             }
         };
@@ -130,17 +136,25 @@ impl Binder<'_> {
             .apply(kind, left, right)
     }
 
-    /// The rows of `right` that match the left row, as a subquery correlated with that row.
-    fn matches(&mut self, level: Level, left_width: usize, right: Plan, on: Expr) -> Result<Plan> {
-        let right_width = right.width();
-        let row = (0..left_width).map(|column| level.value(column));
-        let row: Vec<Expr> = row.chain(columns(0..right_width)).collect();
+    /// The rows of `padded` that match a row of the side that is kept, as a subquery correlated with
+    /// that row. In the rows that `on` sees, the kept side's columns start at `kept_at`.
+    fn matches(
+        &mut self,
+        level: Level,
+        kept_width: usize,
+        padded: Plan,
+        kept_at: usize,
+        on: Expr,
+    ) -> Result<Plan> {
+        let width = padded.width();
+        let mut row = Vec::from_iter(columns(0..width));
+        row.splice(kept_at..kept_at, (0..kept_width).map(|column| level.value(column)));
         if !self.has(&on, |_| true) {
-            return Ok(filter(right, [on.substitute(&row)]));
+            return Ok(filter(padded, [on.substitute(&row)]));
         }
-        let mut stage = Stage::new(right.project(row));
+        let mut stage = Stage::new(padded.project(row));
         self.restrict(&mut stage, on)?;
-        Ok(stage.plan.select(left_width..left_width + right_width))
+        Ok(stage.plan.select((0..kept_at).chain(kept_at + kept_width..kept_width + width)))
     }
 
     /// A right join, or with `full`, a full one.

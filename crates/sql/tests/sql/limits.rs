@@ -1,13 +1,12 @@
 //! Statements built to exhaust the stack or the memory. Each is tried at every size up to one that
-//! is refused, so the largest that is accepted also runs, on a stack the size of a tokio worker's.
+//! is refused, so the largest that is accepted also runs, on half the stack that a node has.
 
 use weir_plan::{Insert, Plan};
+use weir_sql::STACK_BYTES;
 use weir_sql::Statement;
 use weir_types::SqlState;
 
 use crate::database::Database;
-
-const STACK_BYTES: usize = 2 << 20;
 
 fn repeat(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
     (0..count).map(item).collect::<Vec<_>>().join(separator)
@@ -44,7 +43,7 @@ fn grows_until_refused(statement: fn(usize) -> String) {
             assert!(error.code.as_str().starts_with("54") || parser_full, "{error}");
         }
     };
-    std::thread::Builder::new().stack_size(STACK_BYTES).spawn(test).unwrap().join().unwrap();
+    std::thread::Builder::new().stack_size(STACK_BYTES / 2).spawn(test).unwrap().join().unwrap();
 }
 
 macro_rules! cases {

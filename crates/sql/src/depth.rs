@@ -1,0 +1,39 @@
+//! Bounds the depth of syntax trees, and so the stack that every later pass needs.
+//!
+//! The parser gives up at 10,000 levels, which is safe to decode and to drop, but not to bind. Its
+//! trees have hundreds of kinds of node and no complete visitor, other than their serialization.
+
+use std::io::{self, ErrorKind, Write};
+
+use pg_query::protobuf::RawStmt;
+use serde::Serialize;
+use serde_json::ser::{Formatter, Serializer};
+
+/// The stack that a thread needs to parse, plan and run any statement. Only a deep one touches it.
+pub const STACK_BYTES: usize = 64 << 20;
+
+/// Each term in a chain of operators takes three levels.
+const MAX_LEVELS: usize = 3000;
+/// No text makes more levels than this for each of its bytes, as a chain of signs does.
+const MAX_LEVELS_PER_BYTE: usize = 3;
+
+/// Whether any of the trees that `text` was parsed to is too deep.
+pub(crate) fn is_excessive(text: &str, trees: &[RawStmt]) -> bool {
+    text.len() > MAX_LEVELS / MAX_LEVELS_PER_BYTE
+        && trees.serialize(&mut Serializer::with_formatter(io::sink(), Gauge(0))).is_err()
+}
+
+/// Counts the objects that are open, and fails if there are too many.
+struct Gauge(usize);
+
+impl Formatter for Gauge {
+    fn begin_object<W: ?Sized + Write>(&mut self, _: &mut W) -> io::Result<()> {
+        self.0 += 1;
+        if self.0 > MAX_LEVELS { Err(ErrorKind::InvalidData.into()) } else { Ok(()) }
+    }
+
+    fn end_object<W: ?Sized + Write>(&mut self, _: &mut W) -> io::Result<()> {
+        self.0 -= 1;
+        Ok(())
+    }
+}
