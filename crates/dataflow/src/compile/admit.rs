@@ -13,6 +13,7 @@ pub(super) fn admit(plan: &mut Plan) -> Result<()> {
     {
         *plan = plan.clone().filter(predicate);
     }
+    super::clock::restate(plan);
     match &*plan {
         Plan::View { .. } => panic!("a plan to be compiled has its views inlined"),
         Plan::Filter { predicate, .. } => {

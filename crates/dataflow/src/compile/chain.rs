@@ -13,6 +13,9 @@ use super::trace::{By, Partner, Tracer};
 use super::unique::is_unique;
 use super::{WANTED_INDEX, build};
 
+/// Once the orders that work have this many joins between them, no more are tried.
+const MAX_JOINS_TRIED: usize = 144;
+
 pub(super) fn trace(tracer: &mut Tracer, plan: &Plan, by: &By) -> Option<Arc<Operator>> {
     let mut chain = Chain::default();
     let output = chain.flatten(plan);
@@ -20,6 +23,9 @@ pub(super) fn trace(tracer: &mut Tracer, plan: &Plan, by: &By) -> Option<Arc<Ope
 
     let mut candidates = Vec::new();
     for (index, lead) in chain.inputs.iter().enumerate() {
+        if candidates.len() * chain.inputs.len() > MAX_JOINS_TRIED {
+            break;
+        }
         let Some((joined, layout)) = chain.led_by(tracer, index, &by) else { continue };
         let keyed: Vec<_> = chain.key_pairs(lead, &by).into_iter().map(|(_, c)| c).collect();
         let leads_with_many = !is_unique(lead.plan, &keyed, tracer.catalog);

@@ -1,6 +1,6 @@
 //! From a view's plan to its flow.
 //!
-//! The plan is checked (`admit`) and reshaped so that the store can do the heavy reductions
+//! The plan is checked (`clock`, `admit`) and reshaped so that the store can do the heavy reductions
 //! (`not_null`, `rewrite`). Then the view's key is traced down to indexes (`trace`, `chain`), if need
 //! be with some parts kept whole, and another view's operators are used if they serve (`share`). If
 //! the key cannot be traced, the plan is cut into partitions and a merge (`whole`), which never fails.
@@ -8,6 +8,7 @@
 mod admit;
 mod build;
 mod chain;
+mod clock;
 mod not_null;
 mod rewrite;
 mod share;

@@ -11,6 +11,9 @@ use weir_plan::{Catalog, Flow, Join, JoinKind, KeyPart, Leaf, Operator, Reduce, 
 
 use super::build;
 
+/// Tests may have to be nested in one another, so their number is bounded.
+const MAX_TESTS: usize = 64;
+
 /// `root`, or the same function as a map of what some view in `catalog` keeps already.
 pub(super) fn reuse(root: Arc<Operator>, catalog: &Catalog) -> Arc<Operator> {
     let flows = catalog.views().flat_map(|view| &view.readers).map(|reader| &reader.flow);
@@ -21,13 +24,22 @@ pub(super) fn reuse(root: Arc<Operator>, catalog: &Catalog) -> Arc<Operator> {
     if kept.contains(&below_map(&root)) {
         return root;
     }
-    let Some(wanted) = Form::of(&root, catalog) else { return root };
+    let wanted = Form::of(&root, catalog).filter(|form| form.tests.len() <= MAX_TESTS);
+    let Some(wanted) = wanted else { return root };
     let derive = |input: &Arc<Operator>| {
         let (tests, project) = wanted.over(&Form::of(input, catalog)?)?;
-        let filter = (!tests.is_empty()).then(|| Expr::and(tests));
+        let filter = in_turn(tests);
         Some(Arc::new(Operator::Map { input: input.clone(), filter, project }))
     };
     kept.into_iter().find_map(derive).unwrap_or(root)
+}
+
+/// A filter of all the `tests`, in which one that can fail sees only rows that the others before it,
+/// and all that cannot fail, have passed. So it sees none that it would not have further down.
+fn in_turn(tests: Vec<Expr>) -> Option<Expr> {
+    let (risky, safe): (Vec<_>, Vec<_>) = tests.into_iter().partition(Expr::can_fail);
+    let safe = (!safe.is_empty()).then(|| Expr::and(safe));
+    safe.into_iter().chain(risky).reduce(|first, next| Expr::when(first, next, Expr::FALSE))
 }
 
 fn below_map(operator: &Arc<Operator>) -> &Arc<Operator> {
@@ -69,9 +81,9 @@ impl Form {
         Form { core, width: Some(width), tests: Vec::new(), columns: build::columns(width) }
     }
 
-    /// `None` if the filter can fail, since it then matters which rows reach it.
+    /// `None` if that would drop the failures of a column, or make expressions much bigger.
     fn then(mut self, filter: &Option<Expr>, project: &[Expr]) -> Option<Form> {
-        if filter.iter().chain(&self.columns).any(Expr::can_fail)
+        if self.columns.iter().any(Expr::can_fail)
             || !build::is_cheap(&self.columns, filter, project)
         {
             return None;
@@ -132,7 +144,10 @@ impl Form {
     fn over(&self, wider: &Form) -> Option<(Vec<Expr>, Vec<Expr>)> {
         let has_all_rows = wider.tests.iter().all(|test| self.tests.contains(test));
         // The other view's failures must not become this one's.
-        if self.core != wider.core || !has_all_rows || wider.columns.iter().any(Expr::can_fail) {
+        if self.core != wider.core
+            || !has_all_rows
+            || wider.tests.iter().chain(&wider.columns).any(Expr::can_fail)
+        {
             return None;
         }
         let restate = |expr: &Expr| {

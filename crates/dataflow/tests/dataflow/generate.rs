@@ -40,7 +40,12 @@ impl Generator {
     }
 
     pub fn value(&mut self) -> Value {
-        if self.one_in(7) { Value::Null } else { Value::Int(self.random.random_range(0..VALUES)) }
+        if self.one_in(7) { Value::Null } else { self.key_value() }
+    }
+
+    /// A value that a read may ask for, which NULL is not.
+    pub fn key_value(&mut self) -> Value {
+        Value::Int(self.random.random_range(0..VALUES))
     }
 
     pub fn row(&mut self) -> (TableId, Row) {

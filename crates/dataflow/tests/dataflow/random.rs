@@ -211,8 +211,10 @@ impl Run<'_> {
         let row = self.generator.random.random::<u32>() as usize;
         let rows = view.expected(self.store.position(), &self.store);
         let key = match rows.get(row % rows.len().max(1)).cloned() {
-            Some(row) if !self.generator.one_in(4) => row.key(&view.key),
-            _ => Key::of(view.key.iter().map(|_| self.generator.value())),
+            Some(row) if !self.generator.one_in(4) && !row.key(&view.key).has_null() => {
+                row.key(&view.key)
+            }
+            _ => Key::of(view.key.iter().map(|_| self.generator.key_value())),
         };
         if let Some(answer) = view.running.read(&key, &mut self.graph, &self.store) {
             self.check(index, &key, &answer);

@@ -63,3 +63,25 @@ SELECT author, left(title, 1) AS initial, id FROM stories;
 
 CREATE MATERIALIZED VIEW recent WITH (key = 'author') AS
 SELECT author, count(*) FROM stories WHERE posted > now() - interval '2 days' GROUP BY author;
+
+CREATE MATERIALIZED VIEW well_liked WITH (key = 'id') AS
+SELECT id, title FROM story_votes WHERE votes > 10 AND author <> 1;
+
+CREATE MATERIALIZED VIEW own_feed WITH (key = 'follower') AS
+SELECT f.follower, upper(u.name) FROM users u JOIN stories s ON s.author = u.id JOIN follows f ON f.followee = u.id
+WHERE s.title LIKE 'Ask%';
+
+CREATE MATERIALIZED VIEW voted_on WITH (key = 'user_id') AS
+SELECT v.user_id, s.title FROM stories s LEFT JOIN votes v ON v.story_id = s.id;
+
+CREATE MATERIALIZED VIEW either WITH (key = 'story_id') AS
+SELECT story_id, v.user_id, c.id FROM votes v FULL JOIN comments c USING (story_id);
+
+CREATE MATERIALIZED VIEW above_average WITH (key = 'id') AS
+SELECT id, length(title) > (SELECT avg(length(title)) FROM stories) AS above FROM stories;
+
+CREATE MATERIALIZED VIEW leaves WITH (key = 'story_id') AS
+SELECT story_id, id FROM comments WHERE id NOT IN (SELECT parent FROM comments);
+
+CREATE MATERIALIZED VIEW fresh_or_undated WITH (key = 'author') AS
+SELECT author, id FROM stories WHERE posted IS NULL OR now() - posted < interval '1 month';
