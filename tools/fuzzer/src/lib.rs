@@ -8,8 +8,8 @@
 //! Two things are tolerated, and counted in the [`Tally`]:
 //!
 //! - Weir may refuse to create a view, as unsupported (`0A000`) or as too complex (`54001`).
-//! - A read of one key may fail as a read of the whole view fails in PostgreSQL, which could not
-//!   have materialized such a view at all.
+//! - If reading all of a view fails in PostgreSQL, which could then not have materialized it at all,
+//!   Weir may fail with the same code on a read of any key of it, or on creating it.
 //!
 //! Nothing else is, so the generator asks only what has one right answer. Every `LIMIT` has a total
 //! order; equal values are spelled alike wherever one may be chosen for the other; sums of floats

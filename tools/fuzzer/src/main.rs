@@ -1,11 +1,12 @@
 //! Plays rounds on several clusters side by side, and fails if any answer differs.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
 use weir_fuzzer::{Pair, Tally, play};
 
@@ -78,7 +79,7 @@ impl Run {
     }
 }
 
-fn main() -> Result<()> {
+fn main() -> Result<ExitCode> {
     let flags = Flags::parse();
     let next_seed = AtomicU64::new(flags.seed);
     let run = Run { flags, next_seed, tally: Mutex::default(), started: Instant::now() };
@@ -91,6 +92,5 @@ fn main() -> Result<()> {
     })?;
     let tally = run.tally();
     println!("{tally}\ntime         {:.0?}", run.started.elapsed());
-    ensure!(tally.differences.is_empty(), "Weir and PostgreSQL differ");
-    Ok(())
+    Ok(if tally.differences.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -210,7 +210,12 @@ impl<'a> Generator<'a> {
             && self.dice.one_in(8)
         {
             let comparison = self.dice.pick(&[">", "<="]);
-            conditions.push(format!("{} {comparison} now() - interval '2 days'", time.name));
+            let time = &time.name;
+            conditions.push(match self.dice.below(3) {
+                0 => format!("now() - {time} {comparison} interval '1 month'"),
+                1 => format!("({time} IS NULL OR {time} {comparison} now())"),
+                _ => format!("{time} {comparison} now() - interval '2 days'"),
+            });
         }
         if !conditions.is_empty() {
             sql += &format!(" WHERE {}", conditions.join(" AND "));
@@ -244,10 +249,7 @@ impl<'a> Generator<'a> {
             }
             if dice.one_in(4) {
                 let visible = [&left, &right, outer].concat();
-                conditions.push(self.condition(match kind {
-                    "FULL" => Scope::plain(&visible),
-                    _ => Scope::with_subqueries(&visible),
-                }));
+                conditions.push(self.condition(Scope::with_subqueries(&visible)));
             }
             from.sql += &match (kind, conditions.is_empty()) {
                 ("CROSS", _) => format!(" CROSS JOIN {item}"),

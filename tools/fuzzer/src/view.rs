@@ -94,7 +94,8 @@ impl View {
         for key in self.keys.iter().skip(1) {
             sql += &format!("; CREATE INDEX ON {name} ({})", self.key_columns(key));
         }
-        Step { for_postgres: Some(plain), view: Some(name.clone()), ..Step::new(sql) }
+        let may_fail_as = self.can_fail.then(|| query.clone());
+        Step { for_postgres: Some(plain), may_fail_as, view: Some(name.clone()), ..Step::new(sql) }
     }
 
     /// A read of all of it: once from a snapshot, unless it is whole.

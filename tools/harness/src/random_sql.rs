@@ -1,4 +1,4 @@
-//! Random queries and writes over small tables full of NULLs and duplicates.
+//! Random queries over small tables full of NULLs and duplicates.
 //!
 //! Every column is an integer, so any expression fits anywhere and nothing can fail, and every
 //! `LIMIT` has a total order. So each query has exactly one right answer, as a bag of rows.
@@ -31,19 +31,6 @@ impl RandomSql {
             }
         }
         statements
-    }
-
-    /// A statement that changes a row or two.
-    pub fn write(&mut self) -> String {
-        let (table, id) = (self.pick(&TABLES), self.below(ROWS));
-        let (b, c) = (self.constant(), self.constant());
-        match self.below(4) {
-            0 => format!("DELETE FROM {table} WHERE a = {id}"),
-            1 => format!("UPDATE {table} SET b = {b} WHERE c = {c}"),
-            _ => format!(
-                "INSERT INTO {table} VALUES ({id}, {b}, {c}) ON CONFLICT (a) DO UPDATE SET c = {c}"
-            ),
-        }
     }
 
     /// A query of the columns `a`, `b` and `c`, with subqueries nested up to `depth` deep.

@@ -1,0 +1,159 @@
+//! No statement, however deep or large, takes a node down: it is answered or it is refused.
+
+use postgres::Client;
+use weir_harness::{Cluster, Options, text_rows};
+
+fn start() -> (Cluster, Client) {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster =
+        Cluster::start(Options { voters: 1, memory: "256MiB".into(), ..options }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let schema = "CREATE TABLE t (a int PRIMARY KEY, b int); INSERT INTO t VALUES (0, 0);
+                  CREATE MATERIALIZED VIEW bystander WITH (key = 'a') AS SELECT a, b FROM t";
+    client.batch_execute(schema).unwrap();
+    (cluster, client)
+}
+
+/// The rows of a statement on one line, or its SQLSTATE. A lost connection fails the test.
+fn ask(client: &mut Client, sql: &str) -> Result<String, String> {
+    let rows = text_rows(client, sql).map_err(|error| {
+        let code = error.downcast_ref::<postgres::Error>().and_then(postgres::Error::code);
+        code.unwrap_or_else(|| panic!("no answer to {sql:.200}")).code().to_owned()
+    })?;
+    Ok(rows.into_iter().flatten().flatten().collect::<Vec<_>>().join(" "))
+}
+
+fn assert_serving(cluster: &mut Cluster) {
+    cluster.check_alive().unwrap();
+    for worker in &cluster.workers {
+        let sql = "UPDATE t SET b = 0; SELECT a FROM bystander WHERE a = 0";
+        let mut client = worker.connect().unwrap();
+        weir_harness::wait_for("a write and a read", || text_rows(&mut client, sql)).unwrap();
+    }
+}
+
+fn list(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(separator)
+}
+
+fn nest(count: usize, before: &str, core: &str, after: &str) -> String {
+    format!("{}{core}{}", before.repeat(count), after.repeat(count))
+}
+
+/// `count` CTEs, each made from the one before by `body`, in which that one is `@`.
+fn chain(count: usize, body: &str) -> String {
+    let link = |i| format!(", c{} AS ({})", i + 1, body.replace('@', &format!("c{i}")));
+    format!("WITH c0 AS (SELECT a FROM t) {} SELECT a FROM c{count}", list(count, "", link))
+}
+
+fn joins(count: usize, kind: &str) -> String {
+    let join = |i| format!("{kind} JOIN t t{} ON t{0}.a = t{i}.b", i + 1);
+    format!("SELECT t0.a FROM t t0 {} WHERE t{count}.b IS DISTINCT FROM 1", list(count, " ", join))
+}
+
+/// A query whose one row is 0 must work at `size`, once and as both kinds of view. At greater sizes
+/// it may be refused instead.
+fn grows(size: usize, query: fn(usize) -> String) {
+    let (mut cluster, mut client) = start();
+    for (index, size) in [size, size * 2, size * 8, 4000, 30_000].into_iter().enumerate() {
+        let query = query(size);
+        let create = |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS {query}");
+        let attempts = [
+            ask(&mut client, &query),
+            ask(&mut client, &create(&format!("whole{index} (a)")))
+                .and_then(|_| ask(&mut client, &format!("SELECT * FROM whole{index}"))),
+            ask(&mut client, &create(&format!("keyed{index} (a) WITH (key = 'a')")))
+                .and_then(|_| ask(&mut client, &format!("SELECT * FROM keyed{index} WHERE a = 0"))),
+        ];
+        for attempt in attempts {
+            // A grammar that runs out of stack reports a syntax error, in PostgreSQL too.
+            let is_refusal = |code: &String| code.starts_with("54") || code == "42601";
+            let is_fine = attempt
+                .as_ref()
+                .map_or_else(|code| index > 0 && is_refusal(code), |rows| rows == "0");
+            assert!(is_fine, "{attempt:?} at size {size}");
+        }
+    }
+    assert_serving(&mut cluster);
+}
+
+macro_rules! cases {
+    ($($name:ident: $size:expr, $query:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            grows($size, $query);
+        }
+    )*};
+}
+
+cases! {
+    long_sum: 900, |n| format!("SELECT a FROM t WHERE b{} = 0", " + a".repeat(n));
+    nested_calls: 400, |n| format!("SELECT {} FROM t", nest(n, "abs(", "a", ")"));
+    nested_tables: 100, |n| nest(n, "SELECT a FROM (", "SELECT a FROM t", " GROUP BY a) s");
+    nested_subqueries: 30, |n| nest(n, "SELECT a FROM t WHERE a IN (", "SELECT b FROM t", ")");
+    long_list: 10_000, |n| format!("SELECT a FROM t WHERE b IN ({})", list(n, ",", |i| i.to_string()));
+    long_union: 500, |n| list(n, " UNION ALL ", |i| format!("SELECT a FROM t WHERE b = {i}"));
+    many_inner_joins: 64, |n| joins(n, "INNER");
+    many_left_joins: 64, |n| joins(n, "LEFT");
+    many_full_joins: 4, |n| joins(n, "FULL");
+    doubling_ctes: 6, |n| chain(n, "SELECT a FROM @ UNION SELECT a FROM @");
+    doubling_expressions: 20, |n| chain(n, "SELECT a + a AS a FROM @ WHERE a + a >= 0");
+    nested_top_ks: 12, |n| {
+        chain(n, "SELECT DISTINCT ON (t.b) t.b AS a FROM t LEFT JOIN @ x ON x.a = t.a WHERE x.a IS DISTINCT FROM 1 ORDER BY t.b, t.a")
+    };
+}
+
+#[test]
+fn views_that_double_at_each_layer_are_refused_in_the_end() {
+    let (mut cluster, mut client) = start();
+    let create = |layer: usize| {
+        let below = layer.checked_sub(1).map_or("t".to_owned(), |below| format!("v{below}"));
+        format!(
+            "CREATE MATERIALIZED VIEW v{layer} WITH (key = 'a') AS
+             SELECT a FROM {below} UNION ALL SELECT a FROM {below}"
+        )
+    };
+    let refusal = (0..64).find_map(|layer| ask(&mut client, &create(layer)).err());
+    assert_eq!(refusal.as_deref(), Some("54001"));
+    assert_eq!(ask(&mut client, "SELECT count(*) FROM v8 WHERE a = 0").unwrap(), "512");
+    assert_serving(&mut cluster);
+}
+
+/// Queries of a column `a` that would make billions of rows, or as many bytes.
+const FLOODS: [&str; 5] = [
+    "SELECT a, n FROM t, generate_series(b, 1000000000000) n",
+    "SELECT a, m, n FROM t, generate_series(b, 99999) m, generate_series(b, 99999) n",
+    "SELECT 0 AS a, m, n FROM generate_series(1, 99999) m, generate_series(1, 99999) n",
+    "SELECT t.a, w.n, x.n AS x, y.n AS y FROM t JOIN wide w USING (b) JOIN wide x USING (b) JOIN wide y USING (b)",
+    "SELECT a, repeat('x', 1000000) || n FROM t, generate_series(b, 99999) n",
+];
+
+#[test]
+fn floods_of_rows_are_refused() {
+    let (mut cluster, mut client) = start();
+    client.batch_execute("CREATE TABLE wide (n int PRIMARY KEY, b int)").unwrap();
+    client.batch_execute("INSERT INTO wide SELECT n, 0 FROM generate_series(1, 3000) n").unwrap();
+    for query in FLOODS {
+        let sorted = ask(&mut client, &format!("{query} ORDER BY 2 DESC"));
+        assert_eq!(sorted, Err("53200".into()), "{query}");
+        for key in ["", "WITH (key = 'a')"] {
+            client.batch_execute(&format!("CREATE MATERIALIZED VIEW v {key} AS {query}")).unwrap();
+            let read = ask(&mut client, "SELECT * FROM v WHERE a = 0 ORDER BY 2 DESC");
+            assert!(
+                matches!(&read, Err(code) if code == "54000" || code == "53200"),
+                "{read:.80?}: {query}"
+            );
+            assert_serving(&mut cluster);
+            client.batch_execute("DROP MATERIALIZED VIEW v").unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_result_larger_than_memory_streams() {
+    use postgres::fallible_iterator::FallibleIterator;
+    let (mut cluster, mut client) = start();
+    let sql = "SELECT repeat('x', 10000) || n FROM generate_series(1, 40000) n";
+    assert_eq!(client.query_raw(sql, [0; 0]).unwrap().count().unwrap(), 40_000);
+    assert_serving(&mut cluster);
+}
