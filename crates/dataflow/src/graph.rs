@@ -99,10 +99,11 @@ impl Graph {
     pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {
         let id = self.outputs.next_id();
         let root = self.network.attach(operator, Reader::Output(id));
-        let reads_only_tables = !operator
-            .operators()
-            .any(|operator| matches!(operator, Operator::Exchange(_) | Operator::Window(_)));
-        self.outputs.add(root, order.to_vec(), reads_only_tables);
+        // A gather stays live for the sake of the next miss, which would otherwise scan a table.
+        let can_freeze = !operator.operators().any(|operator| {
+            matches!(operator, Operator::Exchange(_) | Operator::Window(_) | Operator::Gather(_))
+        });
+        self.outputs.add(root, order.to_vec(), can_freeze);
         if operator.operators().any(|operator| matches!(operator, Operator::Exchange(_))) {
             // All keys of a merge are narrowed from the same one, so holding any will do.
             let anchor = match &**operator {
@@ -146,7 +147,9 @@ impl Graph {
             {
                 for (row, diff) in [(&change.before, -1), (&change.after, 1)] {
                     let Some(row) = row else { continue };
-                    for (fingerprint, key) in self.network.routes.keys(table, row, self.network.shards) {
+                    for (fingerprint, key) in
+                        self.network.routes.keys(table, row, self.network.shards)
+                    {
                         let holders = self.network.routes.holders(fingerprint);
                         leaves.extend(holders.map(|leaf| (leaf, key.clone())));
                         self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
@@ -190,7 +193,9 @@ impl Graph {
                 upto: self.position(),
             });
         }
-        self.outputs.read(output, key, &mut self.network)
+        let answer = self.outputs.read(output, key, &mut self.network);
+        self.check_fuse();
+        answer
     }
 
     /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.

@@ -113,7 +113,7 @@ impl Network {
         for &(input, port) in &inputs {
             self.vertex_mut(input).readers.push(Reader::Node(id, port));
         }
-        let node = Some(operators::start(id, operator, &sources, self.time));
+        let node = Some(operators::start(id, operator, &sources, self.time, self.shards));
         let vertex = Vertex { operator: operator.clone(), node, inputs, readers: Vec::new() };
         self.vertices.push(Some(Box::new(vertex)));
         self.by_operator.insert(operator.clone(), id);

@@ -13,6 +13,7 @@ use crate::network::{Inbox, Network, Node, NodeId, Port};
 
 pub(super) struct Gather {
     input: NodeId,
+    shards: u16,
     cells: Cells<Nothing>,
 }
 
@@ -22,13 +23,13 @@ struct Nothing;
 
 impl Weigh for Nothing {}
 
-fn shard_keys(network: &Network) -> impl Iterator<Item = Key> + use<> {
-    (0..network.shards).map(|shard| Flow::shard_key(ShardId(shard)))
-}
-
 impl Gather {
-    pub fn new(input: NodeId) -> Gather {
-        Gather { input, cells: Cells::Empty }
+    pub fn new(input: NodeId, shards: u16) -> Gather {
+        Gather { input, shards, cells: Cells::Empty }
+    }
+
+    fn shard_keys(&self) -> impl Iterator<Item = Key> + use<> {
+        (0..self.shards).map(|shard| Flow::shard_key(ShardId(shard)))
     }
 
     fn pass(&mut self, updates: impl Iterator<Item = Update>) -> Update {
@@ -44,19 +45,23 @@ impl Node for Gather {
             return self.contents(key, network);
         }
         let input = self.input;
-        self.pass(shard_keys(network).map(|shard| network.hold(input, &shard)))
+        self.pass(self.shard_keys().map(|shard| network.hold(input, &shard)))
     }
 
     fn release(&mut self, key: &Key, network: &mut Network) {
         if self.cells.update(key, Cell::release) {
-            shard_keys(network).for_each(|shard| network.release(self.input, &shard));
+            self.shard_keys().for_each(|shard| network.release(self.input, &shard));
         }
     }
 
     fn contents(&self, key: &Key, network: &Network) -> Update {
         let rows = |shard| network.contents(self.input, &shard).delta.rows;
         let cell = self.cells.get(key).expect("a held key");
-        cell.contents(shard_keys(network).flat_map(rows).collect())
+        cell.contents(self.shard_keys().flat_map(rows).collect())
+    }
+
+    fn consulted(&self, _: &Key, found: &mut Vec<(NodeId, Key)>) {
+        found.extend(self.shard_keys().map(|shard| (self.input, shard)));
     }
 
     fn wants(&self, _: Port, _: &Key) -> Option<bool> {

@@ -28,12 +28,13 @@ pub(crate) fn start(
     operator: &Operator,
     inputs: &[NodeId],
     time: i64,
+    shards: u16,
 ) -> Box<dyn Node> {
     let stateless = |step| Box::new(Stateless::new(inputs.to_vec(), step));
     match operator.clone() {
         Operator::Leaf(leaf) => Box::new(Leaf::new(id, leaf)),
         Operator::Exchange(_) => Box::new(source::Source::default()),
-        Operator::Gather(_) => Box::new(gather::Gather::new(inputs[0])),
+        Operator::Gather(_) => Box::new(gather::Gather::new(inputs[0], shards)),
         Operator::Constant(rows) => Box::new(source::Source::constant(&rows)),
         Operator::Map { filter, project, .. } => stateless(Step::Map { filter, project }),
         Operator::FlatMap { function, .. } => stateless(Step::FlatMap(function)),

@@ -113,6 +113,7 @@ impl Held {
 
     /// The answer for `key`, if it is held and complete.
     pub fn read(&mut self, reader: ReaderId, key: &Key) -> Option<Answer> {
+        self.recover();
         self.graph.read(*self.outputs.get(&reader)?, key)
     }
 
@@ -122,6 +123,7 @@ impl Held {
 
     /// Answers a read, or starts the fills that it needs.
     pub fn begin(&mut self, reader: ReaderId, keys: &[Key]) -> Result<Begun, ReadError> {
+        self.recover();
         let output = *self.outputs.get(&reader).ok_or(ReadError::Gone)?;
         let needs = match self.answer(output, keys, 0) {
             Ok(answer) => return Ok(Begun::Hit(answer)),
