@@ -39,6 +39,12 @@ bench: build
 	@scripts/prerequisites postgres redis
 	target/release/lanternpost bench --json target/bench.json $(ARGS)
 
+# 100,000 random views, compared with PostgreSQL: make fuzz ARGS="--clusters 16"
+.PHONY: fuzz
+fuzz: build
+	@scripts/prerequisites postgres
+	target/release/weir-fuzzer $(ARGS)
+
 faults: build
 	@scripts/prerequisites network
 	target/release/faults run $(ARGS)
