@@ -141,7 +141,8 @@ fn floods_of_rows_are_refused() {
             let read = ask(&mut client, "SELECT * FROM v WHERE a = 0 ORDER BY 2 DESC");
             assert!(
                 matches!(&read, Err(code) if code == "54000" || code == "53200"),
-                "{read:.80?}: {query}"
+                "{:?}: {query}",
+                read.map(|rows| rows.len())
             );
             assert_serving(&mut cluster);
             client.batch_execute("DROP MATERIALIZED VIEW v").unwrap();

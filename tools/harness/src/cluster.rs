@@ -55,10 +55,10 @@ impl Options {
 /// A running cluster. If it is dropped by a panic, it prints the end of every node's log.
 #[derive(Debug)]
 pub struct Cluster {
+    /// The workers. They are dropped first, lest they join whoever takes the voters' ports next.
+    pub workers: Vec<Node>,
     /// The voters.
     pub voters: Vec<Node>,
-    /// The workers.
-    pub workers: Vec<Node>,
     options: Options,
     log_flag: String,
     network: Option<Network>,

@@ -76,6 +76,9 @@ impl Rule {
         fuse: &Fuse,
         out: &mut Delta,
     ) -> i64 {
+        if fuse.is_blown() {
+            return 0;
+        }
         let partners: u64 = right.iter().map(|(_, diff)| diff.unsigned_abs()).sum();
         let more = copies.unsigned_abs().saturating_mul(partners.saturating_sub(1));
         if !fuse.allows_rows(more, self.0.left_width + self.0.right_width) {

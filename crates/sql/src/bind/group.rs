@@ -10,6 +10,7 @@ use weir_types::Result;
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use crate::ast::bail;
+use crate::limits::size;
 use crate::symbol::as_deferred;
 
 /// What the row for a group holds.
@@ -31,6 +32,15 @@ impl Binder<'_> {
     ) -> Result<Stage> {
         let mut grouping = Grouping { keys: Vec::new(), aggregates: Vec::new() };
         keys.into_iter().for_each(|key| add(&mut grouping.keys, key));
+        let folding = grouping
+            .keys
+            .iter()
+            .filter(|key| matches!(key, Expr::Compare(..) | Expr::Not(_) | Expr::And(_)));
+        for key in folding {
+            self.budget.charge(exprs.iter().map(size).sum::<usize>() / 16)?;
+            let negated = !key.clone();
+            exprs.iter_mut().for_each(|expr| unfold(expr, key, &negated, &grouping.keys));
+        }
         exprs.iter().try_for_each(|expr| self.collect(expr, &mut grouping))?;
         exprs.iter_mut().try_for_each(|expr| self.regroup(expr, &grouping))?;
 
@@ -111,6 +121,23 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// Makes `key` appear again where building `expr` folded it into a `NOT` or an `AND` around it.
+fn unfold(expr: &mut Expr, key: &Expr, negated: &Expr, keys: &[Expr]) {
+    if keys.contains(expr) {
+        return;
+    }
+    if expr == negated {
+        *expr = Expr::Not(Box::new(key.clone()));
+        return;
+    }
+    if let (Expr::And(all), Expr::And(own)) = (&mut *expr, key) {
+        while let Some(start) = all.windows(own.len()).position(|some| some == own) {
+            all.splice(start..start + own.len(), [key.clone()]);
+        }
+    }
+    expr.children_mut().for_each(|child| unfold(child, key, negated, keys));
 }
 
 fn add<T: PartialEq>(set: &mut Vec<T>, item: T) {

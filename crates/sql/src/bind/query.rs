@@ -189,10 +189,12 @@ impl Binder<'_> {
             of_left.extend(both.pop());
             types.push(ty);
         }
-        let (a, b) = (left.plan.project(of_left), right.plan.project(of_right));
+        let is_as_it_is = of_left.iter().map(Expr::as_column).eq((0..left.plan.width()).map(Some));
+        let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
+        let b = right.plan.project(of_right);
         let plan = match kind {
-            None if select.all => Plan::Union(vec![a, b]),
-            None => distinct(Plan::Union(vec![a, b])),
+            None if select.all => union(a, b),
+            None => distinct(union(with_duplicates(a), b)),
             // With its copies numbered, a bag is a set.
             Some(kind) if select.all => {
                 let (a, b) = (number_copies(a), number_copies(b));
@@ -290,4 +292,25 @@ impl Binder<'_> {
 fn number_copies(plan: Plan) -> Plan {
     let partition = (0..plan.width()).collect();
     plan.top_k(Top { partition, numbering: Some(Numbering::RowNumber), ..Top::default() })
+}
+
+/// A chain of unions is one operator, so that its length does not count as depth.
+fn union(first: Plan, next: Plan) -> Plan {
+    let mut inputs = if let Plan::Union(inputs) = first { inputs } else { vec![first] };
+    inputs.push(next);
+    Plan::Union(inputs)
+}
+
+/// The input of `plan`, if all that it does is to drop duplicates.
+fn with_duplicates(plan: Plan) -> Plan {
+    match plan {
+        Plan::Aggregate { input, group, aggregates }
+            if aggregates.is_empty()
+                && !group.is_empty()
+                && group.iter().copied().eq(0..input.width()) =>
+        {
+            *input
+        }
+        plan => plan,
+    }
 }

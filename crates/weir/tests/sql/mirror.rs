@@ -2,7 +2,7 @@
 //!
 //! The views stay until the file changes or drops a table. After each statement that may have
 //! written, each must still have the rows of its query, for every key that it has ever had. A query
-//! that fails must fail alike as a view. One that ends in `-- once` cannot be a view, and is left out.
+//! that fails must fail alike as a view. One that ends in `-- once` is left out.
 
 use std::collections::BTreeSet;
 
