@@ -10,13 +10,14 @@ use crate::types::{self, BOOL, Column, Type};
 /// Each entry gives the types that its templates can have, or `*` for all.
 type Templates = &'static [(&'static str, &'static [&'static str])];
 
+/// Without a cast, PostgreSQL's parser merges `(a AND b) AND c`, and no longer sees a group's key in it.
 #[rustfmt::skip]
 const SCALARS: Templates = &[
     ("*", &["coalesce({T}, {T})", "CASE WHEN {bool} THEN {T} ELSE {T} END", "CASE {U} WHEN {U} THEN {T} END", "greatest({T}, {T})", "nullif({T}, {T})::{type}"]),
     ("bool", &[
         "{U} = {U}", "{U} = {U}", "{U} <> {U}", "{U} < {U}", "{U} >= {U}", "{U} IS NULL", "{U} IS NOT NULL",
         "{U} IS DISTINCT FROM {U}", "{U} IS NOT DISTINCT FROM {U}", "{U} IN ({U}, {U})", "{U} NOT IN ({U}, {U})",
-        "{U} BETWEEN {U} AND {U}", "({int}, {U}) < ({int}, {U})", "{bool} AND {bool}", "{bool} OR {bool}", "{bool} OR {bool}",
+        "{U} BETWEEN {U} AND {U}", "({int}, {U}) < ({int}, {U})", "{bool}::bool AND {bool}", "{bool}::bool OR {bool}",
         "NOT {bool}", "{bool} IS NOT TRUE", "{int8} = {int}", "{int2} <= {int}", "{numeric} = {int}", "{float8} = {int}",
         "{float4} = {float8}", "{numeric} = trim_scale({numeric})", "{varchar} = {text}", "{date} = {timestamp}",
         "{timestamptz} > {date}", "{text} LIKE 'a%'", "{text} ILIKE {text}", "{text} ~ '^[ab]'", "{jsonb} @> {jsonb}",

@@ -114,7 +114,8 @@ impl<'a> Generator<'a> {
             }
             5 if dice.one_in(2) => {
                 let (select, order) = (self.select(shape, outer), dice.pick(&all));
-                format!("{select} ORDER BY {order} FETCH FIRST 2 ROWS WITH TIES")
+                // PostgreSQL 15 wrongly applies the ties to a lone `min` or `max` in the same query.
+                format!("SELECT * FROM ({select}) s ORDER BY {order} FETCH FIRST 2 ROWS WITH TIES")
             }
             6 => {
                 let order = dice.order(all);

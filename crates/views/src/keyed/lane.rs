@@ -36,8 +36,10 @@ pub struct Lane {
 impl Lane {
     pub fn start(context: Context, budget_bytes: usize) -> Arc<Self> {
         let head = context.stream.head();
-        let (held, position) =
-            (Mutex::new(Held::new(&head, context.fuse_bytes)), watch::Sender::new(head.position));
+        let (held, position) = (
+            Mutex::new(Held::new(&head, context.config.fuse_bytes)),
+            watch::Sender::new(head.position),
+        );
         let lane = Arc::new(Self { context, held, position, missed: Notify::new() });
         tokio::spawn(Feeder::new(lane.clone(), budget_bytes).run());
         lane
@@ -164,7 +166,7 @@ impl Feeder {
                         tracing::warn!(%position, "the views fell behind the stream; evicting every key");
                         let head = stream.head();
                         self.upqueries = Upqueries::new(lane.context.clone());
-                        *lane.held.lock() = Held::new(&head, lane.context.fuse_bytes);
+                        *lane.held.lock() = Held::new(&head, lane.context.config.fuse_bytes);
                         lane.position.send_replace(head.position);
                     }
                 },

@@ -104,7 +104,8 @@ impl Merged {
 impl Merger {
     pub fn new(reader: &Reader, merge: &Arc<Operator>, context: &Context) -> Arc<Self> {
         let shard_count = context.placement().shard_count();
-        let mut graph = Graph::new(Position(0), 0, shard_count).with_fuse(context.fuse_bytes);
+        let mut graph =
+            Graph::new(Position(0), 0, shard_count).with_fuse(context.config.fuse_bytes);
         let output = graph.add(merge, &reader.order);
         let reads_clock = merge.operators().any(|operator| matches!(operator, Operator::Window(_)));
         let merged =

@@ -86,8 +86,12 @@ impl Feed {
         step: Arc<Step>,
         flow: Vec<Arc<Operator>>,
     ) {
-        let partitions =
-            Arc::new(Mutex::new(Partitions::new(&step, &flow, self.shards(), context.fuse_bytes)));
+        let partitions = Arc::new(Mutex::new(Partitions::new(
+            &step,
+            &flow,
+            self.shards(),
+            context.config.fuse_bytes,
+        )));
         let mut upqueries = Upqueries::new(context.clone());
         let mut bytes = Share::of(&context.metrics.whole_bytes);
         let mut move_on = Instant::now() + PATIENCE;
