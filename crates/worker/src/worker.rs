@@ -86,7 +86,7 @@ impl Worker {
             pool: shares.pool.clone(),
             replies: shares.replies.clone(),
             whole_views: shares.whole_views.clone(),
-            fuse_bytes: (memory_bytes / FUSE_SHARE).max(MIN_FUSE_BYTES),
+            fuse_bytes: (memory_bytes as usize / FUSE_SHARE).max(MIN_FUSE_BYTES),
         };
         let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
         let metrics = Metrics::new(&host);
