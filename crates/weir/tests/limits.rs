@@ -67,7 +67,8 @@ fn grows(size: usize, query: fn(usize) -> String) {
         ];
         for attempt in attempts {
             // A grammar that runs out of stack reports a syntax error, in PostgreSQL too.
-            let is_refusal = |code: &String| code.starts_with("54") || code == "42601";
+            let is_refusal =
+                |code: &String| matches!(&**code, "54000" | "54001" | "53200" | "42601");
             let is_fine = attempt
                 .as_ref()
                 .map_or_else(|code| index > 0 && is_refusal(code), |rows| rows == "0");

@@ -77,6 +77,7 @@ fn resolve_full_join(plan: &mut Plan, columns: &[usize]) {
 fn is_null(plan: &Plan, column: usize) -> bool {
     match plan {
         Plan::Project { exprs, .. } if exprs[column] == Expr::NULL => true,
+        Plan::Union(inputs) => inputs.iter().all(|input| is_null(input, column)),
         _ => source(plan, column).is_some_and(|column| is_null(plan.children()[0], column)),
     }
 }
@@ -84,6 +85,7 @@ fn is_null(plan: &Plan, column: usize) -> bool {
 /// Whether `column` is sure to be NULL wherever `other` is.
 fn is_padded_with(plan: &Plan, column: usize, other: usize) -> bool {
     match plan {
+        Plan::Union(inputs) => inputs.iter().all(|input| is_padded_with(input, column, other)),
         Plan::Join { left, on, .. } => column
             .checked_sub(left.width())
             .is_some_and(|right| on.contains(&JoinKey { left: other, right, null_safe: false })),
