@@ -17,6 +17,7 @@ So each node has a paused-clock tokio runtime of its own, and the world gives ea
 A pause is a node that gets no turn, and drift is a turn missed or doubled. TCP is 350 lines. This was
 argued from what turmoil can do: no cluster was built on it, so there is no comparison of speed. In a
 profile of one seed of 12 workers no function passed 6% of the time, and the first was a whole view's exchange.
+A seed covers 30 to 95 simulated seconds. 260 of them took 7.1 s of CPU each, on an overloaded machine.
 
 ## Replaying
 
