@@ -111,6 +111,12 @@ impl Frozen {
         self.find(output, key).is_some()
     }
 
+    /// The keys of `output` that have been read lately.
+    pub fn keys_in_use(&self, output: OutputId) -> impl Iterator<Item = Key> {
+        let is_in_use = move |entry: &&Entry| entry.output == output && entry.credit > 0;
+        self.entries.iter().filter(is_in_use).map(|entry| Key::from_bytes(entry.key()))
+    }
+
     pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Unpacked> {
         let place = self.find(output, key)?;
         let entry = Some(&mut self.entries[place as usize]).filter(|entry| !entry.is_stub)?;

@@ -74,6 +74,11 @@ impl Graph {
         self
     }
 
+    /// Whether it has overflowed, and not recovered.
+    pub fn has_overflowed(&self) -> bool {
+        self.overflowed.is_some()
+    }
+
     /// Says whether the graph has overflowed, and if so leaves it empty and fit for new outputs.
     pub fn recover(&mut self) -> bool {
         self.overflowed.take().is_some()

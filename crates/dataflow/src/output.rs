@@ -207,7 +207,8 @@ impl Outputs {
     }
 
     pub fn keys(&self, id: OutputId) -> Vec<Key> {
-        self.get(id).iter().flat_map(|output| output.answers.keys()).cloned().collect()
+        let live = self.get(id).into_iter().flat_map(|output| output.answers.keys());
+        live.cloned().chain(self.frozen.keys_in_use(id)).collect()
     }
 
     pub fn read(&mut self, id: OutputId, key: &Key, network: &mut Network) -> Option<Answer> {

@@ -14,13 +14,13 @@ use tokio::time::Instant;
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::{Found, Lookup};
-use weir_types::{Position, Result};
+use weir_types::{Key, Position, Result};
 
 use crate::fetch::{Extent, Fetch};
 use crate::messages::{Declined, Keep, Question};
 use crate::routing::Routing;
 use crate::server::Server;
-use crate::{Backfills, Page, Priority};
+use crate::{Backfills, Page, Priority, keys};
 
 /// How often a long scan tells the workers to keep its position.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -109,6 +109,19 @@ impl Shards {
         priority: Priority,
     ) -> Result<Page> {
         Ok(self.pages(at, vec![(lookup, resume)], priority).await?.swap_remove(0))
+    }
+
+    /// The first page of a shard's rows that are stored after all whose first column is `after`.
+    pub async fn page_after(
+        &self,
+        at: Position,
+        lookup: Lookup,
+        after: Option<&Key>,
+        priority: Priority,
+    ) -> Result<Page> {
+        let shard = lookup.target.shard(self.0.stream.head().state.placement.shard_count());
+        let resume = after.map(|key| keys::past(lookup.index, shard, key).into());
+        self.page(at, lookup, resume, priority).await
     }
 
     /// Like [`page`](Self::page), for several lookups in one batch.

@@ -33,6 +33,12 @@ pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
     [&shard_prefix(index, shard)[..], &[length], bytes].concat()
 }
 
+/// Sorts after every key of an index whose leading columns are `key`, and before any other that does.
+pub fn past(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
+    // No column starts with this byte.
+    [key_prefix(index, shard, key), vec![u8::MAX]].concat()
+}
+
 /// The index of a row's key.
 pub fn index_of(key: &[u8]) -> IndexId {
     IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key starts with its index")))

@@ -50,7 +50,11 @@ impl Memory {
 
     /// Lets leases of some kind take up to `bytes` between them.
     pub fn budget(&self, bytes: usize) -> Budget {
-        Budget(Arc::new(Allowance { memory: self.clone(), free: AtomicUsize::new(bytes) }))
+        Budget(Arc::new(Allowance {
+            memory: self.clone(),
+            limit: bytes,
+            free: AtomicUsize::new(bytes),
+        }))
     }
 
     /// Adds a cache, for good. `wake` is called, on any thread, when it should look at its room.
@@ -112,6 +116,7 @@ pub struct Budget(Arc<Allowance>);
 
 struct Allowance {
     memory: Memory,
+    limit: usize,
     free: AtomicUsize,
 }
 
@@ -121,9 +126,14 @@ impl Budget {
         Memory::new(bytes).budget(bytes)
     }
 
+    /// The most that its leases can ever take.
+    pub fn limit(&self) -> usize {
+        self.0.limit
+    }
+
     /// The bytes that could be leased at this moment.
     pub fn available(&self) -> usize {
-        let Allowance { memory, free } = &*self.0;
+        let Allowance { memory, free, .. } = &*self.0;
         free.load(Relaxed).min(memory.0.ceiling.load(Relaxed).saturating_sub(memory.leased()))
     }
 
@@ -133,7 +143,7 @@ impl Budget {
     }
 
     fn take(&self, bytes: usize) -> Result<()> {
-        let Allowance { memory, free } = &*self.0;
+        let Allowance { memory, free, .. } = &*self.0;
         free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
             .map_err(|_| exhausted())?;
         if memory.0.leased.fetch_add(bytes, Relaxed) + bytes > memory.0.ceiling.load(Relaxed) {

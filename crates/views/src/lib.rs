@@ -22,7 +22,7 @@ pub use weir_dataflow::Answer;
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::Flow;
-use weir_store::Shards;
+use weir_store::{Scratch, Shards};
 use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
 pub use crate::paging::Paging;
@@ -43,12 +43,14 @@ pub struct Config {
     pub whole_views: Budget,
     /// The bytes of rows that a graph may make in one step, before it gives up and drops its state.
     pub fuse_bytes: usize,
+    /// For the part of that which grows with the tables.
+    pub scratch: Scratch,
 }
 
 /// Why a read has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
-    /// The view is not keeping up. Compute the answer once from a snapshot instead.
+    /// The view is not keeping up, or is too large to hold. Compute the answer once from a snapshot instead.
     Lagging,
     /// The reader is no longer in the catalog. Bind the statement again.
     Gone,

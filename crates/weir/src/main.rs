@@ -69,14 +69,22 @@ fn run(command: Command) -> ExitCode {
     }
 }
 
+/// A thread for blocking work keeps pages of its own for as long as it lives.
+const IDLE_THREAD_LIFETIME: std::time::Duration = std::time::Duration::from_millis(250);
+
 /// Runs `main` on a runtime of so many threads. With one, no task ever crosses between threads.
 fn block_on(threads: usize, main: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = match threads {
         1 => tokio::runtime::Builder::new_current_thread(),
         _ => tokio::runtime::Builder::new_multi_thread(),
     };
-    let runtime =
-        builder.worker_threads(threads).thread_stack_size(STACK_BYTES).enable_all().build()?;
+    let runtime = builder
+        .worker_threads(threads)
+        .thread_stack_size(STACK_BYTES)
+        .thread_keep_alive(IDLE_THREAD_LIFETIME)
+        .on_thread_park(resources::tidy_thread)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(main);
     // Stopping is a crash as far as the disks know, so there is nothing to wait for or to tidy.
     std::mem::forget(runtime);

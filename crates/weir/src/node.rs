@@ -21,17 +21,16 @@ use weir_worker::{Config, Worker};
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::http::Pages;
-use crate::resources::{Limits, Memory, watch_resident_size};
+use crate::resources::{Limits, Memory, tune_allocator, watch_resident_size};
 use crate::security::{require_loopback, resolve};
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 /// A node that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
-/// How long freed memory stays resident. With the default of a second, bursts add up past `--memory`.
-const PURGE_DELAY_MS: std::ffi::c_long = 10;
 const LOG_FOLDER: &str = "log";
 const STORE_FOLDER: &str = "store";
+const SCRATCH_FOLDER: &str = "scratch";
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -89,7 +88,7 @@ impl Node {
         }
         let (address, memory) = (self.address()?, self.limits.memory()?);
         let folder = Folder::lock(&self.dir)?;
-        prepare_process();
+        prepare_process(&memory);
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
@@ -163,14 +162,20 @@ impl Node {
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
         let engine = RocksEngine::open(store, memory.engine).context("cannot open the store")?;
+        let scratch = folder.join(SCRATCH_FOLDER);
+        if scratch.exists() {
+            std::fs::remove_dir_all(&scratch).context("cannot empty the scratch folder")?;
+        }
+        let scratch =
+            RocksEngine::open(scratch, memory.scratch).context("cannot open the scratch folder")?;
         let config = Config {
             voters,
             zone: self.zone.clone(),
-            memory_bytes: memory.usable - memory.engine,
+            memory_bytes: memory.usable - memory.engine - memory.scratch,
             view_memory_bytes: memory.views,
             threads,
         };
-        let worker = Worker::start(host, endpoint, Arc::new(engine), config);
+        let worker = Worker::start(host, endpoint, Arc::new(engine), Arc::new(scratch), config);
         let worker = worker.context("cannot start the worker")?;
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
@@ -181,8 +186,8 @@ impl Node {
 }
 
 /// Sets up what belongs to the whole process: its allocator, log, ways to end and open files.
-fn prepare_process() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+fn prepare_process(memory: &Memory) {
+    tune_allocator(memory.total);
 
     let filter = EnvFilter::try_from_env("WEIR_LOG");
     tracing_subscriber::fmt()

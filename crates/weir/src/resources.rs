@@ -1,8 +1,10 @@
 //! How much of its machine a node may use, and how its memory is divided.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{Read, Seek};
 use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,8 +14,12 @@ use weir_types::Headroom;
 const LEAST_MEMORY: u64 = 128 * MIB;
 /// The program itself, its stacks, and what the allocator holds on to.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
+/// What can be allocated between two looks at the resident size, and before caches have shrunk.
 const BURST_BYTES: u64 = 24 * MIB;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How many looks have found the process above its target.
+static EXCESSES: AtomicU64 = AtomicU64::new(0);
 
 /// The flags that `up` and `node` share.
 #[derive(Clone, Copy, clap::Args)]
@@ -38,6 +44,8 @@ pub struct Memory {
     pub usable: u64,
     /// Of that, a worker's storage engine.
     pub engine: u64,
+    /// Of that, the engine for what a worker's views keep on disk.
+    pub scratch: u64,
     /// Of that, the most for a worker's held keys.
     pub views: u64,
 }
@@ -48,13 +56,25 @@ impl Limits {
         ensure!(total >= LEAST_MEMORY, "--memory must be at least 128MiB");
         let usable = total - FIXED_OVERHEAD;
         let views = self.view_memory.map_or(usable, |size| size.as_u64().min(usable));
-        Ok(Memory { total, usable, engine: usable / 4, views })
+        Ok(Memory { total, usable, engine: usable / 4, scratch: usable / 32, views })
     }
 
     /// The threads for each of `nodes` that share this machine.
     pub fn threads(&self, nodes: usize) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.threads.map_or((cores / nodes).clamp(1, 8), NonZeroUsize::get)
+    }
+}
+
+/// Has the allocator keep little that is freed, and on a small node as little as it can.
+pub fn tune_allocator(total: u64) {
+    use mimalloc::{option_set, sys};
+    // With the default of a second, bursts add up past `--memory`.
+    option_set(sys::mi_option_purge_delay, 10);
+    if total < 2 * LEAST_MEMORY {
+        option_set(sys::mi_option_page_full_retain, 0);
+        option_set(sys::mi_option_page_reclaim_on_free, -1);
+        option_set(sys::mi_option_generic_collect, 200);
     }
 }
 
@@ -67,9 +87,10 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let mut headroom = move || resident_bytes(&mut statm).map(|resident| target - resident);
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
         while let Some(headroom) = headroom() {
-            if headroom < 0 {
-                // The allocator returns freed pages by itself only while it is busy.
-                mimalloc::collect(true);
+            // A full cache keeps the process on either side of its target, but close to it.
+            if headroom < -target / 100 {
+                EXCESSES.fetch_add(1, Ordering::Relaxed);
+                tidy_thread();
             }
             // Most excesses pass by themselves within a few looks, and what is evicted is gone.
             let for_caches = headroom.max(headroom / 4);
@@ -79,6 +100,17 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
         tracing::warn!("cannot read the resident size; going by estimates alone");
     })?;
     Ok(())
+}
+
+/// Returns the calling thread's freed pages, if the process has been too large since it last did.
+///
+/// The allocator does so by itself only while a thread allocates, and no thread can for another.
+pub fn tidy_thread() {
+    thread_local!(static SEEN: Cell<u64> = const { Cell::new(0) });
+    let excesses = EXCESSES.load(Ordering::Relaxed);
+    if SEEN.replace(excesses) != excesses {
+        mimalloc::collect(true);
+    }
 }
 
 fn resident_bytes(statm: &mut File) -> Option<isize> {

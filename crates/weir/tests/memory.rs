@@ -47,7 +47,7 @@ impl Site {
     fn add_stories(&mut self, count: i64) {
         for first in (0..count).step_by(2000) {
             let ids = format!("generate_series({first}, {first} + 1999) n");
-            let title = format!("lpad(n::text, {TITLE_BYTES}, md5(n::text))");
+            let title = format!("lpad(':' || n, {TITLE_BYTES}, md5(n::text))");
             self.run(&format!("INSERT INTO stories SELECT n, n % 100, {title} FROM {ids}"));
             self.run(&format!("INSERT INTO votes SELECT 0, n FROM {ids} WHERE n % 2 = 1"));
         }
@@ -163,4 +163,50 @@ fn statements_too_large_for_the_node_are_refused_within_memory() {
         site.assert_within_memory(&format!("refusing {}", &sql[..36]));
     }
     site.add_stories(2000);
+}
+
+const FRONT_PAGE: &str = "
+    SELECT s.id, a.name, count(v.account_id) AS votes, s.title
+    FROM stories s JOIN authors a ON a.id = s.author_id LEFT JOIN votes v ON v.story_id = s.id
+    GROUP BY s.id, a.name, s.title ORDER BY votes DESC, s.id LIMIT 10";
+
+#[test]
+fn whole_views_over_several_times_the_memory_are_right_under_writes() {
+    const STORIES: i64 = 300_000;
+    let mut site = Site::start();
+    site.run("CREATE TABLE authors (id bigint PRIMARY KEY, name text NOT NULL)");
+    site.run("INSERT INTO authors SELECT n, 'author ' || n FROM generate_series(0, 99) n");
+    site.run(STORY_VOTES);
+    site.add_stories(STORIES);
+    site.run(&format!("CREATE MATERIALIZED VIEW front_page AS {FRONT_PAGE}"));
+    site.assert_within_memory("building the front page");
+
+    let top = |site: &mut Site| {
+        text_rows(&mut site.client, "SELECT id, name, votes FROM front_page LIMIT 2")
+    };
+    assert_eq!(top(&mut site), ["1 author 1 1", "3 author 3 1"]);
+    let one_off_reads = site.metric("weir_one_off_reads_total");
+    for round in 1..=20 {
+        let (story, author) = (round * 14_002, round * 2);
+        site.run(&format!(
+            "INSERT INTO votes SELECT n, {story} FROM generate_series(0, {round}) n"
+        ));
+        assert_eq!(top(&mut site)[0], format!("{story} author {author} {}", round + 1));
+        site.run(&format!("UPDATE authors SET name = 'renamed' WHERE id = {author}"));
+        assert_eq!(top(&mut site)[0], format!("{story} renamed {}", round + 1));
+    }
+    site.run("DELETE FROM stories WHERE id = 280040");
+    assert_eq!(top(&mut site), ["266038 renamed 20", "252036 renamed 19"]);
+    assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "the view was not kept");
+    site.assert_within_memory("keeping the front page");
+
+    // This one's result is as large as the table, so each read computes it.
+    site.run("CREATE MATERIALIZED VIEW by_end WITH (key = 'tail') AS SELECT split_part(title, ':', 2) AS tail, id, title FROM stories");
+    for id in [123_456, 234_567] {
+        let read = format!("SELECT id FROM by_end WHERE tail = '{id}'");
+        assert_eq!(text_rows(&mut site.client, &read), [id.to_string()]);
+        site.run(&format!("DELETE FROM stories WHERE id = {id}"));
+        assert_eq!(text_rows(&mut site.client, &read), [""; 0]);
+    }
+    site.assert_within_memory("reading a view that does not fit");
 }

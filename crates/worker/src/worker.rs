@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::Submission;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
-use weir_store::{Engine, EngineError, Shards, Store};
+use weir_store::{Engine, EngineError, Scratch, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
 use weir_views::Views;
 
@@ -26,10 +26,6 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Long enough for the others to hear that a worker is down, and to get its last replies.
 const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
-
-/// What part of the memory a view may turn into rows at one go, and how much on the smallest worker.
-const FUSE_SHARE: usize = 2;
-const MIN_FUSE_BYTES: usize = 64 << 20;
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -68,10 +64,12 @@ struct Parts {
 
 impl Worker {
     /// Starts a worker on what `engine` holds. It joins its cluster in the background.
+    /// `scratch` is an empty engine, for what need not outlive the process.
     pub fn start(
         host: Host,
         endpoint: Endpoint,
         engine: Arc<dyn Engine>,
+        scratch: Arc<dyn Engine>,
         config: Config,
     ) -> Result<Worker, EngineError> {
         let Config { voters, zone, memory_bytes, view_memory_bytes, threads } = config;
@@ -86,7 +84,8 @@ impl Worker {
             pool: shares.pool.clone(),
             replies: shares.replies.clone(),
             whole_views: shares.whole_views.clone(),
-            fuse_bytes: (memory_bytes as usize / FUSE_SHARE).max(MIN_FUSE_BYTES),
+            fuse_bytes: shares.replies.limit(),
+            scratch: Scratch::new(scratch),
         };
         let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
         let metrics = Metrics::new(&host);

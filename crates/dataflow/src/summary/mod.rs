@@ -42,8 +42,9 @@ pub trait Links: Send {
     fn insert(&mut self, partner: u64, slice: &Key);
     /// Removes a pair.
     fn remove(&mut self, partner: u64, slice: &Key);
-    /// The slices paired with `partner`, or any `limit` of them.
-    fn slices(&mut self, partner: u64, limit: usize) -> Vec<Key>;
+    /// The slices paired with `partner`, or any `limit` of them. `None` says that the set has been
+    /// lost, and is now empty.
+    fn slices(&mut self, partner: u64, limit: usize) -> Option<Vec<Key>>;
 }
 
 /// Asks for the first rows that an index stores in a shard, after those that start with some value.
@@ -114,8 +115,7 @@ impl Summary {
         let (mut keys, limit) = (BTreeSet::new(), room / SLICE_BYTES + 1);
         for (changes, catalog) in entries {
             if !self.find_touched(changes, catalog, limit, &mut keys) {
-                let shards = Vec::from_iter(self.shares.keys().copied());
-                return shards.into_iter().for_each(|shard| self.start_over(shard, graph));
+                return self.start_all_over(graph);
             }
         }
         for key in keys {
@@ -127,14 +127,17 @@ impl Summary {
     }
 
     /// Takes note of the prepared changes that the graph has just moved over.
-    pub fn advanced(&mut self, changes: &[Change], catalog: &Catalog) {
+    pub fn advanced(&mut self, changes: &[Change], catalog: &Catalog, graph: &mut Graph) {
         assert!(self.is_ready(), "the graph moved before it knew what its slices were");
         let mut touched = std::mem::take(&mut self.touched);
-        self.find_touched(changes, catalog, usize::MAX, &mut touched);
-        self.touched = touched;
+        match self.find_touched(changes, catalog, usize::MAX, &mut touched) {
+            true => self.touched = touched,
+            false => self.start_all_over(graph),
+        }
     }
 
-    /// Adds to `keys` the scanned slices that `changes` may alter, as long as they stay below `limit`.
+    /// Adds to `keys` the scanned slices that `changes` may alter, and says whether it found them
+    /// all. It stops at `limit`.
     fn find_touched(
         &mut self,
         changes: &[Change],
@@ -150,13 +153,14 @@ impl Summary {
                 }
                 for row in [&change.before, &change.after].into_iter().flatten() {
                     let key = key_of(table, row, &leaf.by, self.shard_count);
-                    let mut found = match self.linked.contains(&place) {
+                    let found = match self.linked.contains(&place) {
                         true => self.links.slices(slicing::partner(place, &key), limit),
-                        false => Vec::new(),
+                        false => Some(Vec::new()),
                     };
-                    if found.len() >= limit || keys.len() >= limit {
+                    let Some(mut found) = found.filter(|found| found.len().max(keys.len()) < limit)
+                    else {
                         return false;
-                    }
+                    };
                     found.extend((key.columns().count() == 1).then_some(key));
                     keys.extend(found.into_iter().filter(|key| {
                         self.shares
@@ -270,9 +274,15 @@ impl Summary {
         self.is_ready() && self.touched.is_empty()
     }
 
-    /// Whether the deltas add up to the partition at the graph's position.
-    pub fn is_complete(&self) -> bool {
-        self.is_settled() && self.shares.values().all(|share| share.frontier == Frontier::End)
+    /// Whether nothing is left to scan. If it is also settled, its deltas add up to the partition
+    /// at the graph's position.
+    pub fn is_scanned(&self) -> bool {
+        self.shares.values().all(|share| share.frontier == Frontier::End)
+    }
+
+    /// Whether it uses its [`Links`].
+    pub fn has_links(&self) -> bool {
+        !self.linked.is_empty()
     }
 
     /// How the partition's rows for `shard` have changed since the last call.
@@ -297,6 +307,11 @@ impl Summary {
     pub fn retire(&mut self, shard: ShardId, graph: &mut Graph) {
         self.release(shard, graph);
         self.shares.remove(&shard);
+    }
+
+    fn start_all_over(&mut self, graph: &mut Graph) {
+        let shards = Vec::from_iter(self.shares.keys().copied());
+        shards.into_iter().for_each(|shard| self.start_over(shard, graph));
     }
 
     fn start_over(&mut self, shard: ShardId, graph: &mut Graph) {

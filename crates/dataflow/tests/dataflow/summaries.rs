@@ -15,21 +15,30 @@ use crate::store::{SHARDS, Store};
 
 const ROUNDS: usize = 40;
 const MAX_ROWS: usize = 400;
+const READS_PER_LOSS: usize = 47;
 
 #[derive(Default)]
-struct Pairs(BTreeMap<u64, BTreeSet<Key>>);
+struct Pairs {
+    sets: BTreeMap<u64, BTreeSet<Key>>,
+    reads: usize,
+}
 
 impl Links for Pairs {
     fn insert(&mut self, partner: u64, slice: &Key) {
-        self.0.entry(partner).or_default().insert(slice.clone());
+        self.sets.entry(partner).or_default().insert(slice.clone());
     }
 
     fn remove(&mut self, partner: u64, slice: &Key) {
-        self.0.entry(partner).or_default().remove(slice);
+        self.sets.entry(partner).or_default().remove(slice);
     }
 
-    fn slices(&mut self, partner: u64, limit: usize) -> Vec<Key> {
-        self.0.get(&partner).into_iter().flatten().take(limit).cloned().collect()
+    fn slices(&mut self, partner: u64, limit: usize) -> Option<Vec<Key>> {
+        self.reads += 1;
+        if self.reads.is_multiple_of(READS_PER_LOSS) {
+            self.sets.clear();
+            return None;
+        }
+        Some(self.sets.get(&partner).into_iter().flatten().take(limit).cloned().collect())
     }
 }
 
@@ -107,7 +116,7 @@ impl Run {
                 &changes,
                 &self.store.catalog,
             );
-            self.summary.advanced(&changes, &self.store.catalog);
+            self.summary.advanced(&changes, &self.store.catalog, &mut self.graph);
             self.summary.settle(&mut self.graph);
         }
     }
@@ -145,7 +154,7 @@ impl Run {
         if !self.generator.one_in(4) {
             self.serve();
         }
-        if self.summary.is_complete() {
+        if self.summary.is_settled() && self.summary.is_scanned() {
             self.check();
         }
         let bytes = self.generator.below(self.graph.stats().bytes + 1);

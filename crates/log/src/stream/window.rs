@@ -60,6 +60,11 @@ impl Steps {
         Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0 }
     }
 
+    /// The newest step stays however large it is, or every reader but the follower would miss it.
+    fn is_over(&self, max_bytes: usize) -> bool {
+        self.bytes > max_bytes && self.slots.len() > 2
+    }
+
     fn head(&self) -> &Arc<Step> {
         &self.slots.back().expect("a window is never empty").step
     }
@@ -122,13 +127,13 @@ impl Window {
             let followed_to = *followed.borrow_and_update();
             let mut dropped = Vec::new();
             self.steps.send_if_modified(|steps| {
-                while steps.bytes > self.max_bytes && steps.slots[0].step.position < followed_to {
+                while steps.is_over(self.max_bytes) && steps.slots[0].step.position < followed_to {
                     dropped.push(steps.slots.pop_front());
                     steps.bytes -= steps.slots[0].bytes();
                 }
                 false
             });
-            if self.steps.borrow().bytes <= self.max_bytes {
+            if !self.steps.borrow().is_over(self.max_bytes) {
                 return;
             }
             let _ = followed.changed().await;

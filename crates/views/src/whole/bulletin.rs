@@ -54,20 +54,36 @@ impl Request for Resend {
 
 /// Lines with signed counts, none of them zero.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Bag(HashMap<Line, i64>);
+pub struct Bag {
+    counts: HashMap<Line, i64>,
+    rows_bytes: usize,
+}
 
 impl Bag {
     pub fn add(&mut self, line: Line, diff: i64) {
         use std::collections::hash_map::Entry;
-        match self.0.entry(line) {
-            Entry::Vacant(entry) => drop(entry.insert(diff)),
-            Entry::Occupied(entry) if *entry.get() + diff == 0 => drop(entry.remove()),
+        let bytes = line.1.as_ref().map_or(0, Row::heap_size);
+        match self.counts.entry(line) {
+            Entry::Vacant(entry) => {
+                self.rows_bytes += bytes;
+                entry.insert(diff);
+            }
+            Entry::Occupied(entry) if *entry.get() + diff == 0 => {
+                self.rows_bytes = self.rows_bytes.saturating_sub(bytes);
+                entry.remove();
+            }
             Entry::Occupied(mut entry) => *entry.get_mut() += diff,
         }
     }
 
+    /// The memory that it takes. Rows that it shares count in full.
+    pub fn bytes(&self) -> usize {
+        // A hash table is taken to be two thirds full.
+        self.rows_bytes + self.counts.len() * size_of::<(Line, i64)>() * 3 / 2
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Line, i64)> {
-        self.0.iter().map(|(line, &count)| (line.clone(), count))
+        self.counts.iter().map(|(line, &count)| (line.clone(), count))
     }
 }
 

@@ -131,6 +131,12 @@ impl Exchange {
         self.steady_since
     }
 
+    /// The memory that its copies of the partitions take.
+    pub fn bytes(&self) -> usize {
+        let bags = self.shards.iter().flat_map(|shard| shard.owed.values().chain([&shard.merged]));
+        bags.map(Bag::bytes).sum()
+    }
+
     fn newest_common_position(&self) -> Option<Position> {
         let mut candidate = Position(u64::MAX);
         loop {

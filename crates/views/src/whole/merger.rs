@@ -2,7 +2,7 @@
 //!
 //! It starts from nothing and learns of each feed from its bulletins, so any worker can become one.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,9 @@ use weir_plan::{Operator, Reader};
 use weir_types::{Key, Position, ReaderId};
 
 use super::bulletin::{Bulletin, FeedId, Line, Resend, Snapshot};
+use super::footprint::{Footprint, Oversized};
 use super::{exchange::Exchange, partition::HEAVY_ROWS, shelf::Shelf};
-use crate::{Answer, Paging, combine, context::Context, metrics::Share};
+use crate::{Answer, Paging, combine, context::Context};
 
 /// Bulletins kept for one feed while an earlier one, or its snapshot, is awaited.
 const MAX_EARLY: usize = 4096;
@@ -130,6 +131,16 @@ impl Merger {
         shelf: Arc<Shelf>,
         inbox: mpsc::Receiver<Bulletin>,
     ) {
+        let Err(Oversized) = self.merge(context, &shelf, inbox).await;
+        shelf.give_up(self.reader);
+    }
+
+    async fn merge(
+        self: &Arc<Self>,
+        context: Context,
+        shelf: &Shelf,
+        inbox: mpsc::Receiver<Bulletin>,
+    ) -> Result<Infallible, Oversized> {
         let exchange = Exchange::new(context.placement().shard_count());
         let mut inlets = Inlets {
             context: context.clone(),
@@ -138,11 +149,12 @@ impl Merger {
             feeds: BTreeMap::new(),
             resends: JoinSet::new(),
         };
-        let mut bytes = Share::of(&context.metrics.whole_bytes);
+        let mut footprint = Footprint::new(&context);
         let mut measure_at = Instant::now();
         let mut lines = Vec::new();
         loop {
             inlets.gather().await;
+            footprint.set(inlets.exchange.bytes() + self.merged.lock().graph.stats().bytes)?;
             let Some((position, more)) = inlets.exchange.advance() else { continue };
             lines.extend(more);
             // The entry gives the time. If it has left the window, a later one will do.
@@ -157,7 +169,6 @@ impl Merger {
             self.position.send_replace(Some(position));
 
             let mut merged = self.merged.lock();
-            bytes.set(merged.graph.stats().bytes);
             if self.is_keyed || Instant::now() < measure_at {
                 shelf.announce(self.reader, position);
             } else if !shelf.publish(self.reader, merged.read(&[Key::EMPTY])) {

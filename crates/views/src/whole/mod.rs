@@ -12,13 +12,18 @@
 //!
 //! Every stage runs twice and the next takes whichever copy is ahead, so one crash goes unseen.
 //! Each view has graphs and a position of its own, so a slow one holds back no other.
+//!
+//! A view whose feeds or mergers would not fit in memory is *oversized*. For a while nobody keeps it,
+//! and each read is computed from the tables. Then it is tried again.
 
 mod bulletin;
 mod courier;
 mod exchange;
+mod footprint;
 mod merger;
 mod partition;
 mod roles;
+mod shares;
 mod shelf;
 
 use std::{sync::Arc, time::Duration};
@@ -82,7 +87,9 @@ impl Whole {
     ) -> Result<Answer, ReadError> {
         let arrived = Instant::now();
         while self.exists(reader) {
-            if arrived.elapsed() > PATIENCE && self.may_recompute() {
+            if self.shelf.is_oversized(reader)
+                || arrived.elapsed() > PATIENCE && self.may_recompute()
+            {
                 return Err(ReadError::Lagging);
             }
             if arrived.elapsed() > DEADLINE {

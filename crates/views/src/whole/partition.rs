@@ -7,23 +7,30 @@
 //! are `n` behind still meet at every multiple of `2n`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
-use weir_dataflow::{Graph, OutputId};
+use weir_dataflow::Scan;
 use weir_log::Step;
-use weir_plan::{Flow, Operator};
+use weir_plan::Operator;
 use weir_store::Priority;
-use weir_types::{Key, Position, ReaderId, ShardId};
+use weir_types::{Position, ReaderId, ShardId, SqlState};
 
-use super::bulletin::{Bag, Bulletin, Exact, FeedId, Snapshot, lines};
+use super::bulletin::{Bag, Bulletin, Exact, FeedId, Snapshot};
 use super::courier::Courier;
-use crate::{context::Context, metrics::Share, upqueries::Upqueries};
+use super::footprint::{Footprint, Oversized};
+use super::{shares::Shares, shelf::Shelf};
+use crate::context::Context;
+use crate::upqueries::{Replies, Upqueries};
 
 /// How long to wait for replies before moving on incomplete. A first build takes far longer, and
 /// must not let the stream or the store's snapshots slip away meanwhile.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// How long the store may keep failing while a graph cannot move without its replies.
+const STANDSTILL: Duration = Duration::from_secs(5);
+/// Everything that a run of entries touches is in memory at once.
+const MAX_CHANGES_IN_A_RUN: usize = 2000;
 /// Rows that are too many to handle on a thread that serves reads.
 pub const HEAVY_ROWS: usize = 2000;
 
@@ -78,63 +85,33 @@ impl Feed {
         })
     }
 
-    /// Keeps the feed's shards up to date from `step` on. Returns if the stream leaves it behind.
+    /// Keeps the feed's shards up to date from `step` on. Returns if it cannot go on.
     pub async fn run(
         self: Arc<Self>,
         context: Context,
         courier: Arc<Courier>,
+        shelf: Arc<Shelf>,
         step: Arc<Step>,
         flow: Vec<Arc<Operator>>,
     ) {
-        let partitions = Arc::new(Mutex::new(Partitions::new(
-            &step,
-            &flow,
-            self.shards(),
-            context.config.fuse_bytes,
-        )));
-        let mut upqueries = Upqueries::new(context.clone());
-        let mut bytes = Share::of(&context.metrics.whole_bytes);
-        let mut move_on = Instant::now() + PATIENCE;
-        loop {
-            let (position, is_exact) = {
-                let mut partitions = partitions.lock();
-                partitions.note_if_exact();
-                if let Some(bulletin) = self.tell(&context, &mut partitions) {
-                    courier.post(vec![bulletin]);
-                }
-                let priority =
-                    if partitions.exact_at.is_some() { Priority::Miss } else { Priority::Scan };
-                upqueries.send(partitions.graph.take_upqueries(), priority);
-                bytes.set(partitions.graph.stats().bytes);
-                (partitions.graph.position(), partitions.is_exact())
-            };
-            let is_waiting = !is_exact && Instant::now() < move_on;
-            let partitions = partitions.clone();
-            tokio::select! {
-                biased;
-                steps = context.stream.after(position), if !is_waiting => {
-                    let Ok(mut steps) = steps else { return };
-                    let stop = roundest(position, steps.last().map_or(position, |step| step.position));
-                    steps.retain(|step| step.position <= stop);
-                    let heavy = steps.iter().map(|step| step.entry.changes.len()).sum::<usize>() > HEAVY_ROWS;
-                    context.compute(heavy, move || partitions.lock().advance(&steps)).await;
-                    move_on = Instant::now() + PATIENCE;
-                }
-                replies = upqueries.next() => {
-                    let heavy = replies.size() > HEAVY_ROWS;
-                    // A failed upquery is asked again, and nobody is waiting to be told of it.
-                    let _ = context.compute(heavy, move || replies.deliver(&mut partitions.lock().graph)).await;
-                }
-                () = sleep_until(move_on), if is_waiting => {}
-            }
-            tokio::task::yield_now().await;
+        let mut keeper = Keeper {
+            shares: Arc::new(Mutex::new(Shares::new(&context, &step, &flow, self.shards()))),
+            upqueries: Upqueries::new(context.clone()),
+            footprint: Footprint::new(&context),
+            feed: self.clone(),
+            context,
+            courier,
+        };
+        drop(step);
+        if let Err(End::Oversized) = keeper.run().await {
+            shelf.give_up(self.reader);
         }
     }
 
-    /// Turns what the partitions have noted into the next bulletin.
-    fn tell(&self, context: &Context, partitions: &mut Partitions) -> Option<Bulletin> {
-        let last = partitions.noted.last().map(|exact| (exact.since, exact.upto))?;
-        let mut exacts = std::mem::take(&mut partitions.noted);
+    /// Turns what the shares have noted into the next bulletin.
+    fn tell(&self, context: &Context, shares: &mut Shares) -> Option<Bulletin> {
+        let last = shares.noted.last().map(|exact| (exact.since, exact.upto))?;
+        let mut exacts = std::mem::take(&mut shares.noted);
         let mut told = self.told.lock();
         for (shard, line, diff) in exacts.iter().flat_map(|exact| &exact.changes) {
             if let Some(contents) = told.contents.get_mut(shard) {
@@ -147,7 +124,7 @@ impl Feed {
         }
         told.number += 1;
         let retired = std::mem::take(&mut told.retired);
-        retired.iter().for_each(|&shard| partitions.retire(shard));
+        retired.iter().for_each(|&shard| shares.retire(shard));
         let from = context.endpoint.address().clone();
         Some(Bulletin {
             reader: self.reader,
@@ -160,74 +137,140 @@ impl Feed {
     }
 }
 
-/// The graph of a feed, and where it has been exact since the last bulletin.
-struct Partitions {
-    graph: Graph,
-    outputs: Vec<OutputId>,
-    shards: Vec<(ShardId, Key)>,
-    exact_at: Option<Position>,
-    noted: Vec<Exact>,
+/// Why a feed ends.
+enum End {
+    /// The stream or the store no longer has its position. Another feed takes its place.
+    LeftBehind,
+    Oversized,
 }
 
-impl Partitions {
-    fn new(step: &Step, flow: &[Arc<Operator>], shards: Vec<ShardId>, fuse_bytes: usize) -> Self {
-        let mut graph =
-            Graph::new(step.position, step.entry.time, step.state.placement.shard_count())
-                .with_fuse(fuse_bytes);
-        let outputs: Vec<_> = flow.iter().map(|partition| graph.add(partition, &[])).collect();
-        let shards: Vec<_> =
-            shards.into_iter().map(|shard| (shard, Flow::shard_key(shard))).collect();
-        for (_, key) in &shards {
-            outputs.iter().for_each(|&output| graph.watch(output, key));
+/// A feed's task.
+struct Keeper {
+    feed: Arc<Feed>,
+    context: Context,
+    courier: Arc<Courier>,
+    shares: Arc<Mutex<Shares>>,
+    upqueries: Upqueries,
+    footprint: Footprint,
+}
+
+impl Keeper {
+    async fn run(&mut self) -> Result<Infallible, End> {
+        let stream = self.context.stream.clone();
+        let (mut move_on, mut scan_from) = (Instant::now() + PATIENCE, Position(0));
+        loop {
+            tokio::task::yield_now().await;
+            self.report()?;
+            let (position, is_settled, scan) = {
+                let shares = self.shares.lock();
+                (shares.graph.position(), shares.is_settled(), shares.scan())
+            };
+            if let Some(scan) = scan.filter(|_| position >= scan_from) {
+                // The stream goes first: a scan can wait, and its window cannot.
+                scan_from = match self.scan(position, scan).await? {
+                    true => stream.head().position,
+                    false => stream.head().position.next(),
+                };
+                continue;
+            }
+            let is_waiting = !is_settled && Instant::now() < move_on;
+            tokio::select! {
+                biased;
+                steps = stream.after(position), if !is_waiting => {
+                    self.apply(position, steps.map_err(|_| End::LeftBehind)?).await?;
+                    move_on = Instant::now() + PATIENCE;
+                }
+                // A failed upquery is asked again, and nobody is waiting to be told of it.
+                replies = self.upqueries.next() => self.deliver(replies).await.map(drop)?,
+                () = sleep_until(move_on), if is_waiting => {}
+            }
         }
-        Self { graph, outputs, shards, exact_at: None, noted: Vec::new() }
     }
 
-    fn is_exact(&self) -> bool {
-        self.exact_at == Some(self.graph.position())
+    /// Posts a bulletin, sends upqueries, and sees to it that the feed fits in memory.
+    fn report(&mut self) -> Result<(), End> {
+        self.ask();
+        let mut shares = self.shares.lock();
+        if let Some(bulletin) = self.feed.tell(&self.context, &mut shares) {
+            self.courier.post(vec![bulletin]);
+        }
+        shares.trim(self.footprint.room_for_cache());
+        let told: usize = self.feed.told.lock().contents.values().map(Bag::bytes).sum();
+        self.footprint.set(shares.bytes() + told).map_err(|Oversized| End::Oversized)
     }
 
-    fn advance(&mut self, steps: &[Arc<Step>]) {
-        for step in steps {
-            self.graph.advance(
-                step.position,
-                step.entry.time,
-                &step.entry.changes,
-                &step.state.catalog,
-            );
-            self.note_if_exact();
+    fn ask(&mut self) {
+        let mut shares = self.shares.lock();
+        let priority = if shares.is_building() { Priority::Scan } else { Priority::Miss };
+        self.upqueries.send(shares.graph.take_upqueries(), priority);
+    }
+
+    /// Reads more of a driving table, and says whether the store would give it.
+    async fn scan(&mut self, at: Position, scan: Scan) -> Result<bool, End> {
+        let page =
+            self.context.shards.page_after(at, scan.lookup, scan.after.as_ref(), Priority::Scan);
+        let Ok(page) = page.await else { return Ok(false) };
+        self.work(1, |shares| shares.scanned(page)).await?;
+        self.get_ready().await.map(|()| true)
+    }
+
+    /// Moves on from `position`, over the first of `steps` at least.
+    async fn apply(&mut self, position: Position, mut steps: Vec<Arc<Step>>) -> Result<(), End> {
+        let mut changes = 0;
+        let reach = steps.iter().take_while(|step| {
+            let fits = changes < MAX_CHANGES_IN_A_RUN;
+            changes += step.entry.changes.len();
+            fits
+        });
+        let stop = roundest(position, reach.last().map_or(position, |step| step.position));
+        steps.retain(|step| step.position <= stop);
+        let changes = steps.iter().map(|step| step.entry.changes.len()).sum();
+        if changes > 0 {
+            let (steps, room) = (steps.clone(), self.footprint.room_for_work());
+            self.work(changes, move |shares| shares.prepare(&steps, room)).await?;
+            self.get_ready().await?;
+        }
+        self.work(changes, move |shares| shares.advance(&steps)).await
+    }
+
+    /// Waits for the replies without which the graph cannot leave its position.
+    async fn get_ready(&mut self) -> Result<(), End> {
+        let give_up = Instant::now() + STANDSTILL;
+        while !self.shares.lock().is_ready() {
+            self.ask();
+            let replies = self.upqueries.next().await;
+            if !self.deliver(replies).await? && Instant::now() > give_up {
+                return Err(End::LeftBehind);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Says whether the replies were answers.
+    async fn deliver(&mut self, replies: Replies) -> Result<bool, End> {
+        match self.work(replies.size(), |shares| replies.deliver(&mut shares.graph)).await? {
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => Err(End::Oversized),
+            outcome => Ok(outcome.is_ok()),
         }
     }
 
-    fn note_if_exact(&mut self) {
-        self.graph.take_completed();
-        let is_complete = |(_, key): &(ShardId, Key)| {
-            self.outputs.iter().all(|&output| self.graph.is_complete(output, key))
+    /// Does something with `rows` rows to the shares, and lets them settle.
+    async fn work<T: Send + 'static>(
+        &self,
+        rows: usize,
+        work: impl FnOnce(&mut Shares) -> T + Send + 'static,
+    ) -> Result<T, End> {
+        let heavy = rows > HEAVY_ROWS || rows > 0 && self.shares.lock().uses_disk();
+        let shares = self.shares.clone();
+        let work = move || {
+            let mut shares = shares.lock();
+            let result = work(&mut shares);
+            shares.settle();
+            result
         };
-        if self.is_exact() || !self.shards.iter().all(is_complete) {
-            return;
-        }
-        let mut changes = Vec::new();
-        for (shard, key) in &self.shards {
-            for (partition, &output) in self.outputs.iter().enumerate() {
-                let delta = self.graph.take_delta(output, key);
-                changes.extend(lines(partition, delta).map(|(line, diff)| (*shard, line, diff)));
-            }
-        }
-        let position = self.graph.position();
-        self.exact_at = Some(position);
-        match self.noted.last_mut() {
-            Some(last) if changes.is_empty() && last.upto.next() == position => {
-                last.upto = position
-            }
-            _ => self.noted.push(Exact { since: position, upto: position, changes }),
-        }
-    }
-
-    fn retire(&mut self, retired: ShardId) {
-        for (_, key) in self.shards.extract_if(.., |(shard, _)| *shard == retired) {
-            self.outputs.iter().for_each(|&output| self.graph.unwatch(output, &key));
-        }
+        let result = self.context.compute(heavy, work).await;
+        if self.shares.lock().is_broken() { Err(End::Oversized) } else { Ok(result) }
     }
 }
 

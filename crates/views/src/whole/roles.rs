@@ -119,7 +119,7 @@ impl Roles {
         self.shelf.arrange(readers.iter().map(|reader| reader.id));
         let mut views = self.views.lock();
         let mut old = std::mem::take(&mut *views);
-        for reader in readers {
+        for reader in readers.into_iter().filter(|reader| !self.shelf.is_suspended(reader.id)) {
             let Flow::Whole { partitions, merge } = &reader.flow else { continue };
             let mut parts = old.remove(&reader.id).unwrap_or_default();
             let kept = parts.keep(|shard| last_assigned.contains_key(&shard));
@@ -130,6 +130,7 @@ impl Roles {
                 let run = feed.clone().run(
                     context.clone(),
                     self.courier.clone(),
+                    self.shelf.clone(),
                     head.clone(),
                     partitions.clone(),
                 );

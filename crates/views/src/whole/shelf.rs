@@ -24,6 +24,8 @@ const MAX_BYTES: usize = 64 << 10;
 /// How long a request for news is held when there is none, and a parent may go without any.
 const HOLD: Duration = Duration::from_millis(250);
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long an oversized view is left alone.
+const SUSPENSION_MICROS: i64 = 60_000_000;
 
 pub struct Shelf {
     context: Context,
@@ -46,6 +48,10 @@ enum Rows {
     /// Only on the wire: the asker's rows are still true.
     Unchanged,
     AtMerger,
+    /// The view is too large to keep. Until this time on the log's clock, nobody is to try.
+    Oversized {
+        until: i64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +68,15 @@ struct News(Vec<(ReaderId, Position, bool)>);
 impl Request for News {
     const METHOD: &'static str = "views.news";
     type Reply = Vec<(ReaderId, Edition)>;
+}
+
+/// Tells a merger that a view is oversized, for the news to come down the tree from there.
+#[derive(Serialize, Deserialize)]
+struct GiveUp(ReaderId, Edition);
+
+impl Request for GiveUp {
+    const METHOD: &'static str = "views.give_up";
+    type Reply = ();
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +99,11 @@ impl Shelf {
             let shelf = server.clone();
             async move { timeout(HOLD, shelf.until(|| shelf.news(&asked))).await.unwrap_or_default() }
         });
+        let server = shelf.clone();
+        shelf.context.endpoint.serve(move |GiveUp(reader, edition)| {
+            server.offer(reader, edition);
+            std::future::ready(())
+        });
         for source in (0..COPIES).map(Source::Merger).chain([Source::Parent]) {
             tokio::spawn(shelf.clone().follow(source));
         }
@@ -94,6 +114,12 @@ impl Shelf {
     pub fn arrange(&self, readers: impl Iterator<Item = ReaderId>) {
         let mut editions = self.editions.write();
         *editions = readers.map(|reader| (reader, editions.remove(&reader).flatten())).collect();
+        // A suspension must be news even to those whose last edition was later than its start.
+        let head = self.context.stream.head();
+        for edition in editions.values_mut().flatten().filter(|e| e.is_suspension(head.entry.time))
+        {
+            edition.upto = edition.upto.max(head.position);
+        }
     }
 
     pub fn read(&self, reader: ReaderId, floor: Position) -> Option<Answer> {
@@ -120,6 +146,34 @@ impl Shelf {
     /// Whether the view's rows come here by themselves.
     pub fn is_stocked(&self, reader: ReaderId) -> bool {
         matches!(self.editions.read().get(&reader), Some(Some(edition)) if edition.has_rows())
+    }
+
+    /// Whether the view was too large when it was last tried.
+    pub fn is_oversized(&self, reader: ReaderId) -> bool {
+        matches!(
+            self.editions.read().get(&reader),
+            Some(Some(Edition { rows: Rows::Oversized { .. }, .. }))
+        )
+    }
+
+    /// Whether it is too soon to try it again.
+    pub fn is_suspended(&self, reader: ReaderId) -> bool {
+        let now = self.context.stream.head().entry.time;
+        matches!(self.editions.read().get(&reader), Some(Some(edition)) if edition.is_suspension(now))
+    }
+
+    /// Has every worker stop keeping a view for a while.
+    pub fn give_up(&self, reader: ReaderId) {
+        tracing::warn!(%reader, "a whole view does not fit in memory; each read will compute it");
+        let head = self.context.stream.head();
+        let rows = Rows::Oversized { until: head.entry.time + SUSPENSION_MICROS };
+        let edition = Edition { since: head.position, upto: head.position, rows };
+        for merger in mergers(&head.state.placement).cloned() {
+            let (endpoint, request) =
+                (self.context.endpoint.clone(), GiveUp(reader, edition.clone()));
+            tokio::spawn(async move { endpoint.call(&merger, request, HOLD * 8).await });
+        }
+        self.offer(reader, edition);
     }
 
     pub fn changed(&self) -> Notified<'_> {
@@ -162,10 +216,16 @@ impl Shelf {
     }
 
     fn offer(&self, reader: ReaderId, offered: Edition) {
+        let now = self.context.stream.head().entry.time;
         let mut editions = self.editions.write();
         let Some(slot) = editions.get_mut(&reader) else { return };
         match (slot.as_mut(), &offered.rows) {
+            (Some(ours), _) if offered.is_suspension(now) => {
+                *ours = Edition { upto: ours.upto.max(offered.upto), ..offered }
+            }
             (Some(ours), _) if ours.upto >= offered.upto => return,
+            // The position is taken, or the same edition would be sent again at once.
+            (Some(ours), _) if ours.is_suspension(now) => ours.upto = offered.upto,
             // Our rows are true at a position of the offered interval, and so throughout it.
             (Some(ours), Rows::Unchanged) if ours.has_rows() && ours.upto >= offered.since => {
                 ours.upto = offered.upto
@@ -229,6 +289,10 @@ impl Shelf {
 }
 
 impl Edition {
+    fn is_suspension(&self, now: i64) -> bool {
+        matches!(self.rows, Rows::Oversized { until } if now < until)
+    }
+
     fn has_rows(&self) -> bool {
         matches!(self.rows, Rows::Printed(_))
     }

@@ -1,0 +1,42 @@
+//! The memory of one feed or merger, out of what all whole views share.
+
+use weir_types::{Budget, Lease};
+
+use crate::{context::Context, metrics::Share};
+
+/// What needs less than one part in this many is not to blame when the budget runs out.
+const BLAMELESS_SHARE: usize = 8;
+/// Each may take one part in this many of what the others leave, for state that it could do without.
+const CACHE_SHARE: usize = 16;
+
+/// A view needs more memory than it can have.
+pub struct Oversized;
+
+pub struct Footprint {
+    budget: Budget,
+    lease: Lease,
+    gauge: Share,
+}
+
+impl Footprint {
+    pub fn new(context: &Context) -> Self {
+        let budget = context.config.whole_views.clone();
+        Self { lease: budget.lease(), budget, gauge: Share::of(&context.metrics.whole_bytes) }
+    }
+
+    pub fn set(&mut self, bytes: usize) -> Result<(), Oversized> {
+        self.gauge.set(bytes);
+        let fits =
+            self.lease.resize(bytes).is_ok() || bytes <= self.budget.limit() / BLAMELESS_SHARE;
+        fits.then_some(()).ok_or(Oversized)
+    }
+
+    pub fn room_for_cache(&self) -> usize {
+        (self.budget.available() + self.lease.used()) / CACHE_SHARE
+    }
+
+    /// What it may take for a moment.
+    pub fn room_for_work(&self) -> usize {
+        (self.budget.available() / 2).max(self.budget.limit() / BLAMELESS_SHARE)
+    }
+}

@@ -1,0 +1,200 @@
+//! The state of a feed: its shards' shares of each partition, and where those have been exact.
+//!
+//! A partition that ends in a reduction is kept as a [`Summary`], whose size does not depend on the
+//! tables'. Any other is held in full, as a key for each shard.
+
+use std::sync::Arc;
+
+use weir_dataflow::{Delta, Graph, Links, OutputId, Scan, Slicing, Summary};
+use weir_log::Step;
+use weir_plan::{Flow, Operator};
+use weir_store::{Page, Pairs};
+use weir_types::{Key, Position, ShardId};
+
+use super::bulletin::{Exact, lines};
+use crate::context::Context;
+
+/// How many of a shard's first rows can be deleted, beyond those shown, before it is scanned again.
+const SPARE_ROWS: usize = 64;
+
+pub struct Shares {
+    pub graph: Graph,
+    partitions: Vec<Partition>,
+    shards: Vec<(ShardId, Key)>,
+    exact_at: Option<Position>,
+    /// Where it has been exact since the last bulletin.
+    pub noted: Vec<Exact>,
+}
+
+enum Partition {
+    Full(OutputId),
+    Summary(Box<Summary>),
+}
+
+struct OnDisk(Pairs);
+
+impl Links for OnDisk {
+    fn insert(&mut self, partner: u64, slice: &Key) {
+        self.0.insert(partner, slice);
+    }
+
+    fn remove(&mut self, partner: u64, slice: &Key) {
+        self.0.remove(partner, slice);
+    }
+
+    fn slices(&mut self, partner: u64, limit: usize) -> Option<Vec<Key>> {
+        let slices = self.0.keys(partner, limit);
+        slices.inspect_err(|error| tracing::warn!(%error, "building a whole view again")).ok()
+    }
+}
+
+impl Shares {
+    pub fn new(
+        context: &Context,
+        step: &Step,
+        flow: &[Arc<Operator>],
+        shards: Vec<ShardId>,
+    ) -> Self {
+        let mut graph =
+            Graph::new(step.position, step.entry.time, step.state.placement.shard_count())
+                .with_fuse(context.config.fuse_bytes);
+        let start = |partition: &Arc<Operator>| match Slicing::of(partition, SPARE_ROWS) {
+            Some(slicing) => {
+                let links = Box::new(OnDisk(context.config.scratch.pairs()));
+                Partition::Summary(Box::new(Summary::new(slicing, &shards, links, &mut graph)))
+            }
+            None => {
+                let output = graph.add(partition, &[]);
+                shards.iter().for_each(|&shard| graph.watch(output, &Flow::shard_key(shard)));
+                Partition::Full(output)
+            }
+        };
+        let partitions = flow.iter().map(start).collect();
+        let shards = shards.into_iter().map(|shard| (shard, Flow::shard_key(shard))).collect();
+        Self { graph, partitions, shards, exact_at: None, noted: Vec::new() }
+    }
+
+    fn summaries(&self) -> impl Iterator<Item = &Summary> {
+        self.partitions.iter().filter_map(|partition| match partition {
+            Partition::Full(_) => None,
+            Partition::Summary(summary) => Some(&**summary),
+        })
+    }
+
+    fn each_summary(&mut self, mut work: impl FnMut(&mut Summary, &mut Graph)) {
+        for partition in &mut self.partitions {
+            if let Partition::Summary(summary) = partition {
+                work(summary, &mut self.graph);
+            }
+        }
+    }
+
+    /// Whether it may [advance](Self::advance) over the steps that it was prepared for.
+    pub fn is_ready(&self) -> bool {
+        self.summaries().all(Summary::is_ready)
+    }
+
+    /// Whether it waits for no reply.
+    pub fn is_settled(&self) -> bool {
+        self.partitions.iter().all(|partition| match partition {
+            Partition::Full(output) => {
+                self.shards.iter().all(|(_, key)| self.graph.is_complete(*output, key))
+            }
+            Partition::Summary(summary) => summary.is_settled(),
+        })
+    }
+
+    /// Whether it has yet to read some rows for the first time.
+    pub fn is_building(&self) -> bool {
+        self.exact_at.is_none() || !self.summaries().all(Summary::is_scanned)
+    }
+
+    /// Whether the graph has dropped slices that a summary counted on.
+    pub fn is_broken(&self) -> bool {
+        self.graph.has_overflowed() && self.summaries().next().is_some()
+    }
+
+    pub fn uses_disk(&self) -> bool {
+        self.summaries().any(Summary::has_links)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.graph.stats().bytes + self.summaries().map(Summary::bytes).sum::<usize>()
+    }
+
+    pub fn trim(&mut self, bytes: usize) {
+        self.each_summary(|summary, graph| summary.trim(bytes, graph));
+    }
+
+    pub fn scan(&self) -> Option<Scan> {
+        self.summaries().find_map(Summary::scan)
+    }
+
+    /// Takes the answer to the last [`scan`](Self::scan).
+    pub fn scanned(&mut self, page: Page) {
+        let mut page = Some(page);
+        self.each_summary(|summary, graph| {
+            if let Some(page) = page.take_if(|_| summary.scan().is_some()) {
+                summary.scanned(&page.found.rows, page.resume.is_none(), graph);
+            }
+        });
+    }
+
+    pub fn prepare(&mut self, steps: &[Arc<Step>], room: usize) {
+        let entries = steps.iter().map(|step| (&step.entry.changes[..], &*step.state.catalog));
+        self.each_summary(|summary, graph| summary.prepare(entries.clone(), room, graph));
+    }
+
+    pub fn advance(&mut self, steps: &[Arc<Step>]) {
+        for step in steps {
+            let (changes, catalog) = (&step.entry.changes, &step.state.catalog);
+            self.graph.advance(step.position, step.entry.time, changes, catalog);
+            self.each_summary(|summary, graph| summary.advanced(changes, catalog, graph));
+            self.settle();
+        }
+    }
+
+    /// Takes in what the graph has completed, and notes it if that makes every share exact.
+    pub fn settle(&mut self) {
+        self.graph.take_completed();
+        if self.is_broken() {
+            return;
+        }
+        self.each_summary(Summary::settle);
+        let position = self.graph.position();
+        if self.exact_at == Some(position)
+            || !self.is_settled()
+            || !self.summaries().all(Summary::is_scanned)
+        {
+            return;
+        }
+        let mut changes = Vec::new();
+        for (shard, key) in &self.shards {
+            for (number, partition) in self.partitions.iter_mut().enumerate() {
+                let delta: Delta = match partition {
+                    Partition::Full(output) => self.graph.take_delta(*output, key),
+                    Partition::Summary(summary) => summary.take_delta(*shard),
+                };
+                changes.extend(lines(number, delta).map(|(line, diff)| (*shard, line, diff)));
+            }
+        }
+        self.exact_at = Some(position);
+        match self.noted.last_mut() {
+            Some(last) if changes.is_empty() && last.upto.next() == position => {
+                last.upto = position
+            }
+            _ => self.noted.push(Exact { since: position, upto: position, changes }),
+        }
+    }
+
+    pub fn retire(&mut self, retired: ShardId) {
+        for (shard, key) in self.shards.extract_if(.., |(shard, _)| *shard == retired) {
+            for partition in &mut self.partitions {
+                match partition {
+                    Partition::Full(output) => self.graph.unwatch(*output, &key),
+                    Partition::Summary(summary) => summary.retire(shard, &mut self.graph),
+                }
+            }
+        }
+    }
+}
