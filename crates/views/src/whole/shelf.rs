@@ -168,7 +168,8 @@ impl Shelf {
         let head = self.context.stream.head();
         let rows = Rows::Oversized { until: head.entry.time + SUSPENSION_MICROS };
         let edition = Edition { since: head.position, upto: head.position, rows };
-        for merger in mergers(&head.state.placement).cloned() {
+        for merger in mergers(&head.state.placement) {
+            let merger = merger.clone();
             let (endpoint, request) =
                 (self.context.endpoint.clone(), GiveUp(reader, edition.clone()));
             tokio::spawn(async move { endpoint.call(&merger, request, HOLD * 8).await });
