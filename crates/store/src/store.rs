@@ -77,6 +77,7 @@ impl Store {
         tokio::spawn(replica.clone().follow(follower));
         tokio::spawn(replica.clone().keep_durable(server.clone()));
         tokio::spawn(replica.clone().expire_history());
+        tokio::spawn(replica.clone().reclaim_disk());
         tokio::spawn(repair::run(replica.clone()));
         let backfills = Backfills::start(replica, server.clone());
         Shards::new(&host, endpoint, stream, server, backfills)
@@ -194,6 +195,15 @@ impl Replica {
                     self.write(move |writer| writer.suffer(&error, Condition::Stale)).await
                 }
             }
+        }
+    }
+
+    /// Otherwise a dropped index would take its room until enough had been written over it.
+    async fn reclaim_disk(self: Arc<Self>) {
+        loop {
+            sleep(FLUSH_INTERVAL).await;
+            let engine = self.engine.clone();
+            self.host.blocking(move || engine.reclaim()).await;
         }
     }
 

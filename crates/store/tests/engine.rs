@@ -204,3 +204,28 @@ fn a_store_with_a_file_missing_starts_empty() {
         assert!(root.path().join("corrupt-1").is_dir(), "without {missing}");
     }
 }
+
+#[test]
+fn a_deleted_prefix_gives_back_its_room_once_no_snapshot_has_it() {
+    let root = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(root.path(), 64 << 20).unwrap();
+    let room = || -> u64 {
+        let files = fs::read_dir(root.path().join("1")).unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    };
+    for first in 0..=255 {
+        let noise: Vec<u8> = (0..16 << 10).map(|_| rand::random()).collect();
+        engine.write(&Batch::from_iter([Write::Put(&key(0, 0, first, 0), &noise)])).unwrap();
+    }
+    engine.flush().unwrap();
+    let before = engine.snapshot();
+    engine.write(&Batch::from_iter([Write::DeletePrefix(&key(0, 0, 0, 0)[..4])])).unwrap();
+    let after = engine.snapshot();
+    engine.reclaim();
+    assert!(room() > 4 << 20 && before.get(&key(0, 0, 7, 0)).unwrap().is_some());
+    drop(before);
+    engine.reclaim();
+    // Files are unlinked in the background, which closing waits for.
+    drop((after, engine));
+    assert!(room() < 1 << 20);
+}

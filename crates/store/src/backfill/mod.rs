@@ -101,6 +101,10 @@ impl Backfills {
         self.0.share.store(share.to_bits(), Ordering::Relaxed);
     }
 
+    fn share(&self) -> f32 {
+        f32::from_bits(self.0.share.load(Ordering::Relaxed))
+    }
+
     /// How far the slowest worker has come with a declared index. It is done once every shard has
     /// a live replica, and all of those have every row. Takes under a second, less if it is done.
     pub async fn survey(&self, index: IndexId) -> Backfill {

@@ -4,7 +4,6 @@
 //! keeps all workers on the same pages, and all sources busy.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,6 +19,8 @@ use super::scan::Pull;
 use super::{Backfills, Rows, Ticket};
 
 const MAX_PAGE_ROWS: u64 = 16 << 10;
+/// Smaller pages would cost more in messages, for each worker that shares them, than they spare.
+const ROWS_PER_WORKER: u64 = 64;
 const MIN_PAGE_ROWS: u64 = 16;
 
 /// Enough to overlap the reading of one page from this disk with the storing of another.
@@ -93,7 +94,7 @@ impl Pass<'_> {
                     source: ticket.source,
                     from,
                     not_before,
-                    max_rows: max_rows.min(self.max_rate().map_or(u64::MAX, |rate| rate / 8 + 1)),
+                    max_rows: max_rows.min(self.page_rows()),
                 };
                 let Some(page) = self.fetch(pull, failures).await else {
                     failures += 1;
@@ -127,8 +128,7 @@ impl Pass<'_> {
 
     /// Stores a page a batch at a time, resting in between. Says whether all of it could be used.
     async fn store(&self, ticket: Ticket, mut page: Rows) -> bool {
-        let parts = &self.backfills.0;
-        let replica = &parts.replica;
+        let replica = &self.backfills.0.replica;
         let _ = replica.history.wait_for(page.at, CALL_TIMEOUT).await;
         let mut owed = self.turn.lock().await;
         let began = Instant::now();
@@ -141,8 +141,7 @@ impl Pass<'_> {
             let usable;
             (usable, page) =
                 replica.write(move |writer| (writer.take(ticket, &mut page), page)).await;
-            let share = f32::from_bits(parts.share.load(Ordering::Relaxed));
-            *owed += start.elapsed().mul_f32(1.0 / share - 1.0).min(MAX_REST);
+            *owed += start.elapsed().mul_f32(1.0 / self.backfills.share() - 1.0).min(MAX_REST);
             if *owed >= Duration::from_millis(1) {
                 sleep(std::mem::take(&mut *owed)).await;
             }
@@ -163,6 +162,14 @@ impl Pass<'_> {
             sleep(early.min(MAX_REST)).await;
         }
         true
+    }
+
+    /// Clients may wait behind the reading of a page, so the more it must yield, the less it asks for.
+    fn page_rows(&self) -> u64 {
+        let workers = self.backfills.0.replica.stream.head().state.placement.up_workers().len();
+        let yielding = (MAX_PAGE_ROWS as f32 * self.backfills.share().powi(2)) as u64;
+        let rows = yielding.max(512 + ROWS_PER_WORKER * workers as u64);
+        self.max_rate().map_or(rows, |rate| rows.min(rate / 8 + 1))
     }
 
     /// The most rows that this pass may cover in a second: its part of the cluster's limit.

@@ -37,6 +37,8 @@ pub trait Engine: Send + Sync {
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
     fn flush(&self) -> Result<(), EngineError>;
+    /// Gives back the room of deleted prefixes that no snapshot has any more. It may take long.
+    fn reclaim(&self) {}
     /// Starts again with nothing, leaving any corrupt file behind.
     fn wipe(&self) -> Result<(), EngineError>;
 }

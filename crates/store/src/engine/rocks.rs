@@ -4,6 +4,7 @@
 //! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
 //! because snapshots may still be reading the old one.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,10 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, LogLevel,
-    Options, ReadOptions, SliceTransform, SnapshotWithThreadMode, WriteBatch, properties,
+    BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB,
+    DBCompressionType, ErrorKind, LogLevel, Options, Range, ReadOptions, SliceTransform,
+    SnapshotWithThreadMode, WriteBatch, properties,
 };
 
 use super::{Batch, Engine, EngineError, Snapshot, Visitor, Write};
@@ -28,6 +30,10 @@ const MEMTABLES: u64 = 3;
 /// Files waiting for their first compaction. Every read looks in each, and at 20 writes are slowed.
 const BACKLOG_FILES: u64 = 12;
 
+/// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
+const WORTH_RECLAIMING: u64 = MIB;
+const MAX_DELETED: usize = 4096;
+
 /// How often a write to a full disk is tried again.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 
@@ -40,6 +46,8 @@ pub struct RocksEngine {
 
 struct Generation {
     db: DB,
+    /// Prefixes that may still take room, oldest first, each with the number of its deletion.
+    deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
     /// Declared after `db`, so that the database is closed first.
     directory: Directory,
 }
@@ -97,8 +105,11 @@ impl Generation {
             _ => error.into(),
         })?;
         fs::File::open(root)?.sync_all()?;
-        let generation =
-            Arc::new(Self { db, directory: Directory { path, number, wiped: false.into() } });
+        let generation = Arc::new(Self {
+            db,
+            deleted: Mutex::default(),
+            directory: Directory { path, number, wiped: false.into() },
+        });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
         snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
@@ -163,15 +174,25 @@ fn options(memory_bytes: u64) -> Options {
 impl Engine for RocksEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.bytes.len() + 8 * batch.len() + 16);
+        let mut prefixes = Vec::new();
         for write in batch.iter() {
             match write {
                 Write::Put(key, value) => writes.put(key, value),
                 Write::Delete(key) => writes.delete(key),
-                Write::DeletePrefix(prefix) => writes.delete_range(prefix, &end_of(prefix)),
+                Write::DeletePrefix(prefix) => {
+                    writes.delete_range(prefix, &end_of(prefix));
+                    prefixes.push(prefix);
+                }
             }
         }
         let generation = self.generation();
-        Ok(until_there_is_space(|| generation.db.write_without_wal(&writes))?)
+        until_there_is_space(|| generation.db.write_without_wal(&writes))?;
+        for prefix in prefixes {
+            let mut deleted = generation.deleted.lock();
+            deleted.truncate(MAX_DELETED);
+            deleted.push_back((prefix.to_vec(), generation.db.latest_sequence_number()));
+        }
+        Ok(())
     }
 
     fn is_congested(&self) -> bool {
@@ -201,6 +222,24 @@ impl Engine for RocksEngine {
     fn flush(&self) -> Result<(), EngineError> {
         let generation = self.generation();
         Ok(until_there_is_space(|| generation.db.flush())?)
+    }
+
+    fn reclaim(&self) {
+        let Generation { db, deleted, .. } = &*self.generation();
+        let number = |property: &str| db.property_int_value(property).ok().flatten();
+        let is_unseen = |(_, deletion): &mut (Vec<u8>, u64)| {
+            number("rocksdb.num-snapshots") == Some(0)
+                || number("rocksdb.oldest-snapshot-sequence") >= Some(*deletion)
+        };
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        for (prefix, _) in std::iter::from_fn(|| deleted.lock().pop_front_if(is_unseen)) {
+            let end = end_of(&prefix);
+            let sizes = db.get_approximate_sizes(&[Range::new(&prefix, &end)]);
+            if sizes.is_ok_and(|sizes| sizes[0] >= WORTH_RECLAIMING) {
+                db.compact_range_opt(Some(prefix), Some(end), &options);
+            }
+        }
     }
 
     fn wipe(&self) -> Result<(), EngineError> {
