@@ -24,5 +24,7 @@ the transaction, which then conflicts with any write to that table. If an index 
 gateway holds the migration and publishes it together with the rows. Committing the rows at the declaration was
 rejected: a tool's "version 7 applied" would then survive a version 7 that failed.
 
-**Known rough edges.** A constraint binds new writes from its declaration, so one that is later aborted may have refused
-some. A foreign key that is being checked refuses where it will later cascade, because a cascade could not be undone.
+**A constraint binds new writes from its declaration,** or its check would prove nothing. At first it refused them, as
+PostgreSQL's concurrent builds do. The drills showed that this lets a migration that is then aborted fail a write, so such a write
+now waits for the outcome. Aborting the migration instead would never delay a writer, but one that then rolled back would have cost
+an hour's work. A foreign key that is being checked also waits where it will later cascade, because a cascade could not be undone.

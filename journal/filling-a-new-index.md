@@ -1,0 +1,65 @@
+# Filling a new index
+
+An index is sharded by its own first column, so building one moves every row of a table from the shard of its
+primary key to three replicas of some other shard, while those rows are being written, and while any node may die.
+
+## First: pages in the log
+
+A worker scanned a page and submitted it. The leader already knows which keys were written since, because it checks
+transactions, so it dropped those rows, and every replica inserted the rest. An index was then a function of a prefix
+of the log like everything else, with no recovery code at all. But every row was fsynced by the voters and sent to
+every worker, and writes queued behind the pages: at 500 updates a second, write p99 went from 7 to 21 ms at best.
+It was removed by the commit `c0c3725`, "Remove backfill through the log, which lost to pulling from the shards".
+
+## Argued and dropped: the sources push
+
+Each source shard sends its rows to their replicas, and logs a cursor when they have acknowledged. The trouble is that
+the log then claims something about disks. A replica that was down, or lost its unflushed rows, or came back with an old
+disk, replays "done" without the rows. It needs a second mechanism to find out and to catch up, and "done" has to wait for flushes.
+
+## Kept: the replicas pull
+
+That second mechanism is enough by itself. Each worker notes on its own disk, with its rows, what it lacks and how far it
+has come, and asks the table's shards for the rest. Being down, rolled back or rebuilt is no special case. The log says only
+when reads may rely on the index, and a replica that still lacks rows declines them. The argument is in
+`crates/store/src/backfill/mod.rs`. Deletes need not be remembered for the whole scan, only since the page in hand was read.
+
+The catch is that *n* workers would scan the table *n* times. So those that pull one shard travel as a convoy, and share
+each page, which is keyed and sorted once. Where each worker holds every shard, or the index is sharded like its table,
+nothing crosses the network.
+
+**Measured** on idle clusters, with 2M rows of three integers and 30 characters, one thread a worker, in a release build. One
+run each, on 32 cores shared with other work at a load of 50 to 80, so the processor times mean more than the wall times.
+
+| Workers | Index | Through the log | Processor, each worker | Pulled | Processor, each worker |
+|---|---|---|---|---|---|
+| 3 | another column | 12.1 s | 13.0 s | 3.9 s | 5.9 s |
+| 3 | sharded like the table | 3.9 s | 4.9 s | 2.2 s | 5.6 s |
+| 8 | another column | 17.5 s | 5.5 s | 2.4 s | 2.0 s |
+| 8 | sharded like the table | 8.7 s | 2.1 s | 2.0 s | 1.8 s |
+
+That is 113,000 and 125,000 rows for each second of the workers' processors, against 51,000 and 45,000, with every row stored
+three times. The voters' 3 to 6 s fell to nothing. More workers made the log slower, and make pulling faster.
+
+A wrong guess was that the network and the voters were most of the old cost. On three workers the old design was as cheap as
+the new for an index in the table's own order. The saving there comes from storing large sorted pages rather than small
+scattered ones. Writing table files directly and ingesting them was not tried: runs that overlap must be compacted just
+the same, and one sorted run needs an external sort and every delete remembered to the end. Compaction will cost more for
+each row of a larger table than it does here. One thread stores a worker's rows, so the rate grows with workers, not with their cores.
+
+## Yielding
+
+The first throttle rested for a fixed multiple of each page's time whenever it saw writes. Now each worker compares its
+clients' delays with their usual 99th percentile, and halves or raises the backfill's share. The first trial of that
+still saw read p99 go from 14 to 51 ms, on an overloaded machine. Resting does not shorten the reading of a page, which
+could take both of the store's threads for reads, so pages now shrink with the share.
+
+## Two things nearly missed
+
+A unique index is checked for duplicates once it is complete. A writer that looked in it before then, and commits after
+the check, would slip a duplicate past both. So completing it counts as a change to the table's definition, and such a writer
+runs again. The first version recorded that only in the leader's uncommitted entries. It came out because a test *passed* that
+should have met a conflict.
+
+Deleting an index's range frees no disk until something compacts it. After a `TRUNCATE` of 3M rows each worker still had
+over 300 MB, a minute later. The engine now compacts a deleted range once no snapshot can see it.
