@@ -21,6 +21,8 @@ fn a_sample_passes() {
 #[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
+    // In these, a backfill once stayed at its least share.
+    simulate(&["--drill", "280", "397", "465", "518"]);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! While nothing is being backfilled it learns the usual 99th percentile of three delays: of commits,
 //! of reads that go beyond this worker's memory, and of the threads that serve all other reads. During
 //! a backfill, whenever one of them is well above usual the backfill's share of the time is halved,
-//! and otherwise it creeps up. It never falls to nothing, so a backfill always ends.
+//! and otherwise it creeps up. It never falls to nothing, and delays that persist at the least share
+//! are taken for usual, so a backfill always ends.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -77,10 +78,13 @@ impl Throttle {
 
     /// The share for the next window. There are `others` if any other worker's clients are writing.
     fn after(&mut self, windows: [Window; 3], backfilling: bool, others: bool) -> f32 {
-        if !backfilling {
+        // What clients wait for beside so little backfill is not its doing.
+        if !backfilling || self.share == LEAST_SHARE {
             for (usual, seen) in self.usual.iter_mut().flatten().zip(windows.as_flattened()) {
                 *usual = *usual * MEMORY + seen;
             }
+        }
+        if !backfilling {
             self.share = FIRST_SHARE;
         } else if self.usual.iter().zip(&windows).any(|(usual, seen)| is_late(usual, seen)) {
             self.share = (self.share / 2.0).max(LEAST_SHARE);
@@ -166,12 +170,14 @@ mod tests {
     #[test]
     fn a_backfill_yields_to_delays_above_the_usual_and_takes_all_of_an_idle_worker() {
         let mut throttle = Throttle::new();
-        let mut settle = |windows, backfilling| {
-            (0..50).map(|_| throttle.after(windows, backfilling, false)).last().unwrap()
+        let mut shares = |windows, backfilling| -> Vec<f32> {
+            (0..100).map(|_| throttle.after(windows, backfilling, false)).collect()
         };
-        settle(reads(20), false);
-        assert_eq!(settle(reads(22), true), MOST_SHARE);
-        assert_eq!(settle(reads(40), true), LEAST_SHARE);
-        assert_eq!(settle(Default::default(), true), 1.0);
+        shares(reads(20), false);
+        assert_eq!(shares(reads(22), true)[99], MOST_SHARE);
+        // Delays that outlast its yielding have some other cause, and become the usual.
+        let slowed = shares(reads(40), true);
+        assert_eq!((slowed[5], slowed[30], slowed[99]), (LEAST_SHARE, LEAST_SHARE, MOST_SHARE));
+        assert_eq!(shares(Default::default(), true)[0], 1.0);
     }
 }
