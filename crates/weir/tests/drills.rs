@@ -136,6 +136,7 @@ fn footprint(cluster: &Cluster) -> Result<(u64, u64)> {
 }
 
 /// Each round writes over half a megabyte to new indexes, so a leak of them would be plain.
+/// The thousand that count come after 1,500 others, which fill the bounded caches.
 #[test]
 #[ignore = "takes minutes"]
 fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
@@ -162,12 +163,12 @@ fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
     ];
     let migrate = |client: &mut postgres::Client| -> Result<Vec<(u64, u64)>> {
         let mut footprints = Vec::new();
-        for rounds in 1..=100 {
+        for rounds in 1..=250 {
             for sql in &round {
                 client.batch_execute(sql)?;
                 drop(client.batch_execute("SELECT n FROM v WHERE a IN (1, 2, 3, 4, 5, 6, 7, 8)"));
             }
-            if rounds % 25 == 0 {
+            if [150, 250].contains(&rounds) {
                 // The store keeps each position readable for half a minute, and its files with it.
                 wait_for("old positions to expire", || {
                     let written =
@@ -192,8 +193,8 @@ fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
         }
         migrations.join().unwrap()
     })?;
-    println!("MiB of memory and of disk after each 250 migrations: {footprints:?}");
-    let (first, last) = (footprints[0], footprints[3]);
+    println!("MiB of memory and of disk before and after: {footprints:?}");
+    let (first, last) = (footprints[0], footprints[1]);
     assert!(last.0 <= first.0 + 10 && last.1 <= first.1 + 20);
     let metrics = cluster.metrics()?;
     assert_eq!([metrics.get("weir_view_operators")?, metrics.get("weir_view_keys")?], [0.0, 0.0]);

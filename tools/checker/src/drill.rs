@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt;
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -248,23 +249,8 @@ impl<C: Connect> Drill<C> {
         if let Some(complaint) = self.complaints.borrow().first() {
             return Err(format!("a write failed: {complaint}"));
         }
-        let mut seen = BTreeSet::new();
-        for worker in self.cluster.workers() {
-            let client = connect(&self.cluster, worker).await?;
-            let signs = answers(&client, self.change.signs).await?;
-            seen.extend(signs.iter().zip(&self.before).map(|(now, before)| now != before));
-            agree(&client, AGREEMENTS).await?;
-            if seen.contains(&true) {
-                agree(&client, self.change.agreements).await?;
-            } else if answer(&client, INDEXES).await? != self.indexes_before {
-                return Err("an index was left behind".into());
-            }
-            let ids = answer(&client, &format!("SELECT id FROM t WHERE id >= {ROWS}")).await?;
-            let ids: BTreeSet<u64> = ids.split_whitespace().flat_map(str::parse).collect();
-            if let Some(lost) = self.acknowledged.borrow().difference(&ids).next() {
-                return Err(format!("the row {lost} was lost"));
-            }
-        }
+        let workers = self.cluster.workers().into_iter().map(|worker| self.inspect(worker));
+        let seen: BTreeSet<bool> = try_join_all(workers).await?.into_iter().flatten().collect();
         match (Vec::from_iter(seen).as_slice(), told) {
             ([true], Told::Done | Told::Nothing) => Ok(true),
             ([false], Told::Nothing) => Ok(false),
@@ -277,6 +263,26 @@ impl<C: Connect> Drill<C> {
                 Err(format!("the client was told {told:?}, and the change is there: {there:?}"))
             }
         }
+    }
+
+    /// Checks one worker, and says of each sign whether it shows the change.
+    async fn inspect(&self, worker: usize) -> Result<Vec<bool>, String> {
+        let client = connect(&self.cluster, worker).await?;
+        let signs = answers(&client, self.change.signs).await?;
+        let seen: Vec<bool> =
+            signs.iter().zip(&self.before).map(|(now, before)| now != before).collect();
+        agree(&client, AGREEMENTS).await?;
+        if seen.contains(&true) {
+            agree(&client, self.change.agreements).await?;
+        } else if answer(&client, INDEXES).await? != self.indexes_before {
+            return Err("an index was left behind".into());
+        }
+        let ids = answer(&client, &format!("SELECT id FROM t WHERE id >= {ROWS}")).await?;
+        let ids: BTreeSet<u64> = ids.split_whitespace().flat_map(str::parse).collect();
+        if let Some(lost) = self.acknowledged.borrow().difference(&ids).next() {
+            return Err(format!("the row {lost} was lost"));
+        }
+        Ok(seen)
     }
 }
 
@@ -325,7 +331,7 @@ async fn answer(client: &Client, sql: &str) -> Result<String, String> {
 }
 
 async fn answers(client: &Client, queries: &[&str]) -> Result<Vec<String>, String> {
-    futures::future::try_join_all(queries.iter().map(|sql| answer(client, sql))).await
+    try_join_all(queries.iter().map(|sql| answer(client, sql))).await
 }
 
 async fn agree(client: &Client, pairs: &[(&str, &str)]) -> Result<(), String> {
