@@ -28,4 +28,16 @@ The wrong guess was that incremental maintenance would be where the bugs were. N
 read, or before it. The `sqllogictest` files added two common tests of the time that views refused,
 `now() - posted < interval` and one beside an `OR`.
 
+## The first full run
+
+From seed 0, after those fixes, on eleven clusters of a development build, in 671 s on a busy machine:
+
+| | |
+|---|---|
+| Views compared | 100,422, of which 11,675 whole |
+| Differences | **0**, in 1,363,922 reads (34% found rows) and 205,772 other statements |
+| Refused | 417, or 0.41%: 411 for a subquery in a full join's condition, 6 for a use of `now()` |
+| Keys kept partial | 66% of 91,907, counting 9% with a part kept whole |
+| Tolerated | 3,824 reads that failed for another key's row, in views that PostgreSQL could not materialize |
+
 The fuzzer writes and reads in turn, so it does not race them. That is left to the simulator and the checker.
