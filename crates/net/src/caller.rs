@@ -14,9 +14,11 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Address, CallError, Host, outbox::Outbox};
+use crate::{Address, CallError, Host, Socket, outbox::Outbox};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A handshake takes two more round trips, and work of a peer that may be busy.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Silent intervals before a ping, and before hanging up. Counting intervals rather than time means
 /// that a pause of this process is not blamed on the peer.
@@ -79,10 +81,9 @@ impl Caller {
 
     /// Connects and carries calls until the connection fails, then fails those still waiting.
     pub async fn run(&self, host: &Host, peer: &Address) {
-        let error = match timeout(CONNECT_TIMEOUT, host.connect(peer)).await {
-            Err(_) => CallError::Unsent("connecting timed out".into()),
-            Ok(Err(error)) => CallError::Unsent(error.to_string()),
-            Ok(Ok(socket)) => {
+        let error = match connect(host, peer).await {
+            Err(error) => CallError::Unsent(error.to_string()),
+            Ok(socket) => {
                 let (reader, writer) = tokio::io::split(socket);
                 tokio::select! {
                     biased;
@@ -142,6 +143,13 @@ impl Caller {
             }
         }
     }
+}
+
+async fn connect(host: &Host, peer: &Address) -> io::Result<Box<dyn Socket>> {
+    let timed_out = |_| io::Error::other("connecting timed out");
+    let socket = timeout(CONNECT_TIMEOUT, host.connect(peer)).await.map_err(timed_out)??;
+    let Some(tls) = host.tls() else { return Ok(socket) };
+    timeout(HANDSHAKE_TIMEOUT, tls.join(socket, peer)).await.map_err(timed_out)?
 }
 
 impl Calls {

@@ -9,7 +9,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::Address;
+use crate::{Address, Tls};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -49,22 +49,38 @@ struct Shared {
     machine: Box<dyn Machine>,
     random: Mutex<StdRng>,
     metrics: Mutex<Registry>,
+    tls: Option<Tls>,
 }
 
 impl Host {
     /// The machine that this process runs on.
     pub fn real() -> Self {
-        Self::new(RealMachine, StdRng::from_os_rng())
+        Self::new(RealMachine, StdRng::from_os_rng(), None)
+    }
+
+    /// The same, for a member of a cluster that has certificates.
+    pub fn secured(tls: Tls) -> Self {
+        Self::new(RealMachine, StdRng::from_os_rng(), Some(tls))
     }
 
     /// A host whose random numbers follow from `seed`. Each life of a node needs a seed of its own.
     pub fn seeded(machine: impl Machine + 'static, seed: u64) -> Self {
-        Self::new(machine, StdRng::seed_from_u64(seed))
+        Self::new(machine, StdRng::seed_from_u64(seed), None)
     }
 
-    fn new(machine: impl Machine + 'static, random: StdRng) -> Self {
+    fn new(machine: impl Machine + 'static, random: StdRng, tls: Option<Tls>) -> Self {
         let metrics = Mutex::new(Registry::with_prefix("weir"));
-        Self(Arc::new(Shared { machine: Box::new(machine), random: Mutex::new(random), metrics }))
+        Self(Arc::new(Shared {
+            machine: Box::new(machine),
+            random: Mutex::new(random),
+            metrics,
+            tls,
+        }))
+    }
+
+    /// Its certificates. If it has any, every port must be guarded.
+    pub fn tls(&self) -> Option<&Tls> {
+        self.0.tls.as_ref()
     }
 
     /// Binds a port.

@@ -15,8 +15,10 @@ mod outbox;
 mod server;
 #[cfg(feature = "sim")]
 pub mod sim;
+mod tls;
 
 pub use address::Address;
 pub use endpoint::{CallError, Endpoint, Request};
 pub use frame::MAX_FRAME_BYTES;
 pub use host::{Host, Listener, Machine, Socket};
+pub use tls::{Tls, Trust};

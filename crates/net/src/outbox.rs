@@ -45,7 +45,12 @@ impl Outbox {
             self.filled.notified().await;
             let batch = std::mem::take(&mut *self.waiting.lock());
             self.emptied.notify_one();
-            if let Err(error) = socket.write_all(&batch).await {
+            // TLS holds back what the network did not take at once.
+            let sent = async {
+                socket.write_all(&batch).await?;
+                socket.flush().await
+            };
+            if let Err(error) = sent.await {
                 return error;
             }
         }

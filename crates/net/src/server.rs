@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Listener, Request, Socket, endpoint::method_id, outbox::Outbox};
+use crate::{Listener, Request, Socket, Tls, endpoint::method_id, outbox::Outbox};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -58,14 +58,14 @@ impl Server {
         assert!(earlier.is_none(), "{} is served twice", R::METHOD);
     }
 
-    pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>) {
+    pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, tls: Option<Tls>) {
         let _handlers = DropHandlers(self.clone());
         loop {
             match listener.accept().await {
                 Ok(socket) => {
-                    let server = self.clone();
+                    let (server, tls) = (self.clone(), tls.clone());
                     tokio::spawn(async move {
-                        if let Err(error) = server.converse(socket).await {
+                        if let Err(error) = server.converse(socket, tls).await {
                             tracing::debug!(%error, "a caller's connection ended");
                         }
                     });
@@ -78,14 +78,18 @@ impl Server {
         }
     }
 
-    async fn converse(&self, mut socket: Box<dyn Socket>) -> io::Result<()> {
+    async fn converse(&self, mut socket: Box<dyn Socket>, tls: Option<Tls>) -> io::Result<()> {
+        if let Some(tls) = tls {
+            socket = tls.admit(socket).await?;
+        }
         let mut greeting = [0; GREETING.len()];
         socket.read_exact(&mut greeting).await?;
         if greeting != *GREETING {
             let (ours, theirs) = (GREETING.escape_ascii(), greeting.escape_ascii());
             let reason = format!("this port speaks {ours} between nodes, not \"{theirs}\"");
             tracing::warn!("refused a connection: {reason}");
-            return socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await;
+            socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
+            return socket.flush().await;
         }
         let (reader, writer) = tokio::io::split(socket);
         let outbox = Arc::new(Outbox::default());

@@ -1,4 +1,4 @@
-//! The catalog: every table, index, view and sequence, at one version.
+//! The catalog: every table, index, view, sequence and role, at one version.
 //!
 //! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
 
-use crate::{ForeignKey, Index, Reader, Sequence, Table, View};
+use crate::{ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, Table, View};
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
 const FIRST_ID: u32 = 16384;
@@ -99,6 +99,10 @@ pub enum Edit {
     Remove(ObjectId),
     /// Takes every id that this source has handed out, for objects that are to be put later.
     Take(Ids),
+    /// Adds a role, or replaces the one with its id.
+    PutRole(Arc<Role>),
+    /// Removes a role.
+    RemoveRole(RoleId),
 }
 
 macro_rules! put_edit_from {
@@ -133,6 +137,7 @@ pub struct Catalog {
     greatest_id: u32,
     objects: Arc<BTreeMap<ObjectId, Object>>,
     directory: Arc<Directory>,
+    roles: Roles,
 }
 
 /// Other ways to find objects, derived from the objects alone.
@@ -181,10 +186,20 @@ impl Catalog {
                 }
                 Edit::Remove(id) => drop(objects.remove(id)),
                 Edit::Take(ids) => self.greatest_id = self.greatest_id.max(ids.next - 1),
+                Edit::PutRole(role) => {
+                    self.greatest_id = self.greatest_id.max(role.id.0);
+                    self.roles.0.insert(role.id, role.clone());
+                }
+                Edit::RemoveRole(id) => drop(self.roles.0.remove(id)),
             }
         }
         self.directory = Arc::new(Directory::of(objects.values()));
         self.version += 1;
+    }
+
+    /// Its roles, with their grants.
+    pub fn roles(&self) -> &Roles {
+        &self.roles
     }
 
     /// A source of ids for edits to this version.

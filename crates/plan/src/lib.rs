@@ -10,6 +10,7 @@ mod flow;
 mod lookup;
 mod object;
 mod plan;
+mod role;
 mod table_function;
 mod write;
 
@@ -24,6 +25,7 @@ pub use object::{
     View,
 };
 pub use plan::{JoinKey, JoinKind, Numbering, OutputColumn, Plan, Query, Top};
+pub use role::{Privilege, Role, RoleId, Roles};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use write::{
     ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,

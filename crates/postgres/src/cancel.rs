@@ -6,9 +6,6 @@ use parking_lot::Mutex;
 use weir_types::{Error, HashMap, Result, SqlState};
 use weir_worker::Interrupt;
 
-/// How many sessions a listener serves at once.
-const MAX_SESSIONS: usize = 1 << 14;
-
 /// What names a session in a cancel request.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct CancelKey {
@@ -17,14 +14,21 @@ pub(crate) struct CancelKey {
 }
 
 /// The sessions of one listener.
-#[derive(Clone, Default)]
-pub(crate) struct Sessions(Arc<Mutex<HashMap<CancelKey, Interrupt>>>);
+#[derive(Clone)]
+pub(crate) struct Sessions {
+    open: Arc<Mutex<HashMap<CancelKey, Interrupt>>>,
+    limit: usize,
+}
 
 impl Sessions {
+    pub(crate) fn new(limit: usize) -> Sessions {
+        Sessions { open: Arc::default(), limit }
+    }
+
     /// Makes a session cancellable until the registration is dropped.
     pub(crate) fn register(&self, key: CancelKey, interrupt: Interrupt) -> Result<Registration> {
-        let mut sessions = self.0.lock();
-        if sessions.len() >= MAX_SESSIONS {
+        let mut sessions = self.open.lock();
+        if sessions.len() >= self.limit {
             return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients already"));
         }
         sessions.insert(key, interrupt);
@@ -33,7 +37,7 @@ impl Sessions {
 
     /// Cancels the session's running statement, if there is such a session.
     pub(crate) fn cancel(&self, key: CancelKey) {
-        if let Some(interrupt) = self.0.lock().get(&key) {
+        if let Some(interrupt) = self.open.lock().get(&key) {
             interrupt.cancel();
         }
     }
@@ -46,6 +50,6 @@ pub(crate) struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.sessions.0.lock().remove(&self.key);
+        self.sessions.open.lock().remove(&self.key);
     }
 }

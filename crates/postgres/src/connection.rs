@@ -53,22 +53,27 @@ impl Connection {
         let key = CancelKey { process: (random >> 33) as i32, secret: random as i32 };
         let mut connection = Connection {
             wire,
-            session: Session::new(worker),
+            session: Session::new(worker.clone()),
             portals: Portals::default(),
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),
             skipping: false,
         };
-        if let Err(error) = connection.converse(key, sessions).await {
+        if let Err(error) = connection.converse(&worker, key, sessions).await {
             connection.wire.output.fatal(&error);
         }
         // If the client has gone there is nobody left to tell.
         let _ = connection.wire.flush().await;
     }
 
-    async fn converse(&mut self, key: CancelKey, sessions: &Sessions) -> Result<()> {
-        let greeting = startup::greet(&mut self.wire, &mut self.session);
-        let purpose = tokio::time::timeout(STARTUP_TIMEOUT, greeting).await;
+    async fn converse(
+        &mut self,
+        worker: &Worker,
+        key: CancelKey,
+        sessions: &Sessions,
+    ) -> Result<()> {
+        let greeting = startup::greet(&mut self.wire, worker, &mut self.session);
+        let purpose = tokio::time::timeout(STARTUP_TIMEOUT, Box::pin(greeting)).await;
         if let Purpose::Cancel(key) = purpose.map_err(|_| violation("startup timed out"))?? {
             sessions.cancel(key);
             return Ok(());
@@ -81,7 +86,11 @@ impl Connection {
                 self.session.rest();
                 self.wire.flush().await?;
                 let tag = self.wire.input.first().copied().unwrap_or_default();
-                match self.receive().await {
+                let received = match self.session.idle_limit() {
+                    None => self.receive().await,
+                    Some(limit) => Box::pin(self.receive_within(limit)).await?,
+                };
+                match received {
                     Ok(()) => self.session.interrupt().reset(),
                     Err(error) if self.wire.is_broken() => return Err(error),
                     // The frame was too large, but would have been ignored in any case.
@@ -111,6 +120,14 @@ impl Connection {
         self.wire.receive().await?;
         self.session.input_arrived();
         Ok(())
+    }
+
+    /// The outer error is for a client that has left its transaction idle, and ends the connection.
+    async fn receive_within(&mut self, limit: Duration) -> Result<Result<()>> {
+        tokio::time::timeout(limit, self.receive()).await.map_err(|_| {
+            let message = "terminating connection due to idle-in-transaction timeout";
+            Error::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message)
+        })
     }
 
     async fn handle(&mut self, message: Message<'_>) -> Result<()> {

@@ -10,6 +10,7 @@ mod copy;
 mod extended;
 mod frontend;
 mod implicit;
+mod login;
 mod pipeline;
 mod startup;
 mod wire;
@@ -24,19 +25,25 @@ use crate::cancel::Sessions;
 use crate::connection::Connection;
 use crate::wire::Wire;
 
+/// How many sessions a worker serves at once, unless it is told otherwise.
+pub const MAX_CONNECTIONS: usize = 1 << 14;
+/// How many more connections there may be: starting up, cancelling, or being told of the limit.
+const SPARE_CONNECTIONS: usize = 4096;
 /// How long to leave the listener alone after it fails, which is mostly for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Serves SQL clients on `listener`, for as long as the future is polled.
-pub async fn serve(listener: Box<dyn Listener>, worker: Worker) {
-    let sessions = Sessions::default();
+pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
+    let sessions = Sessions::new(max_connections);
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
     loop {
         match listener.accept().await {
+            Ok(_) if (open.get() as usize).saturating_sub(SPARE_CONNECTIONS) >= max_connections => {
+            }
             Ok(socket) => {
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
+                open.inc();
                 tokio::spawn(async move {
-                    open.inc();
                     Connection::serve(Wire::new(socket), worker, &sessions).await;
                     open.dec();
                 });

@@ -1,15 +1,17 @@
 //! The start of a connection, up to the first ReadyForQuery.
 //!
-//! Encryption is declined and any later minor version is negotiated down to 3.0; clients carry on
-//! after both. The user `weir` reaches the database `weir` with no password.
+//! TLS is agreed to if the node has certificates, and any later minor version is negotiated down to
+//! 3.0. Until a client has logged in, none of its messages may be longer than [`PACKET_BYTES`].
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
+use weir_net::Trust;
 use weir_types::{Error, Result, SqlState};
-use weir_worker::Session;
+use weir_worker::{Session, Worker};
 
 use crate::cancel::CancelKey;
 use crate::frontend::{Fields, violation};
+use crate::login::authenticate;
 use crate::wire::Wire;
 
 const PACKET_BYTES: usize = 10_000;
@@ -17,8 +19,8 @@ const VERSION_3_0: i32 = 3 << 16;
 const CANCEL: i32 = 1234 << 16 | 5678;
 const SSL: i32 = 1234 << 16 | 5679;
 const GSS: i32 = 1234 << 16 | 5680;
-/// The one user, and the one database.
-const NAME: &str = "weir";
+/// The one database.
+const DATABASE: &str = "weir";
 
 /// Why a client has connected.
 pub(crate) enum Purpose {
@@ -27,12 +29,20 @@ pub(crate) enum Purpose {
 }
 
 /// Reads the client's opening, and configures `session` as it asks.
-pub(crate) async fn greet(wire: &mut Wire, session: &mut Session) -> Result<Purpose> {
+pub(crate) async fn greet(
+    wire: &mut Wire,
+    worker: &Worker,
+    session: &mut Session,
+) -> Result<Purpose> {
+    let mut trust = Trust::Plain;
     // A client may ask for each kind of encryption before it starts up.
     for _ in 0..3 {
         let packet = packet(wire).await?;
         let mut fields = Fields(&packet[4..]);
         match fields.i32()? {
+            SSL if let (Trust::Plain, Some(tls)) = (trust, worker.host().tls()) => {
+                trust = wire.encrypt(tls).await?;
+            }
             SSL | GSS => {
                 wire.output.0.put_u8(b'N');
                 wire.flush().await?;
@@ -41,13 +51,25 @@ pub(crate) async fn greet(wire: &mut Wire, session: &mut Session) -> Result<Purp
                 let key = CancelKey { process: fields.i32()?, secret: fields.i32()? };
                 return Ok(Purpose::Cancel(key));
             }
-            version => return start(wire, session, version, fields).map(|()| Purpose::Session),
+            version => {
+                let (user, database) = start(wire, session, version, fields)?;
+                let role = authenticate(wire, worker, user, trust).await?;
+                if database != DATABASE {
+                    let message = format!("database \"{database}\" does not exist");
+                    return Err(Error::new(SqlState::INVALID_CATALOG_NAME, message)
+                        .with_hint("The only database is \"weir\"."));
+                }
+                session.log_in(&role);
+                wire.output.message(Authentication::Ok);
+                return Ok(Purpose::Session);
+            }
         }
     }
     Err(violation("too many requests for encryption"))
 }
 
-async fn packet(wire: &mut Wire) -> Result<BytesMut> {
+/// A length, which counts itself, and that many bytes.
+pub(crate) async fn packet(wire: &mut Wire) -> Result<BytesMut> {
     loop {
         if let Some(&header) = wire.input.first_chunk() {
             let length = u32::from_be_bytes(header) as usize;
@@ -62,7 +84,13 @@ async fn packet(wire: &mut Wire) -> Result<BytesMut> {
     }
 }
 
-fn start(wire: &mut Wire, session: &mut Session, version: i32, mut fields: Fields) -> Result<()> {
+/// Applies a startup packet's settings, and gives the user and the database that it names.
+fn start<'a>(
+    wire: &mut Wire,
+    session: &mut Session,
+    version: i32,
+    mut fields: Fields<'a>,
+) -> Result<(&'a str, &'a str)> {
     let (major, minor) = (version >> 16, version & 0xffff);
     if major != 3 {
         return Err(Error::unsupported(format_args!("frontend protocol {major}.{minor}")));
@@ -91,23 +119,11 @@ fn start(wire: &mut Wire, session: &mut Session, version: i32, mut fields: Field
     if minor > 0 || !extensions.is_empty() {
         wire.output.message(NegotiateProtocolVersion::new(VERSION_3_0, extensions));
     }
-    admit(user, database)?;
-    wire.output.message(Authentication::Ok);
-    Ok(())
-}
-
-fn admit(user: Option<&str>, database: Option<&str>) -> Result<()> {
-    let unauthorized = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
-    let error = match (user, database) {
-        (Some(NAME), Some(NAME) | None) => return Ok(()),
-        (Some(NAME), Some(database)) => Error::new(
-            SqlState::INVALID_CATALOG_NAME,
-            format!("database \"{database}\" does not exist"),
-        ),
-        (Some(user), _) => Error::new(unauthorized, format!("role \"{user}\" does not exist")),
-        (None, _) => Error::new(unauthorized, "no user name specified in startup packet"),
-    };
-    Err(error.with_hint("Connect as the user \"weir\" to the database \"weir\"."))
+    let user = user.ok_or_else(|| {
+        let message = "no user name specified in startup packet";
+        Error::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message)
+    })?;
+    Ok((user, database.unwrap_or(DATABASE)))
 }
 
 /// The settings in an `options` parameter: `-c name=value` or `--name=value`.

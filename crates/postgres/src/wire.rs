@@ -8,12 +8,12 @@ use std::task::Poll;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use weir_net::Socket;
+use weir_net::{Socket, Tls, Trust};
 use weir_types::{Error, Result, SqlState};
 use weir_worker::{Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
-use crate::frontend::{announced_length, frame_length};
+use crate::frontend::{announced_length, frame_length, violation};
 
 /// The least room offered to a read from the socket.
 const READ_BYTES: usize = 4 << 10;
@@ -58,6 +58,20 @@ impl Wire {
             reply_waiting: false,
             broken: false,
         }
+    }
+
+    /// Agrees to TLS, and goes on under it.
+    pub(crate) async fn encrypt(&mut self, tls: &Tls) -> Result<Trust> {
+        // These bytes could be anyone's, and would pass for the first of the encrypted ones.
+        if !self.input.is_empty() {
+            return Err(violation("received unencrypted data after SSL request"));
+        }
+        self.output.0.extend_from_slice(b"S");
+        self.flush().await?;
+        let plain = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        let (socket, trust) = tls.accept(plain).await.map_err(|_| self.lose())?;
+        self.socket = socket;
+        Ok(trust)
     }
 
     pub(crate) fn is_broken(&self) -> bool {
@@ -135,7 +149,10 @@ impl Wire {
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
-        let result = self.socket.write_all(&self.output.0).await;
+        let mut result = self.socket.write_all(&self.output.0).await;
+        if result.is_ok() {
+            result = self.socket.flush().await;
+        }
         self.sent = self.written();
         self.reply_waiting = false;
         self.output.0.clear();

@@ -5,7 +5,7 @@ use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
 
 use crate::ddl::Ddl;
-use crate::{Arguments, Parsed};
+use crate::{Arguments, Needs, Parsed};
 
 /// A statement bound against one version of the catalog.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub struct Bound {
     pub zone: Option<Zone>,
     /// Whether it holds a setting's present value, and so must be bound anew for each execution.
     pub reads_settings: bool,
+    /// What a role must have been granted to run it.
+    pub needs: Needs,
 }
 
 /// What a statement asks for.

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use weir_log::LogStatus;
-use weir_net::{Address, Endpoint, Host};
+use weir_net::{Address, Endpoint};
 
-use crate::security::require_loopback;
+use crate::security::Security;
 
 const POLL: Duration = Duration::from_millis(50);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
@@ -20,9 +20,8 @@ pub struct Voters {
     #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
     #[arg(value_parser = Address::from_str)]
     pub log: Vec<Address>,
-    /// Allows addresses beyond loopback, with no certificates or passwords.
-    #[arg(long)]
-    pub insecure: bool,
+    #[command(flatten)]
+    pub security: Security,
 }
 
 impl Voters {
@@ -34,8 +33,8 @@ impl Voters {
     }
 
     pub fn client(&self) -> Result<Client<'_>> {
-        require_loopback("--log", &self.log, self.insecure)?;
-        Ok(Client { endpoint: Endpoint::client(Host::real()), voters: self.all()? })
+        self.security.check("--log", &self.log)?;
+        Ok(Client { endpoint: Endpoint::client(self.security.host()?), voters: self.all()? })
     }
 }
 

@@ -31,7 +31,8 @@ impl Pages {
             .route("/", get(status))
             .route("/metrics", get(metrics))
             .route("/ready", get(ready));
-        axum::serve(listener, routes.with_state(self)).await.expect("axum retries failed accepts");
+        let (tls, role) = (self.host.tls().cloned(), self.role.clone());
+        crate::gate::serve(listener, routes.with_state(self), tls, role).await;
     }
 
     fn readiness(&self) -> (StatusCode, &'static str) {

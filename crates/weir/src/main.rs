@@ -4,7 +4,9 @@
 //! what lets the simulator run the same node.
 
 mod admin;
+mod certs;
 mod folder;
+mod gate;
 mod http;
 mod migrate;
 mod node;
@@ -41,6 +43,8 @@ enum Command {
     Migrate(migrate::Migrate),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
+    /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
+    Certs(certs::Certs),
 }
 
 fn main() -> ExitCode {
@@ -59,6 +63,7 @@ fn run(command: Command) -> ExitCode {
         Command::Status(status) => block_on(1, status.run()),
         Command::Migrate(migrate) => block_on(1, migrate.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
+        Command::Certs(certs) => certs.run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -6,14 +6,19 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
-use tokio_postgres::{Client, NoTls};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_postgres::config::Host as Target;
+use tokio_postgres::{Client, Config, NoTls};
+use weir_net::{Address, Host, Socket};
 
 const POLL: Duration = Duration::from_millis(250);
 const PROGRESS: &str = "SELECT id, objects, phase, rows_done, rows_expected, rows_per_second, \
                         seconds_left FROM weir_migrations";
 const HEADLINE_CHARS: usize = 70;
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+const POSTGRES_PORT: u16 = 5432;
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -23,6 +28,9 @@ pub struct Migrate {
     /// Any worker.
     #[arg(long, default_value = "postgresql://weir@127.0.0.1:5455/weir")]
     url: String,
+    /// An operator's folder from `weir certs`, for a cluster that demands certificates.
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
 }
 
 impl Migrate {
@@ -43,7 +51,7 @@ impl Migrate {
                 () = show_progress(&watcher) => work.await,
                 () = &mut stop => {
                     interrupted = true;
-                    client.cancel_token().cancel_query(NoTls).await?;
+                    client.cancel_token().cancel_query_raw(self.socket().await?, NoTls).await?;
                     work.await
                 }
             };
@@ -58,10 +66,24 @@ impl Migrate {
     }
 
     async fn connect(&self) -> Result<Client> {
-        let (client, connection) =
-            tokio_postgres::connect(&self.url, NoTls).await.map_err(explain)?;
+        let (config, socket) = (self.url.parse::<Config>()?, self.socket().await?);
+        let (client, connection) = config.connect_raw(socket, NoTls).await.map_err(explain)?;
         tokio::spawn(connection);
         Ok(client)
+    }
+
+    /// A connection to the worker, which is under TLS already if there are certificates.
+    async fn socket(&self) -> Result<Box<dyn Socket>> {
+        let config: Config = self.url.parse()?;
+        let [Target::Tcp(host)] = config.get_hosts() else { bail!("--url must name one host") };
+        let port = config.get_ports().first().unwrap_or(&POSTGRES_PORT);
+        let address = Address::from(format!("{host}:{port}"));
+        let socket = Host::real().connect(&address).await;
+        let mut socket = socket.with_context(|| format!("cannot connect to {address}"))?;
+        let Some(certs) = &self.certs else { return Ok(socket) };
+        socket.write_all(&SSL_REQUEST).await?;
+        ensure!(socket.read_u8().await? == b'S', "{address} has no certificates");
+        Ok(crate::security::load(certs)?.connect(socket, &address).await?)
     }
 }
 
@@ -95,10 +117,11 @@ async fn show_progress(watcher: &Client) {
     }
 }
 
-/// The start of a statement, on one line.
+/// The start of a statement, on one line, and short of any password.
 fn headline(sql: &str) -> String {
     let code = sql.lines().filter(|line| !line.trim_start().starts_with("--"));
-    let words: Vec<&str> = code.flat_map(str::split_whitespace).collect();
+    let words = code.flat_map(str::split_whitespace);
+    let words: Vec<&str> = words.take_while(|w| !w.to_lowercase().contains("password")).collect();
     words.join(" ").chars().take(HEADLINE_CHARS).collect()
 }
 

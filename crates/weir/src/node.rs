@@ -22,7 +22,7 @@ use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::http::Pages;
 use crate::resources::{Limits, Memory, tune_allocator, watch_resident_size};
-use crate::security::{require_loopback, resolve};
+use crate::security::resolve;
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
@@ -54,6 +54,9 @@ pub struct Node {
     /// What this node may fail together with. A shard's replicas go to different zones.
     #[arg(long, value_name = "NAME", default_value = "default")]
     zone: String,
+    /// How many SQL clients a worker serves at once.
+    #[arg(long, value_name = "N", default_value_t = weir_postgres::MAX_CONNECTIONS)]
+    max_connections: usize,
     #[command(flatten)]
     limits: Limits,
 }
@@ -84,7 +87,7 @@ impl Node {
     pub fn run(self) -> Result<()> {
         for (flag, at) in [("--listen", &self.listen), ("--sql", &self.sql), ("--http", &self.http)]
         {
-            require_loopback(flag, std::slice::from_ref(at), self.voters.insecure)?;
+            self.voters.security.check(flag, std::slice::from_ref(at))?;
         }
         let (address, memory) = (self.address()?, self.limits.memory()?);
         let folder = Folder::lock(&self.dir)?;
@@ -111,7 +114,7 @@ impl Node {
 
     async fn serve(&self, address: Address, folder: &Folder, memory: Memory) -> Result<()> {
         let stop = crate::stop_requested()?;
-        let (host, role) = (Host::real(), Arc::new(OnceLock::new()));
+        let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await
             .with_context(|| format!("cannot bind --listen {}", self.listen))?;
@@ -180,7 +183,7 @@ impl Node {
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }
-        tokio::spawn(weir_postgres::serve(sql, worker.clone()));
+        tokio::spawn(weir_postgres::serve(sql, worker.clone(), self.max_connections));
         Ok(Role::Worker(worker))
     }
 }

@@ -1,22 +1,47 @@
-//! Weir has no certificates or passwords yet, so it goes beyond loopback only when told that it may.
+//! The choice between certificates and none. Without them Weir goes beyond loopback only when told
+//! that it may.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
-use weir_net::Address;
+use anyhow::{Context, Result, ensure};
+use weir_net::{Address, Host, Tls};
 
-/// Fails, unless `insecure`, if one of the addresses given by `flag` is not on loopback.
-pub fn require_loopback(flag: &str, addresses: &[Address], insecure: bool) -> Result<()> {
-    for address in addresses.iter().filter(|_| !insecure) {
-        let resolved = resolve(address);
-        ensure!(
-            !resolved.is_empty() && resolved.iter().all(|at| at.ip().is_loopback()),
-            "{flag} {address} is not on loopback. Beyond it Weir demands certificates and \
-             passwords, which this version does not have. On a network that you trust, pass \
-             --insecure: anyone who can connect can then read and change everything"
-        );
+#[derive(clap::Args, Default)]
+pub struct Security {
+    /// A folder that `weir certs` made for this node or operator. With it, nodes demand
+    /// certificates of each other and passwords of clients.
+    #[arg(long, value_name = "DIR", conflicts_with = "insecure")]
+    certs: Option<PathBuf>,
+    /// Allows addresses beyond loopback, with no certificates or passwords.
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl Security {
+    /// Fails if one of the addresses given by `flag` would be exposed by accident.
+    pub fn check(&self, flag: &str, addresses: &[Address]) -> Result<()> {
+        for address in addresses.iter().filter(|_| !self.insecure && self.certs.is_none()) {
+            let resolved = resolve(address);
+            ensure!(
+                !resolved.is_empty() && resolved.iter().all(|at| at.ip().is_loopback()),
+                "{flag} {address} is not on loopback, and beyond it Weir demands certificates and \
+                 passwords. Run `weir certs` and pass --certs DIR. Or, on a network that you trust, \
+                 pass --insecure: anyone who can connect can then read and change everything"
+            );
+        }
+        Ok(())
     }
-    Ok(())
+
+    /// This machine, with the certificates if there are any.
+    pub fn host(&self) -> Result<Host> {
+        Ok(self.certs.as_deref().map(load).transpose()?.map_or_else(Host::real, Host::secured))
+    }
+}
+
+/// The certificates in a `--certs` folder.
+pub fn load(folder: &Path) -> Result<Tls> {
+    Tls::load(folder).with_context(|| format!("cannot use --certs {}", folder.display()))
 }
 
 /// What a name stands for. Nothing, if it is unknown.

@@ -12,6 +12,9 @@ use weir_types::{Error, Result, SqlState, Type, Value};
 const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 16 << 10;
 
+const USER: &str = "session_authorization";
+const IS_SUPERUSER: &str = "is_superuser";
+const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
 pub(crate) const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
@@ -82,11 +85,11 @@ static DEFINITIONS: &[Definition] = &[
     reported(DEFAULT_READ_ONLY, "off", Domain::Bool),
     // Every value above zero asks for the shortest exact form.
     quiet("extra_float_digits", "1", Domain::Only(&["2", "3"])),
-    quiet("idle_in_transaction_session_timeout", "0", Domain::Only(&[])),
+    quiet(IDLE_TIMEOUT, "0", Domain::Duration),
     reported("in_hot_standby", "off", Domain::Fixed),
     reported("integer_datetimes", "on", Domain::Fixed),
     reported("IntervalStyle", "postgres", Domain::Only(&[])),
-    reported("is_superuser", "on", Domain::Fixed),
+    reported(IS_SUPERUSER, "on", Domain::Fixed),
     quiet("jit", "off", Domain::Only(&["false"])),
     quiet("lc_collate", "C", Domain::Fixed),
     quiet("lc_ctype", "C", Domain::Fixed),
@@ -94,11 +97,12 @@ static DEFINITIONS: &[Definition] = &[
     quiet("lock_timeout", "0", Domain::Duration),
     quiet("max_identifier_length", "63", Domain::Fixed),
     quiet("max_index_keys", "32", Domain::Fixed),
+    quiet("password_encryption", "scram-sha-256", Domain::Only(&[])),
     quiet("search_path", "\"$user\", public", Domain::SearchPath),
     reported("server_encoding", "UTF8", Domain::Fixed),
     reported("server_version", concat!("18.0 (Weir ", env!("CARGO_PKG_VERSION"), ")"), Domain::Fixed),
     quiet("server_version_num", "180000", Domain::Fixed),
-    reported("session_authorization", "weir", Domain::Only(&[])),
+    reported(USER, "weir", Domain::Text),
     reported("standard_conforming_strings", "on", Domain::Only(&["true"])),
     quiet("statement_timeout", "0", Domain::Duration),
     // Each value permits more than it demands, and every commit is durable on a majority.
@@ -209,6 +213,7 @@ pub(crate) struct Values {
     /// `None` defers to the cluster.
     pub max_staleness: Option<Duration>,
     pub statement_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
     pub zone: Zone,
 }
 
@@ -235,6 +240,7 @@ impl Values {
         let duration = |name| parse_duration(assigned.get(name)?);
         self.max_staleness = duration(MAX_STALENESS);
         self.statement_timeout = duration("statement_timeout").filter(|limit| !limit.is_zero());
+        self.idle_in_transaction_timeout = duration(IDLE_TIMEOUT).filter(|limit| !limit.is_zero());
         if name == "timezone" {
             let zone = self.get(name).and_then(|zone| Zone::of_session(zone).ok());
             self.zone = zone.expect("it was checked when set");
@@ -261,6 +267,9 @@ impl Settings {
     /// Sets the setting with this lower-case name; with no value, resets it.
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let value = match value {
+            Some(user) if name == USER && self.initial.get(USER) != Some(user) => {
+                return Err(Error::unsupported("changing a session's role"));
+            }
             Some(value) => Some(canonical(name, value)?),
             None if self.current.get(name).is_none() && !name.contains('.') => {
                 return Err(unrecognized(name));
@@ -276,6 +285,14 @@ impl Settings {
         }
         self.current.assign(name, value);
         Ok(())
+    }
+
+    /// Shows the session to be this role's, whatever is set or reset later.
+    pub(crate) fn identify(&mut self, user: &str, is_superuser: bool) {
+        for values in [&mut self.initial, &mut self.lasting, &mut self.current] {
+            values.assign(USER, Some(user.to_owned()));
+            values.assign(IS_SUPERUSER, Some(on_off(is_superuser).to_owned()));
+        }
     }
 
     /// Makes the present values the ones that `RESET` goes back to.

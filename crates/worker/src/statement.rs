@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
-use weir_sql::{Bound, Effect, Environment, Parsed, Statement};
+use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Position, Result, SqlState, Type};
 
@@ -46,7 +46,7 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Arc<Binding>> {
-        let Bound { statement, params, zone, reads_settings } =
+        let Bound { statement, params, zone, reads_settings, needs } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let query = match &statement {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
@@ -62,6 +62,7 @@ impl Source {
             reads_settings,
             statement,
             params,
+            needs,
         });
         *self.latest.lock() = Some(binding.clone());
         Ok(binding)
@@ -78,6 +79,7 @@ pub(crate) struct Binding {
     reads_settings: bool,
     pub statement: Statement,
     pub params: Vec<Type>,
+    pub needs: Needs,
     /// Whether it is a query of some table or view.
     pub reads_data: bool,
     pub view_read: Option<ViewRead>,

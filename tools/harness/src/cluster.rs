@@ -33,6 +33,10 @@ pub struct Options {
     pub zones: usize,
     /// Gives each node a network namespace, and adds a bridge to this process's. That takes root.
     pub namespaces: bool,
+    /// The `--certs` of every node and command.
+    pub certs: Option<PathBuf>,
+    /// Each node's `--max-connections`.
+    pub max_connections: Option<usize>,
 }
 
 impl Options {
@@ -48,7 +52,17 @@ impl Options {
             cores: None,
             zones: 0,
             namespaces: false,
+            certs: None,
+            max_connections: None,
         }
+    }
+
+    /// Adds the flags that say how the cluster is secured.
+    pub(crate) fn secure(&self, command: &mut Command) {
+        match &self.certs {
+            Some(certs) => command.arg("--certs").arg(certs),
+            None => command.args(self.namespaces.then_some("--insecure")),
+        };
     }
 }
 
@@ -119,7 +133,7 @@ impl Cluster {
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.options.binary);
         command.args([subcommand, "--log", &self.log_flag]);
-        command.args(self.options.namespaces.then_some("--insecure"));
+        self.options.secure(&mut command);
         command
     }
 

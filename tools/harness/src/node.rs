@@ -64,7 +64,8 @@ impl Node {
             command.args(outside.get_args());
         }
         command.arg("node").arg("--dir").arg(&dir).args(["--log", voters]);
-        command.args(options.namespaces.then_some("--insecure"));
+        options.secure(&mut command);
+        command.args(options.max_connections.map(|limit| format!("--max-connections={limit}")));
         command.args(zone.iter().flat_map(|zone| ["--zone", zone]));
         for (offset, flag) in (0..).zip(["--listen", "--sql", "--http"]) {
             command.arg(flag).arg(place.address(offset).to_string());

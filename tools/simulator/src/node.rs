@@ -185,7 +185,7 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
                 Arc::new(MemoryEngine::default()),
                 config,
             )?;
-            tokio::spawn(weir_postgres::serve(sql, worker.clone()));
+            tokio::spawn(weir_postgres::serve(sql, worker.clone(), weir_postgres::MAX_CONNECTIONS));
             Ok(Role::Worker(worker))
         }
     }

@@ -6,6 +6,7 @@ use pg_query::protobuf::{
     FuncCall, SortBy, SortByDir, SortByNulls, SqlValueFunction, SqlValueFunctionOp, WindowDef,
 };
 use weir_expr::{Aggregate, CastContext, Expr, Resolver, SortKey, Typed};
+use weir_plan::ObjectId;
 use weir_plan::{Numbering, TableFunctionKind};
 use weir_types::{Error, Result, SequenceId, Type, Value};
 
@@ -290,7 +291,10 @@ impl Binder<'_> {
                     bail!(WRONG_OBJECT_TYPE, "the argument of {name} is not a sequence");
                 };
                 match name {
-                    "nextval" => (Expr::NextValue(sequence.id), Type::Int8),
+                    "nextval" => {
+                        self.uses.insert(ObjectId::Sequence(sequence.id));
+                        (Expr::NextValue(sequence.id), Type::Int8)
+                    }
                     _ => self.resolver.function("current value", vec![(oid, Type::RegClass)])?,
                 }
             }

@@ -61,7 +61,11 @@ impl Binder<'_> {
     /// The system table that `relation` names, if it names one.
     pub(super) fn system_item(&mut self, relation: &RangeVar) -> Result<Option<Source>> {
         let name = &relation.relname;
-        let (plan, columns): (_, Vec<_>) = match SystemTable::named(&relation.schemaname, name) {
+        let table = SystemTable::named(&relation.schemaname, name);
+        // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
+        let private = table.filter(|table| table.is_of_worker());
+        self.uses.extend(private.map(|table| weir_plan::ObjectId::Table(table.id)));
+        let (plan, columns): (_, Vec<_>) = match table {
             Some(table) => (
                 Plan::Table { id: table.id, width: table.columns.len() },
                 table.columns.iter().map(|c| (c.name.to_owned(), c.ty.clone())).collect(),
@@ -117,6 +121,11 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         self.may_introspect(name)?;
+        if name.ends_with("_privilege")
+            && self.session()?.setting("is_superuser").is_some_and(|value| value == "off")
+        {
+            return Err(Error::unsupported(format!("{name} for other than a superuser")));
+        }
         let mut exprs = Vec::new();
         for (arg, ty) in args.iter().zip(takes) {
             exprs.push(self.cast(arg.clone(), ty, CastContext::Assignment)?);
@@ -188,7 +197,7 @@ impl Binder<'_> {
             }
             "pg_relation_is_publishable" => Expr::FALSE,
             _ if name.ends_with("_is_visible") => Expr::TRUE,
-            // The one user may do everything.
+            // A superuser may do everything.
             _ if name.ends_with("_privilege") => Expr::TRUE,
             // No one node knows a table's size.
             _ => Expr::NULL,

@@ -38,7 +38,7 @@ pub(crate) use self::types::{time_precision, type_name};
 use crate::ast::{self, bail, cast};
 use crate::ddl::Ddl;
 use crate::limits::Budget;
-use crate::{Bound, Parsed, Statement};
+use crate::{Bound, Needs, Parsed, Statement};
 
 /// What a statement can ask about the session that it runs in.
 pub trait Environment {
@@ -75,7 +75,8 @@ pub fn bind(
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
-    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings })
+    let needs = Needs::of(&statement, &binder.uses);
+    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs })
 }
 
 /// A column's `DEFAULT`.

@@ -137,7 +137,7 @@ pub(super) fn kind_of(object: &Object) -> &'static str {
     }
 }
 
-pub(super) fn describe(object: &Object) -> String {
+pub(crate) fn describe(object: &Object) -> String {
     format!("{} {}", kind_of(object), object.name())
 }
 

@@ -12,6 +12,7 @@ mod drop;
 mod editor;
 mod index;
 mod renew;
+mod role;
 mod sequence;
 mod table;
 mod view;
@@ -26,6 +27,7 @@ use weir_plan::{Catalog, Flow, Plan};
 use weir_types::{Error, IndexId, Notice, Result, TableId};
 
 use self::editor::Editor;
+pub(crate) use self::editor::describe;
 pub use self::index::unused_indexes;
 pub use self::renew::renew;
 
@@ -51,6 +53,11 @@ impl Ddl {
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
             NodeEnum::CreateSeqStmt(_) => "CREATE SEQUENCE",
+            NodeEnum::CreateRoleStmt(_) => "CREATE ROLE",
+            NodeEnum::AlterRoleStmt(_) => "ALTER ROLE",
+            NodeEnum::DropRoleStmt(_) => "DROP ROLE",
+            NodeEnum::GrantStmt(grant) if grant.is_grant => "GRANT",
+            NodeEnum::GrantStmt(_) => "REVOKE",
             NodeEnum::IndexStmt(_) => "CREATE INDEX",
             NodeEnum::ViewStmt(_) => "CREATE VIEW",
             NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
@@ -81,6 +88,12 @@ impl Ddl {
         self.tag
     }
 
+    /// The role whose password it sets, if it does nothing else.
+    pub(crate) fn password_of(&self) -> Option<&str> {
+        let NodeEnum::AlterRoleStmt(alter) = &*self.node else { return None };
+        role::password_of(alter)
+    }
+
     /// If it is a `DROP`, the same with `IF EXISTS`.
     pub fn drop_if_exists(&self) -> Option<Ddl> {
         let NodeEnum::DropStmt(drop) = &*self.node else { return None };
@@ -107,6 +120,10 @@ impl Ddl {
             NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter),
             NodeEnum::RenameStmt(rename) => editor.rename(rename),
             NodeEnum::DropStmt(drop) => editor.drop(drop),
+            NodeEnum::CreateRoleStmt(create) => editor.create_role(create),
+            NodeEnum::AlterRoleStmt(alter) => editor.alter_role(alter),
+            NodeEnum::DropRoleStmt(drop) => editor.drop_roles(drop),
+            NodeEnum::GrantStmt(grant) => editor.grant(grant),
             _ => Err(Error::unsupported(self.tag)),
         }?;
         Ok(editor.finish())

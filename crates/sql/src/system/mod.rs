@@ -135,6 +135,11 @@ impl SystemTable {
         self.name
     }
 
+    /// Whether it tells of the running cluster, rather than of the catalog.
+    pub(crate) fn is_of_worker(&self) -> bool {
+        matches!(self.source, Source::Worker)
+    }
+
     /// Its rows, unless only a worker knows them.
     pub fn rows(&self, catalog: &Catalog) -> Option<Vec<Row>> {
         match self.source {

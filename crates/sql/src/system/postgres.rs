@@ -3,7 +3,7 @@
 //! A column that one version of PostgreSQL has and the next has renamed is here under both names,
 //! since a client that is older than the server asks for the old one.
 
-use weir_plan::{Catalog, Identity};
+use weir_plan::{Catalog, Identity, RoleId};
 use weir_types::{Type, Value};
 
 use super::Source::{self, Empty};
@@ -59,10 +59,10 @@ pub(super) static TABLES: &[Declaration] = &[
         datlocprovider:char=c datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1
         dattablespace:oid=1663 datcollate:text=C datctype:text=C datlocale:text=NULL daticulocale:text=NULL
         daticurules:text=NULL datacl:text[]=NULL", ONE_ROW),
-    Declaration(12000, "pg_roles", "rolname:name=weir rolsuper:bool=t rolinherit:bool=t rolcreaterole:bool=f
-        rolcreatedb:bool=f rolcanlogin:bool=t rolreplication:bool=f rolconnlimit:int4=-1
-        rolvaliduntil:timestamptz=NULL rolbypassrls:bool=f oid:oid=10", ONE_ROW),
-    Declaration(12001, "pg_user", "usename:name=weir usesysid:oid=10 usecreatedb:bool=f usesuper:bool=t", ONE_ROW),
+    Declaration(12000, "pg_roles", "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f
+        rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolconnlimit:int4=-1
+        rolvaliduntil:timestamptz=NULL rolbypassrls:bool=f oid:oid", Source::Catalog(roles)),
+    Declaration(12001, "pg_user", "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool", Source::Catalog(users)),
     Declaration(1213, "pg_tablespace", "oid:oid=1663 spcname:name=pg_default spcowner:oid=10", ONE_ROW),
 
     Declaration(12002, "pg_tables", "schemaname:name tablename:name tableowner:name=weir tablespace:name=NULL
@@ -103,6 +103,16 @@ pub(super) static TABLES: &[Declaration] = &[
 const ONE_ROW: Source = Source::Catalog(|_| vec![Vec::new()]);
 
 /// The `attnum` of each column.
+fn roles(catalog: &Catalog) -> Vec<Vec<Value>> {
+    let roles = catalog.roles().iter().filter(|role| role.id != RoleId::PUBLIC);
+    roles.map(|role| row![role.name.clone(), role.superuser, role.login, role.id.0]).collect()
+}
+
+fn users(catalog: &Catalog) -> Vec<Vec<Value>> {
+    let users = catalog.roles().iter().filter(|role| role.login);
+    users.map(|role| row![role.name.clone(), role.id.0, role.superuser]).collect()
+}
+
 fn numbers(columns: &[usize]) -> Vec<Value> {
     columns.iter().map(|&column| Value::Int(column as i64 + 1)).collect()
 }

@@ -17,6 +17,7 @@ use self::process::Process;
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::resources::Limits;
+use crate::security::Security;
 
 const CLUSTER_FILE: &str = "cluster.json";
 const POLL: Duration = Duration::from_millis(25);
@@ -75,7 +76,7 @@ async fn supervise(nodes: &mut [Process], layout: &Layout, folder: &Folder) -> R
 }
 
 async fn serving(layout: &Layout) -> Result<()> {
-    let voters = Voters { log: layout.voters(), insecure: false };
+    let voters = Voters { log: layout.voters(), security: Security::default() };
     voters.client()?.init(layout.workers.into()).await?;
     for member in layout.members() {
         let url = format!("http://{}/ready", member.http);

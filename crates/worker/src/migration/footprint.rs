@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_exec::Constraint;
 use weir_expr::Expr;
-use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, Table, View};
+use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, RoleId, Table, View};
 use weir_sql::ddl::unused_indexes;
 use weir_types::{Change, TableId};
 
@@ -27,6 +27,8 @@ pub(super) struct Footprint {
 enum Claim {
     Object(ObjectId),
     Name(String),
+    Role(RoleId),
+    RoleName(String),
     /// A new index. Waiting for a twin of it is quicker than building both.
     Columns(TableId, Vec<usize>),
 }
@@ -56,6 +58,11 @@ impl Footprint {
                     footprint.claims.insert(Claim::Object(*id));
                     footprint.breaks.insert(*id);
                 }
+                Edit::PutRole(role) => {
+                    let claims = [Claim::Role(role.id), Claim::RoleName(role.name.clone())];
+                    footprint.claims.extend(claims);
+                }
+                Edit::RemoveRole(id) => drop(footprint.claims.insert(Claim::Role(*id))),
                 Edit::Remove(_) | Edit::Take(_) => {}
             }
         }

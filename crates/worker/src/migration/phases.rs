@@ -184,5 +184,9 @@ pub(super) fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
     let kept: BTreeSet<ObjectId> = to.objects().map(|object| object.id()).collect();
     let gone = from.objects().map(|object| object.id()).filter(|id| !kept.contains(id));
     let changed = to.objects().filter(|object| from.object(object.id()) != Some(object));
-    gone.map(Edit::Remove).chain(changed.cloned().map(Edit::Put)).collect()
+    let objects = gone.map(Edit::Remove).chain(changed.cloned().map(Edit::Put));
+    let (from, to) = (from.roles(), to.roles());
+    let gone = from.iter().map(|role| role.id).filter(|&id| to.get(id).is_none());
+    let changed = to.iter().filter(|role| from.get(role.id) != Some(role));
+    objects.chain(gone.map(Edit::RemoveRole)).chain(changed.cloned().map(Edit::PutRole)).collect()
 }

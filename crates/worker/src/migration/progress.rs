@@ -38,7 +38,7 @@ fn subjects(running: &RunningMigration) -> Vec<&str> {
     let named = running.migration.publish.iter().filter_map(|edit| match edit {
         Edit::Put(Object::Index(index)) if index.implicit => None,
         Edit::Put(object) => Some(object.name()),
-        Edit::Remove(_) | Edit::Take(_) => None,
+        Edit::Remove(_) | Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => None,
     });
     named.collect()
 }

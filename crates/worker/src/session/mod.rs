@@ -9,6 +9,7 @@ mod configure;
 mod control;
 mod cursor;
 mod effect;
+mod identity;
 mod load;
 mod prepare;
 mod read;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use weir_exec::{LastValues, Lease};
 use weir_expr::Context;
+use weir_plan::RoleId;
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
 
@@ -77,6 +79,7 @@ pub enum TransactionStatus {
 /// One client's connection to a worker.
 pub struct Session {
     worker: Worker,
+    role: RoleId,
     settings: Settings,
     reported: Reported,
     statements: HashMap<String, Arc<Prepared>>,
@@ -102,6 +105,7 @@ impl Session {
     pub fn new(worker: Worker) -> Session {
         Session {
             worker,
+            role: RoleId::PUBLIC,
             settings: Settings::default(),
             reported: Reported::default(),
             statements: HashMap::default(),
@@ -163,6 +167,9 @@ impl Session {
         }
         // The catalog can change what a statement does, but not what kind it is.
         let binding = statement.binding.lock().clone();
+        if binding.needs.is_administrative() {
+            self.check_still_allowed(&binding)?;
+        }
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking).await?)

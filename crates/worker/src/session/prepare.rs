@@ -102,6 +102,7 @@ impl Session {
     pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         let [source] = &*self.worker.scripts().get(text, declared)? else { return None };
         let binding = source.bound_to(&self.catalog(), self.zone())?;
+        binding.needs.check(self.role, &binding.catalog).ok()?;
         let columns = self.columns_of(&binding.statement).ok()?;
         Some(Prepared::new(source.clone(), binding, columns))
     }
@@ -121,7 +122,12 @@ impl Session {
 
     /// The statement's binding for the catalog that the session sees now.
     pub(super) async fn current_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
-        self.rebind(statement, &self.catalog()).await
+        let binding = self.rebind(statement, &self.catalog()).await?;
+        // A transaction keeps its catalog, but not what has been revoked since.
+        if self.transaction.is_some() {
+            self.check_still_allowed(&binding)?;
+        }
+        Ok(binding)
     }
 
     /// The statement's binding for `catalog`.
@@ -143,7 +149,18 @@ impl Session {
         statement.rebind(self.bind_source(&source, catalog).await?)
     }
 
+    /// Every binding that the session runs has come through here, or through [`Self::cached`].
     async fn bind_source(
+        &mut self,
+        source: &Arc<Source>,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Arc<Binding>> {
+        let binding = self.bind_for_anyone(source, catalog).await?;
+        binding.needs.check(self.role, catalog)?;
+        Ok(binding)
+    }
+
+    async fn bind_for_anyone(
         &mut self,
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
@@ -184,6 +201,7 @@ fn may_be_news(error: &Error) -> bool {
         SqlState::UNDEFINED_TABLE
             | SqlState::UNDEFINED_COLUMN
             | SqlState::UNDEFINED_OBJECT
+            | SqlState::INSUFFICIENT_PRIVILEGE
             | SqlState::INVALID_COLUMN_REFERENCE
     )
 }

@@ -1,0 +1,179 @@
+//! TLS, on the certificates of one cluster.
+//!
+//! Only the cluster's own authority is trusted. Between nodes both sides must show a certificate,
+//! and the one that answers must be named in its own. A client may show one, and need not.
+
+use std::path::Path;
+use std::{io, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::time::{Instant, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::frame::{self, Header};
+use crate::{Address, Socket};
+
+/// The first byte of every handshake.
+const HANDSHAKE: u8 = 0x16;
+/// Tells a caller that its certificate was accepted, which TLS 1.3 leaves it to find out later.
+const WELCOME: u8 = b'W';
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer that is refused keeps trying, and must not fill the log.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How far the other end of a connection has secured it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// Anyone on the way can read it.
+    Plain,
+    /// It is encrypted, but could be anyone's.
+    Encrypted,
+    /// It holds a certificate of this cluster, and so is a node or an operator.
+    Certified,
+}
+
+/// A certificate, its key, and the authority that it trusts. Clones share them.
+#[derive(Clone)]
+pub struct Tls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+    last_warning: Arc<Mutex<Option<Instant>>>,
+}
+
+impl Tls {
+    /// The file with the authority's certificate.
+    pub const AUTHORITY: &str = "ca.crt";
+    /// The file with the holder's certificate.
+    pub const CERTIFICATE: &str = "weir.crt";
+    /// The file with the holder's key.
+    pub const KEY: &str = "weir.key";
+
+    /// Reads the three files in `folder`.
+    pub fn load(folder: &Path) -> io::Result<Tls> {
+        let mut roots = RootCertStore::empty();
+        for authority in read::<CertificateDer>(folder, Tls::AUTHORITY)? {
+            roots.add(authority).map_err(io::Error::other)?;
+        }
+        let roots = Arc::new(roots);
+        let chain = read::<CertificateDer>(folder, Tls::CERTIFICATE)?;
+        let key = read::<PrivateKeyDer>(folder, Tls::KEY)?.swap_remove(0);
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let callers = callers.allow_unauthenticated().build().map_err(io::Error::other)?;
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .and_then(|server| {
+                let server = server.with_client_cert_verifier(callers);
+                server.with_single_cert(chain.clone(), key.clone_key())
+            });
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|client| {
+                client.with_root_certificates(roots).with_client_auth_cert(chain, key)
+            });
+        Ok(Tls {
+            acceptor: Arc::new(server.map_err(io::Error::other)?).into(),
+            connector: Arc::new(client.map_err(io::Error::other)?).into(),
+            last_warning: Arc::default(),
+        })
+    }
+
+    /// Answers a handshake. A certificate of another authority fails it.
+    pub async fn accept(&self, socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Trust)> {
+        let accepted = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await?;
+        let socket = accepted.map_err(|error| self.explain(error, "a caller"))?;
+        let certified = socket.get_ref().1.peer_certificates().is_some();
+        Ok((Box::new(socket), if certified { Trust::Certified } else { Trust::Encrypted }))
+    }
+
+    /// Answers a handshake if the other end begins one, and otherwise leaves the connection as it is.
+    pub async fn accept_if_offered(
+        &self,
+        socket: Box<dyn Socket>,
+    ) -> io::Result<(Box<dyn Socket>, Trust)> {
+        let mut socket = Box::new(BufReader::with_capacity(1, socket));
+        if timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [HANDSHAKE] {
+            return self.accept(socket).await;
+        }
+        Ok((socket, Trust::Plain))
+    }
+
+    /// Begins a handshake with `peer`, whose certificate must name it.
+    pub async fn connect(
+        &self,
+        socket: Box<dyn Socket>,
+        peer: &Address,
+    ) -> io::Result<Box<dyn Socket>> {
+        let name = ServerName::try_from(peer.host().to_owned()).map_err(io::Error::other)?;
+        let connected = self.connector.connect(name, socket).await;
+        Ok(Box::new(connected.map_err(|error| self.explain(error, peer.as_str()))?))
+    }
+
+    /// The answering side of a connection between nodes.
+    pub(crate) async fn admit(&self, socket: Box<dyn Socket>) -> io::Result<Box<dyn Socket>> {
+        let (mut socket, trust) = self.accept_if_offered(socket).await?;
+        if trust != Trust::Certified {
+            let reason = "it demands a certificate of its cluster: pass --certs";
+            socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
+            socket.flush().await?;
+            return Err(self.refusal("a caller has no certificate".into()));
+        }
+        socket.write_u8(WELCOME).await?;
+        socket.flush().await?;
+        Ok(socket)
+    }
+
+    /// The calling side of a connection between nodes.
+    pub(crate) async fn join(
+        &self,
+        socket: Box<dyn Socket>,
+        peer: &Address,
+    ) -> io::Result<Box<dyn Socket>> {
+        let mut socket = self.connect(socket, peer).await?;
+        match socket.read_u8().await.map_err(|error| self.explain(error, peer.as_str()))? {
+            WELCOME => Ok(socket),
+            _ => Err(frame::damaged("it is not a node's port")),
+        }
+    }
+
+    /// Puts a failure of TLS in an operator's words. A failure of the network stays as it is.
+    fn explain(&self, error: io::Error, peer: &str) -> io::Error {
+        use rustls::CertificateError::{BadSignature, UnknownIssuer};
+        use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
+        let Some(failure) = error.get_ref().and_then(|inner| inner.downcast_ref()) else {
+            return error;
+        };
+        self.refusal(match failure {
+            InvalidCertificate(UnknownIssuer | BadSignature) => format!(
+                "{peer} has a foreign certificate, which the authority in our {} did not sign",
+                Tls::AUTHORITY
+            ),
+            InvalidCertificate(why) => format!("{peer} has an invalid certificate: {why}"),
+            AlertReceived(alert) => format!("{peer} did not accept our certificate ({alert:?})"),
+            InvalidMessage(_) => format!("{peer} does not speak TLS: it may lack --certs"),
+            other => format!("TLS with {peer} failed: {other}"),
+        })
+    }
+
+    fn refusal(&self, reason: String) -> io::Error {
+        let mut last = self.last_warning.lock();
+        if last.is_none_or(|last| last.elapsed() > WARNING_INTERVAL) {
+            *last = Some(Instant::now());
+            tracing::warn!("a connection was refused: {reason}");
+        }
+        io::Error::new(io::ErrorKind::PermissionDenied, reason)
+    }
+}
+
+/// The items in a file, of which there is at least one. No error quotes the file: it may be a key.
+fn read<T: PemObject>(folder: &Path, name: &str) -> io::Result<Vec<T>> {
+    let text = std::fs::read(folder.join(name))
+        .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+    let items = T::pem_slice_iter(&text).collect::<Result<Vec<_>, _>>().ok();
+    let items = items.filter(|items| !items.is_empty());
+    items.ok_or_else(|| io::Error::other(format!("{name} is not a PEM file of the right kind")))
+}

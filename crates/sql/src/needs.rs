@@ -1,0 +1,97 @@
+//! What a role needs in order to run a statement.
+//!
+//! Needs depend on no role, so sessions can share a binding. A kind of statement that is not listed
+//! here takes a superuser.
+
+use std::collections::BTreeSet;
+
+use weir_plan::{Catalog, ConflictAction, ObjectId, Privilege, RoleId};
+use weir_types::{Result, TableId};
+
+use crate::ast::bail;
+use crate::{Effect, Statement, SystemTable};
+
+/// The privileges that one statement takes.
+#[derive(Clone, Debug, Default)]
+pub struct Needs {
+    privileges: Vec<(ObjectId, Privilege)>,
+    superuser: bool,
+    /// The role that is exempt from `superuser`, since only its own password is changed.
+    exempt: Option<String>,
+}
+
+impl Needs {
+    /// The needs of `statement`, whose text names `uses` as sources of rows or values.
+    pub(crate) fn of(statement: &Statement, uses: &BTreeSet<ObjectId>) -> Needs {
+        let to_use = |&object| match object {
+            ObjectId::Sequence(_) => (object, Privilege::Usage),
+            _ => (object, Privilege::Select),
+        };
+        let mut needs = Needs { privileges: uses.iter().map(to_use).collect(), ..Needs::default() };
+        needs.add(statement);
+        needs
+    }
+
+    fn add(&mut self, statement: &Statement) {
+        use Statement::*;
+        let mut on = |table: TableId, privileges: &[Privilege]| {
+            self.privileges.extend(privileges.iter().map(|&p| (ObjectId::Table(table), p)));
+        };
+        match statement {
+            Insert(insert) => {
+                on(insert.table, &[Privilege::Insert]);
+                if insert.returning.is_some() {
+                    on(insert.table, &[Privilege::Select]);
+                }
+                let action = insert.on_conflict.as_ref().map(|clause| &clause.action);
+                if let Some(ConflictAction::Update { .. }) = action {
+                    on(insert.table, &[Privilege::Update, Privilege::Select]);
+                }
+            }
+            // A condition, or a new value, can give away the row that it is computed from.
+            Update(update) => on(update.table, &[Privilege::Update, Privilege::Select]),
+            Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
+            CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
+            Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),
+            Explain(subject) => self.add(subject),
+            Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
+            Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}
+            Begin(_) | StartTransaction(_) | Commit { .. } | Rollback { .. } => {}
+            Savepoint(_) | Release(_) | RollbackTo(_) => {}
+            SetTransaction(_) | SetSessionCharacteristics(_) | Set { .. } | Reset(_) | Show(_) => {}
+            Perform { effect: Effect::SetConfig, .. } | DiscardAll | DiscardSequences => {}
+            // What these run is bound, and so checked, by itself.
+            Declare { .. } | Fetch { .. } | Close(_) => {}
+            Prepare { .. } | Execute { .. } | Deallocate(_) => {}
+            _ => self.superuser = true,
+        }
+    }
+
+    /// Whether the statement administers the cluster, rather than uses it.
+    pub fn is_administrative(&self) -> bool {
+        self.superuser
+    }
+
+    /// Fails unless `catalog` lets `role` run the statement.
+    pub fn check(&self, role: RoleId, catalog: &Catalog) -> Result<()> {
+        let roles = catalog.roles();
+        let Some(role) = roles.get(role) else {
+            bail!(INSUFFICIENT_PRIVILEGE, "this session's role has been dropped")
+        };
+        if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
+        }
+        match self.privileges.iter().find(|(object, needed)| !roles.allow(role, *object, *needed)) {
+            Some(&(object, _)) => {
+                bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+fn describe(id: ObjectId, catalog: &Catalog) -> String {
+    let system = SystemTable::with_id(TableId(id.oid())).map(|table| table.name());
+    let described = catalog.object(id).map(crate::ddl::describe);
+    described.unwrap_or_else(|| system.unwrap_or("a dropped relation").to_owned())
+}

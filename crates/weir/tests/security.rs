@@ -1,0 +1,321 @@
+//! Certificates, passwords, grants and limits, on real processes.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::Arc;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::{Client, Config, Error, NoTls};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use weir_harness::{Cluster, Options, wait_for};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+const DENIED: &str = "42501";
+const SITE: &str = "
+    CREATE TABLE users (id serial PRIMARY KEY, name text, secret text);
+    INSERT INTO users (name, secret) VALUES ('ada', 'hidden');
+    CREATE MATERIALIZED VIEW names WITH (key = 'id') AS SELECT id, name FROM users;
+    CREATE ROLE web LOGIN PASSWORD 'correct horse';
+    GRANT SELECT ON names TO web";
+
+/// What `weir certs` makes for nodes on loopback.
+struct Certs(TempDir);
+
+impl Certs {
+    fn new() -> Certs {
+        let dir = tempfile::tempdir().unwrap();
+        // The second run must sign with the authority that the first one made.
+        for hosts in [&[][..], &["127.0.0.1,localhost"]] {
+            printed(Command::new(WEIR).args(["certs", "--dir"]).arg(dir.path()).args(hosts));
+        }
+        Certs(dir)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn cluster(&self) -> Cluster {
+        Cluster::start(Options { certs: Some(self.path("127.0.0.1")), ..small() }).unwrap()
+    }
+
+    /// Runs `sql` by psql, which checks the server's certificate.
+    fn psql(&self, address: SocketAddr, settings: &str, sql: &str) -> Command {
+        let (port, authority) = (address.port(), self.path("ca.crt"));
+        let mut psql = Command::new("psql");
+        psql.args(["-XwAt", "-c", sql]).arg(format!(
+            "host=localhost hostaddr=127.0.0.1 port={port} dbname=weir sslmode=verify-full \
+             sslrootcert={} {settings}",
+            authority.display()
+        ));
+        psql
+    }
+
+    /// The settings with which psql shows the operator's certificate.
+    fn operator(&self) -> String {
+        let (certificate, key) = (self.path("operator/weir.crt"), self.path("operator/weir.key"));
+        format!("user=weir sslcert={} sslkey={}", certificate.display(), key.display())
+    }
+
+    /// A handshake that shows no certificate.
+    async fn encrypt(&self, socket: TcpStream) -> TlsStream<TcpStream> {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(self.path("ca.crt")).unwrap()).unwrap();
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let config = rustls::ClientConfig::builder_with_provider(provider);
+        let config = config.with_safe_default_protocol_versions().unwrap();
+        let config = config.with_root_certificates(roots).with_no_client_auth();
+        let connector = TlsConnector::from(Arc::new(config));
+        connector.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap()
+    }
+
+    async fn connect(&self, at: SocketAddr, user: &str, password: &str) -> Result<Client, Error> {
+        let mut socket = TcpStream::connect(at).await.unwrap();
+        socket.write_all(&[0, 0, 0, 8, 4, 210, 22, 47]).await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), b'S');
+        log_in(self.encrypt(socket).await, user, password).await
+    }
+
+    async fn https(&self, at: SocketAddr, path: &str, credentials: &str) -> String {
+        http(self.encrypt(TcpStream::connect(at).await.unwrap()).await, path, credentials).await
+    }
+}
+
+fn small() -> Options {
+    Options { voters: 1, workers: 2, ..Options::new(WEIR) }
+}
+
+async fn log_in(
+    socket: impl weir_net::Socket + 'static,
+    user: &str,
+    password: &str,
+) -> Result<Client, Error> {
+    let mut config = Config::new();
+    config.user(user).password(password).dbname("weir");
+    let (client, connection) = config.connect_raw(socket, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+async fn connect(at: SocketAddr, user: &str, password: &str) -> Result<Client, Error> {
+    log_in(TcpStream::connect(at).await.unwrap(), user, password).await
+}
+
+/// The status that a request gets.
+async fn http(mut socket: impl weir_net::Socket, path: &str, credentials: &str) -> String {
+    let basic = BASE64_STANDARD.encode(credentials);
+    let request = format!("GET {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Basic {basic}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut line = [0; 12];
+    socket.read_exact(&mut line).await.unwrap();
+    String::from_utf8_lossy(&line[9..]).into_owned()
+}
+
+fn code<T>(outcome: Result<T, Error>) -> String {
+    let state = |error: Error| error.code().unwrap_or_else(|| panic!("{error:?}")).code().into();
+    outcome.err().map_or("ok".into(), state)
+}
+
+fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+fn printed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    text(&output)
+}
+
+#[track_caller]
+fn assert_says(command: &mut Command, words: &str) {
+    let said = text(&command.output().unwrap());
+    assert!(said.contains(words), "{said}");
+}
+
+fn holds(folder: &Path, secret: &str) -> bool {
+    std::fs::read_dir(folder).unwrap().flatten().any(|entry| match std::fs::read(entry.path()) {
+        Ok(bytes) => bytes.windows(secret.len()).any(|window| window == secret.as_bytes()),
+        Err(_) => entry.path().is_dir() && holds(&entry.path(), secret),
+    })
+}
+
+#[test]
+fn a_foreign_certificate_is_refused_and_so_is_none() {
+    let (ours, theirs) = (Certs::new(), Certs::new());
+    let cluster = ours.cluster();
+    let status = |flag: &[&Path]| {
+        let mut command = Command::new(WEIR);
+        command.args(["status", "--log", &cluster.voters[0].listen().to_string()]);
+        command.args(flag.iter().flat_map(|folder| [Path::new("--certs"), folder]));
+        command
+    };
+    assert_says(&mut status(&[&ours.path("operator")]), "WORKER");
+    assert_says(&mut status(&[]), "it demands a certificate");
+    assert_says(&mut status(&[&theirs.path("operator")]), "has a foreign certificate");
+
+    // An intruder can know our authority's certificate, and trust it.
+    std::fs::copy(ours.path("ca.crt"), theirs.path("operator/ca.crt")).unwrap();
+    assert_says(&mut status(&[&theirs.path("operator")]), "did not accept our certificate");
+    let output = ours.psql(cluster.workers[0].sql(), &theirs.operator(), "SELECT 1").output();
+    assert!(!output.unwrap().status.success());
+    assert!(cluster.workers[0].log().contains("a caller has a foreign certificate"));
+}
+
+#[tokio::test]
+async fn clients_need_tls_and_the_right_password() {
+    let certs = Certs::new();
+    let mut cluster = certs.cluster();
+    let (first, second) = (cluster.workers[0].sql(), cluster.workers[1].sql());
+    assert_eq!(code(certs.connect(first, "weir", "").await), "28P01");
+    let script = certs.path("site.sql");
+    std::fs::write(&script, format!("{SITE}; ALTER ROLE weir PASSWORD 'battery staple'")).unwrap();
+    let mut migrate = Command::new(WEIR);
+    migrate.args(["migrate", "--url", &format!("postgresql://weir@{first}/weir"), "--certs"]);
+    assert!(!printed(migrate.arg(certs.path("operator")).arg(&script)).contains("horse"));
+    let roles = "SELECT rolname, rolsuper FROM pg_roles ORDER BY 1";
+    assert_eq!(printed(&mut certs.psql(first, &certs.operator(), roles)), "web|f\nweir|t\n");
+
+    let web = |settings: &str, sql| certs.psql(second, &format!("user=web {settings}"), sql);
+    let right = "password='correct horse'";
+    assert_eq!(printed(&mut web(right, "SELECT name, user FROM names")), "ada|web\n");
+    assert_says(&mut web(right, "TABLE users"), "permission denied for table users");
+    assert_says(&mut web("password=wrong", "SELECT 1"), "password authentication failed");
+    assert_eq!(code(certs.connect(second, "nobody", "correct horse").await), "28P01");
+    assert_eq!(code(connect(second, "web", "correct horse").await), "28000");
+
+    // Far more than TLS buffers, in both directions and between the nodes.
+    let root = certs.connect(second, "weir", "battery staple").await.unwrap();
+    let long = "x".repeat(4 << 20);
+    root.execute("UPDATE users SET secret = $1", &[&long]).await.unwrap();
+    assert!(
+        root.query_one("SELECT secret FROM users", &[]).await.unwrap().get::<_, &str>(0) == long
+    );
+
+    let port = cluster.workers[0].http();
+    assert_eq!(http(TcpStream::connect(port).await.unwrap(), "/metrics", "").await, "403");
+    for refused in ["", "weir:wrong", "web:correct horse"] {
+        assert_eq!(certs.https(port, "/metrics", refused).await, "401");
+    }
+    assert_eq!(certs.https(port, "/metrics", "weir:battery staple").await, "200");
+    let port = cluster.voters[0].http();
+    let operator = weir_net::Tls::load(&certs.path("operator")).unwrap();
+    let socket = Box::new(TcpStream::connect(port).await.unwrap());
+    let socket = operator.connect(socket, &port.to_string().into()).await.unwrap();
+    assert_eq!(http(socket, "/metrics", "").await, "200");
+
+    // As psql's \password does it: the client makes the verifier.
+    let verifier = postgres_protocol::password::scram_sha_256("nëw".as_bytes());
+    let web = certs.connect(first, "web", "correct horse").await.unwrap();
+    web.batch_execute(&format!("ALTER USER web PASSWORD '{verifier}'")).await.unwrap();
+    cluster.workers[1].kill().unwrap();
+    cluster.workers[1].start().unwrap();
+    cluster.workers[1].wait_ready().unwrap();
+    assert_eq!(code(certs.connect(second, "web", "correct horse").await), "28P01");
+    assert_eq!(code(certs.connect(second, "web", "nëw").await), "ok");
+
+    let everything = cluster.voters[0].dir().parent().unwrap();
+    assert!(holds(everything, "hidden") && !holds(everything, "correct horse"));
+}
+
+#[tokio::test]
+async fn a_role_can_do_only_what_it_was_granted() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    root.batch_execute(SITE).await.unwrap();
+    assert_eq!(code(connect(cluster.workers[1].sql(), "web", "wrong").await), "28P01");
+    let web = connect(cluster.workers[1].sql(), "web", "correct horse").await.unwrap();
+    let neighbour = connect(cluster.workers[1].sql(), "weir", "").await.unwrap();
+    for sql in [
+        "SELECT secret FROM users",
+        "SELECT (SELECT max(secret) FROM users) FROM names WHERE id = 1",
+        "WITH u AS (TABLE users) SELECT * FROM u",
+        "SELECT set_config('a.b', secret, false) FROM users",
+        "EXPLAIN SELECT * FROM users",
+        "COPY users TO STDOUT",
+        "COPY users FROM STDIN",
+        "PREPARE p AS TABLE users",
+        "DECLARE c CURSOR FOR TABLE users",
+        "INSERT INTO users VALUES (9)",
+        "UPDATE users SET name = ''",
+        "DELETE FROM users",
+        "TRUNCATE users",
+        "SELECT nextval('users_id_seq')",
+        "SELECT setval('users_id_seq', 5)",
+        "SELECT * FROM weir_workers",
+        "CREATE VIEW mine AS SELECT secret FROM users",
+        "DROP MATERIALIZED VIEW names",
+        "GRANT SELECT ON users TO web",
+        "ALTER ROLE web SUPERUSER",
+        "ALTER ROLE web PASSWORD 'x' SUPERUSER",
+        "ALTER ROLE weir PASSWORD 'x'",
+        "ALTER SYSTEM SET weir.max_staleness = '5s'",
+        "CALL weir_cancel_migration(1)",
+    ] {
+        // Sessions share bindings, and a superuser's must not let anyone else through.
+        neighbour.prepare(sql).await.unwrap();
+        assert_eq!(code(web.batch_execute(sql).await), DENIED, "{sql}");
+        assert_eq!(code(web.execute(sql, &[]).await), DENIED, "{sql}");
+    }
+    assert_eq!(code(web.batch_execute("SET SESSION AUTHORIZATION weir").await), "0A000");
+
+    root.batch_execute("GRANT INSERT ON users TO PUBLIC").await.unwrap();
+    let insert = "INSERT INTO users (name) VALUES ('bob')";
+    web.batch_execute(insert).await.unwrap();
+    for more in ["RETURNING secret", "ON CONFLICT (id) DO UPDATE SET name = ''"] {
+        assert_eq!(code(web.batch_execute(&format!("{insert} {more}")).await), DENIED);
+    }
+    for sql in ["DROP ROLE weir", "ALTER ROLE weir NOLOGIN", "GRANT SELECT (id) ON users TO web"] {
+        assert_ne!(code(root.batch_execute(sql).await), "ok", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_revoke_reaches_prepared_statements_and_open_transactions() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    root.batch_execute(&format!("{SITE}; GRANT ALL ON users TO web")).await.unwrap();
+    let web = async || connect(cluster.workers[1].sql(), "web", "correct horse").await.unwrap();
+    let (web, in_block) = (web().await, web().await);
+    let read = web.prepare("SELECT name FROM names WHERE id = $1").await.unwrap();
+    let write = web.prepare("DELETE FROM users WHERE id = 7").await.unwrap();
+    for _ in 0..20 {
+        web.query_one(&read, &[&1]).await.unwrap();
+    }
+    in_block.batch_execute("BEGIN; TABLE users").await.unwrap();
+
+    root.batch_execute("REVOKE ALL ON ALL TABLES IN SCHEMA public FROM web").await.unwrap();
+    assert_eq!(code(web.query(&read, &[&1]).await), DENIED);
+    assert_eq!(code(web.execute(&write, &[]).await), DENIED);
+    assert_eq!(code(in_block.batch_execute("TABLE users").await), DENIED);
+
+    // A grant is published with its migration, and outlasts a view's replacement.
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW names WITH (key = 'id') AS
+        SELECT id, upper(name) AS name FROM users";
+    let grant = "CREATE INDEX ON users (name); GRANT SELECT ON names TO web";
+    root.batch_execute(grant).await.unwrap();
+    root.batch_execute(replace).await.unwrap();
+    assert_eq!(web.query_one(&read, &[&1]).await.unwrap().get::<_, &str>(0), "ADA");
+
+    root.batch_execute("ALTER ROLE web SUPERUSER").await.unwrap();
+    let drop = web.prepare("DROP TABLE users CASCADE").await.unwrap();
+    root.batch_execute("DROP ROLE web; CREATE ROLE web SUPERUSER").await.unwrap();
+    assert_eq!(code(web.execute(&drop, &[]).await), DENIED);
+    assert_eq!(code(connect(cluster.workers[1].sql(), "web", "").await), "28000");
+}
+
+#[test]
+fn connections_and_idle_transactions_are_limited() {
+    let options = Options { workers: 1, max_connections: Some(1), ..small() };
+    let cluster = Cluster::start(options).unwrap();
+    let mut only = cluster.workers[0].connect().unwrap();
+    let refusal = cluster.workers[0].connect().err().unwrap();
+    assert_eq!(code::<()>(Err(refusal.downcast().unwrap())), "53300");
+    only.batch_execute("SET idle_in_transaction_session_timeout = '10ms'; BEGIN").unwrap();
+    wait_for("the idle session to give up its place", || cluster.workers[0].connect()).unwrap();
+    assert!(only.batch_execute("SELECT 1").is_err());
+}

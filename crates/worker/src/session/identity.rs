@@ -1,0 +1,42 @@
+//! Whose session it is, and whether that role may run a statement.
+//!
+//! A session takes a binding only after checking its needs against the binding's own catalog. Grants
+//! are part of the catalog, so a `REVOKE` outdates every binding, and a read of a held key, which
+//! compares catalogs anyway, need check nothing more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_plan::{Catalog, Role};
+use weir_types::Result;
+
+use super::Session;
+use crate::Worker;
+use crate::statement::Binding;
+
+impl Worker {
+    /// A catalog within the cluster's staleness bound, so that no old password lets anyone in.
+    pub async fn fresh_catalog(&self) -> Result<Arc<Catalog>> {
+        let fresh = self.await_proof(self.stream().head().state.settings.max_staleness).await?;
+        Ok(self.reach(fresh).await?.state.catalog.clone())
+    }
+}
+
+impl Session {
+    /// Gives the session to `role`, which its client has shown itself to be. Until then it may do
+    /// only what everyone may.
+    pub fn log_in(&mut self, role: &Role) {
+        self.role = role.id;
+        self.settings.identify(&role.name, role.superuser);
+    }
+
+    /// How long the client may now keep the session waiting.
+    pub fn idle_limit(&self) -> Option<Duration> {
+        self.transaction.as_ref().and(self.settings.current.idle_in_transaction_timeout)
+    }
+
+    /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
+    pub(super) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
+        binding.needs.check(self.role, &self.worker.stream().head().state.catalog)
+    }
+}
