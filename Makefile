@@ -22,6 +22,7 @@ demo: build
 test:
 	@scripts/prerequisites build lint postgres psql redis network
 	cargo fmt --all --check
+	scripts/licences
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)
 	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
