@@ -61,6 +61,10 @@ impl Tls {
         let roots = Arc::new(roots);
         let chain = read::<CertificateDer>(folder, Tls::CERTIFICATE)?;
         let key = read::<PrivateKeyDer>(folder, Tls::KEY)?.swap_remove(0);
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but is easy to build"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let callers = callers.allow_unauthenticated().build().map_err(io::Error::other)?;

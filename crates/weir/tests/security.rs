@@ -66,6 +66,10 @@ impl Certs {
     async fn encrypt(&self, socket: TcpStream) -> TlsStream<TcpStream> {
         let mut roots = rustls::RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(self.path("ca.crt")).unwrap()).unwrap();
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but is easy to build"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let config = rustls::ClientConfig::builder_with_provider(provider);
         let config = config.with_safe_default_protocol_versions().unwrap();
