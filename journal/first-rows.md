@@ -31,4 +31,4 @@ A key whose join drops most rows pays up to two more rounds of upqueries on a mi
 
 - A timeline, ordered by the join's right side, keeps the first `k` of each partner, if that order has no ties.
 - `min` and `max` over a table are joins to a first row, so they hold three values and not all.
-- A top-k over a count, like the front page, has no such trick: every story's count is held.
+- A top-k over a count, like the front page, has no such trick: it is kept as a [summary](summaries.md).

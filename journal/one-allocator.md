@@ -17,5 +17,5 @@ One run each on a busy machine, so the read rates of these runs say nothing.
 One allocator with 10 ms won: it is as small as returning pages at once, without a system call for every page that is freed and
 needed again (argued, not measured). jemalloc was not tried.
 
-That is still over the bound. About 27 MiB is the program's own pages, which the division of `--memory` allows for, and 33 MiB
-was the state of whole views, which it does not: that state is not evictable, and grows with the data until it can go to the store.
+That was still over the bound (see [one pool of memory](one-pool-of-memory.md) for the sequel). About 27 MiB is the program's own pages, which the division of `--memory` allows for, and 33 MiB
+was the state of whole views, which it does not: that state was not evictable, and grew with the data.

@@ -53,7 +53,7 @@ whole; larger ones, and those read by key, are read at a merger.
 ## Known limits
 
 - Two workers merge all the whole views, so a view with a very large result is bounded by one worker's
-  memory, and a feed's snapshot by the 256 MiB of one frame.
+  memory (beyond which [each read computes it](summaries.md)), and a feed's snapshot by the 256 MiB of one frame.
 - A merger's work per entry grows with the number of shards. Relays batch progress marks but do not yet
   combine them.
 - Whole views share no operators with each other: that is what lets each have a position of its own.

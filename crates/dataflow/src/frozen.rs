@@ -26,11 +26,29 @@ type Place = u32;
 pub(crate) struct Frozen {
     entries: Vec<Entry>,
     vacancies: Vec<Place>,
-    places: HashTable<Place>,
+    places: HashTable<Listing>,
     tripwires: BTreeSet<(Tripwire, Place)>,
     clock: Clock<Place>,
     stubs: usize,
     records_weight: usize,
+}
+
+/// Has its key's hash with it, so that the table can grow without reading any entry.
+#[derive(Clone, Copy, Debug)]
+struct Listing {
+    hash: u32,
+    place: Place,
+}
+
+impl Listing {
+    /// The table wants its hashes' highest bits as well as their lowest.
+    fn widen(hash: u32) -> u64 {
+        u64::from(hash) << 32 | u64::from(hash)
+    }
+
+    fn hash(&self) -> u64 {
+        Listing::widen(self.hash)
+    }
 }
 
 #[derive(Default)]
@@ -94,11 +112,12 @@ impl Frozen {
     }
 
     fn find(&self, output: OutputId, key: &Key) -> Option<Place> {
-        let is_it = |&place: &Place| {
-            let entry = &self.entries[place as usize];
+        let is_it = |listing: &Listing| {
+            let entry = &self.entries[listing.place as usize];
             entry.output == output && entry.key() == key.as_bytes()
         };
-        self.places.find(hash(output, key.as_bytes()), is_it).copied()
+        let hash = Listing::widen(hash(output, key.as_bytes()) as u32);
+        self.places.find(hash, is_it).map(|listing| listing.place)
     }
 
     /// Whether `key` has an answer.
@@ -156,7 +175,8 @@ impl Frozen {
             self.entries.push(Entry::default());
             len.try_into().expect("fewer than 2^32 keys")
         });
-        self.places.insert_unique(entry.hash(), place, |&at| self.entries[at as usize].hash());
+        let listing = Listing { hash: entry.hash() as u32, place };
+        self.places.insert_unique(listing.hash(), listing, Listing::hash);
         self.replace(place, entry);
         self.clock.admit(place, standing);
         place
@@ -218,7 +238,8 @@ impl Frozen {
 
     fn remove(&mut self, place: Place) -> Entry {
         let entry = self.replace(place, Entry::default());
-        let found = self.places.find_entry(entry.hash(), |&at| at == place);
+        let found =
+            self.places.find_entry(Listing::widen(entry.hash() as u32), |at| at.place == place);
         found.expect("an entry has a place").remove();
         self.vacancies.push(place);
         entry
@@ -231,14 +252,14 @@ impl Frozen {
         }
         let mut old = std::mem::replace(&mut self.entries, Vec::with_capacity(self.places.len()));
         let mut moved_to = vec![0; old.len()];
-        self.places = HashTable::with_capacity(self.places.len());
         for place in self.clock.iter_mut() {
             let (entry, new) =
                 (std::mem::take(&mut old[*place as usize]), self.entries.len() as Place);
-            self.places.insert_unique(entry.hash(), new, |_| unreachable!("there is room"));
             self.entries.push(entry);
             moved_to[std::mem::replace(place, new) as usize] = new;
         }
+        self.places.iter_mut().for_each(|listing| listing.place = moved_to[listing.place as usize]);
+        self.places.shrink_to_fit(Listing::hash);
         let tripwires = std::mem::take(&mut self.tripwires).into_iter();
         self.tripwires.extend(tripwires.map(|(wire, place)| (wire, moved_to[place as usize])));
         self.vacancies = Vec::new();

@@ -83,6 +83,7 @@ pub fn tune_allocator(total: u64) {
 /// That is short of `total` by enough for what can be allocated before a cache has had its turn.
 pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let target = (total - BURST_BYTES - total / 16) as isize;
+    let margin = (BURST_BYTES / 2 + (total - LEAST_MEMORY) / 32) as isize;
     let mut statm = File::open("/proc/self/statm")?;
     let mut headroom = move || resident_bytes(&mut statm).map(|resident| target - resident);
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
@@ -94,7 +95,7 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
             }
             // Most excesses pass by themselves within a few looks, and what is evicted is gone.
             let for_caches = headroom.max(headroom / 4);
-            pool.observe(Headroom { for_caches, for_leases: headroom + BURST_BYTES as isize / 2 });
+            pool.observe(Headroom { for_caches, for_leases: headroom + margin });
             std::thread::sleep(LOOK_INTERVAL);
         }
         tracing::warn!("cannot read the resident size; going by estimates alone");
