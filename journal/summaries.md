@@ -31,7 +31,8 @@ at `--memory 128MiB`. `tests/memory.rs` keeps a front page with authors' names o
 one worker, through votes, renames and a delete; the process peaked at 109 MiB.
 
 `tests/dataflow/summaries.rs` compares summaries of random partitions with the same partitions held in full,
-under random writes, scans, trimming and lost links.
+under random writes, scans, trimming and lost links. Three deliberate bugs (links never updated, a frontier
+that excludes its own key, a prefix that is never short) fail it at seeds 5, 2 and 4.
 
 The first frontier was the store's own cursor. That is wrong: a row inserted between the last one returned
 and the cursor is neither scanned nor maintained. A scan now resumes after the last key that it took in.
