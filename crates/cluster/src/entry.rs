@@ -50,12 +50,23 @@ pub struct Submission {
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
     pub changes: Vec<Change>,
+    /// What it asks for if it conflicts.
+    pub precedence: Option<Precedence>,
+}
+
+/// A request that those who would change a transaction's reads wait while it is run again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Precedence {
+    /// The same for each run of the transaction.
+    pub holder: SubmissionId,
+    /// The longest that they wait.
+    pub duration: std::time::Duration,
 }
 
 impl Submission {
     /// A submission that reads and does nothing yet.
     pub fn new(id: SubmissionId, snapshot: Position) -> Self {
-        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![] }
+        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![], precedence: None }
     }
 }
 

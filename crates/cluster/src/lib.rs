@@ -16,7 +16,7 @@ mod state;
 mod status;
 
 pub use controller::Controller;
-pub use entry::{Command, Entry, Submission, SubmissionId};
+pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
 pub use migration::{Backfill, Migration, MigrationId, RunningMigration};
 pub use placement::{Adjustment, FANOUT, Member, Placement, Replica, WorkerId};
 pub use report::{Progress, Report};

@@ -36,6 +36,9 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
+    /// It has no verdict yet, since another has precedence. A [`Stream`](crate::Stream) never gives
+    /// this out, but sends the submission again.
+    Deferred,
 }
 
 impl From<Refusal> for Error {
@@ -51,7 +54,7 @@ impl From<Refusal> for Error {
                 Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker cannot reach the log")
                     .with_hint("Retry, on another worker if possible.")
             }
-            Refusal::Unknown => Error::new(
+            Refusal::Unknown | Refusal::Deferred => Error::new(
                 SqlState::STATEMENT_COMPLETION_UNKNOWN,
                 "lost contact with the log: the write may or may not have taken effect",
             ),

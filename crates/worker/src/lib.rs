@@ -12,6 +12,7 @@ mod access;
 mod explain;
 mod interrupt;
 mod literals;
+mod losses;
 mod memory;
 mod metrics;
 mod migration;

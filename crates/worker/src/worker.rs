@@ -12,6 +12,7 @@ use weir_store::{Engine, EngineError, Scratch, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
 use weir_views::Views;
 
+use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
 use crate::migration::{Migrations, Traffic};
@@ -251,6 +252,28 @@ impl Worker {
         };
         let proof = timeout(PROOF_PATIENCE, proof).await;
         proof.map_err(|_| unavailable("this worker cannot prove that its data is fresh"))
+    }
+
+    /// Submits a transaction that took `run` to make and has had `losses`. After a conflict, the head
+    /// is fit for running it again.
+    pub(crate) async fn contend(
+        &self,
+        mut submission: Submission,
+        run: Duration,
+        retry: Retry,
+        losses: &mut Losses,
+    ) -> Result<Position, Refusal> {
+        losses.plead(&mut submission, run, retry);
+        let verdict = self.submit(submission).await;
+        losses.note(&verdict);
+        if let Err(Refusal::Conflict { mut at }) = verdict {
+            // Rivals that were on their way are not held back.
+            if losses.has_asked() {
+                at = self.stream().latest().await.unwrap_or(at);
+            }
+            self.catch_up(at).await;
+        }
+        verdict
     }
 
     pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {

@@ -23,6 +23,7 @@ use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
 use crate::Worker;
 use crate::interrupt::Guard;
+use crate::losses::{Losses, Retry};
 use crate::outcome::Outcome;
 use crate::session::Input;
 use crate::statement::Binding;
@@ -109,6 +110,8 @@ impl Claims {
 struct Attempt {
     catalog: Arc<Catalog>,
     submission: Submission,
+    /// How long it took.
+    run: Duration,
     /// For each job, its result; `None` if it is outdated.
     results: Vec<Option<Result<Outcome>>>,
 }
@@ -132,7 +135,7 @@ impl Attempt {
 impl Worker {
     /// Runs a job to its end. The future must not be dropped, since others may wait in its line.
     pub(crate) async fn write(&self, mut job: Job) -> Verdict {
-        let mut losses = 0;
+        let mut losses = Losses::default();
         loop {
             let started = Instant::now();
             let attempt = match self.attempt(&[&job]).await {
@@ -146,7 +149,8 @@ impl Worker {
                     Err(turn) => return wait(turn).await,
                 };
             }
-            let verdict = self.settle(attempt).await.and_then(|mut verdicts| verdicts.pop());
+            let verdict =
+                self.settle(attempt, &mut losses).await.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
                 return match verdict {
                     Some(verdict) => {
@@ -164,8 +168,9 @@ impl Worker {
                 return verdict;
             }
             // With nothing to queue on, rivals are spread out by pauses that grow.
-            sleep(self.jitter((started.elapsed() * losses).min(MAX_PAUSE))).await;
-            losses += 1;
+            if !losses.has_asked() {
+                sleep(self.jitter((started.elapsed() * (losses.count() - 1)).min(MAX_PAUSE))).await;
+            }
         }
     }
 
@@ -186,7 +191,8 @@ impl Worker {
             matches!(verdict, Verdict::Settled { result: Err(error), .. }
                 if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED)
         };
-        self.settle(attempt).await.filter(|all| !all.iter().all(too_large)).unwrap_or_default()
+        let verdicts = self.settle(attempt, &mut Losses::default()).await;
+        verdicts.filter(|all| !all.iter().all(too_large)).unwrap_or_default()
     }
 
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
@@ -200,7 +206,7 @@ impl Worker {
         mut line: VecDeque<Waiter>,
         mut committed: Position,
     ) {
-        let (mut losses, mut contended) = (0, false);
+        let (mut losses, mut contended) = (Losses::default(), false);
         loop {
             // The log's answer can outrun the stream, and an earlier snapshot is sure to lose.
             self.catch_up(committed).await;
@@ -212,10 +218,10 @@ impl Worker {
             let attempt = self.attempt(&jobs).await;
             let submitted = Instant::now();
             let verdicts = match attempt {
-                Ok(attempt) => self.settle(attempt).await,
+                Ok(attempt) => self.settle(attempt, &mut losses).await,
                 Err(error) => Some(jobs.iter().map(|_| Verdict::failed(error.clone())).collect()),
             };
-            losses = if verdicts.is_some() { 0 } else { losses + 1 };
+            let losses = losses.count();
             contended |= losses > 0 || line.len() > 1;
             for verdict in verdicts.into_iter().flatten() {
                 let (_, sender) = line.pop_front().expect("each verdict is a job's");
@@ -268,20 +274,23 @@ impl Worker {
                 break;
             }
         }
-        Ok(Attempt { catalog, submission: workspace.submission(), results })
+        Ok(Attempt { catalog, submission: workspace.submission(), run: started.elapsed(), results })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
-    async fn settle(&self, attempt: Attempt) -> Option<Vec<Verdict>> {
-        let Attempt { submission, results, .. } = attempt;
+    async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
+        let Attempt { submission, run, results, .. } = attempt;
         let is_moot = |result: &Option<Result<Outcome>>| match result {
             Some(Err(error)) => error.code == SqlState::QUERY_CANCELED,
             other => other.is_none(),
         };
         let moot = results.iter().all(is_moot);
-        let outcome = if moot { Ok(Position::default()) } else { self.submit(submission).await };
-        if let Err(Refusal::Conflict { at }) = outcome {
-            self.catch_up(at).await;
+        let outcome = if moot {
+            Ok(Position::default())
+        } else {
+            self.contend(submission, run, Retry::Ours, losses).await
+        };
+        if let Err(Refusal::Conflict { .. }) = outcome {
             return None;
         }
         let verdict = |result| match (result, &outcome) {

@@ -14,6 +14,7 @@ use weir_planted::Bug;
 use weir_types::{Position, TableId};
 
 use super::History;
+use super::reservations::Reservations;
 use super::span::{Span, Token};
 use crate::encoded::Encoded;
 use crate::protocol::{Envelope, Refusal, Verdict};
@@ -42,12 +43,14 @@ pub struct Checker {
     time: i64,
     /// One span for each proposal that the history lacks, oldest first.
     proposed: VecDeque<Span>,
+    reservations: Reservations,
 }
 
 /// An entry being filled.
 struct Batch<'a> {
     checker: &'a mut Checker,
     history: &'a History,
+    wall_clock_micros: i64,
     entry: Entry,
     span: Span,
     refused: Vec<(SubmissionId, Refusal)>,
@@ -56,7 +59,13 @@ struct Batch<'a> {
 impl Checker {
     /// A checker for the entries after `position`, which must be the end of the log.
     pub fn new(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
-        Self { state, position, time, proposed: VecDeque::new() }
+        Self {
+            state,
+            position,
+            time,
+            proposed: VecDeque::new(),
+            reservations: Reservations::default(),
+        }
     }
 
     /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
@@ -71,12 +80,14 @@ impl Checker {
         self.proposed.retain(|span| span.last > history.last());
         self.position = self.position.next();
         self.time = self.time.max(wall_clock_micros);
+        self.reservations.expire(wall_clock_micros);
         let mut batch = Batch {
             entry: Entry { time: self.time, ..Entry::default() },
             span: Span::new(self.position),
             refused: Vec::new(),
             checker: self,
             history,
+            wall_clock_micros,
         };
         let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
         let Batch { entry, span, refused, .. } = batch;
@@ -100,9 +111,11 @@ impl Batch<'_> {
         if envelope.born < self.history.verdicts_known_after() {
             return Some(Err(Refusal::Unknown));
         }
-        let verdict = self.admit(envelope.submission.decode()?).map(|()| self.span.last);
+        let verdict =
+            self.admit(envelope.submission.decode()?, envelope.born).map(|()| self.span.last);
         match &verdict {
             Ok(_) => self.entry.ids.push(id),
+            Err(Refusal::Deferred) => return Some(verdict),
             Err(refusal) => self.refused.push((id, refusal.clone())),
         }
         self.span.verdicts.insert(id, verdict.clone());
@@ -110,12 +123,16 @@ impl Batch<'_> {
     }
 
     /// Adds a submission to the entry, or leaves everything as it was.
-    fn admit(&mut self, mut submission: Submission) -> Result<(), Refusal> {
-        if let Some(at) = self.conflict(&submission)
-            && !Bug::SkipConflictCheck.is_planted()
+    fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
+        let conflict = self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        let Checker { reservations, state, position, .. } = &mut *self.checker;
+        if conflict.is_some()
+            || reservations.obstruct(&submission, born, &state.catalog, self.history.max_tokens())
         {
-            return Err(Refusal::Conflict { at });
+            reservations.reserve(&submission, &state.catalog, *position, self.wall_clock_micros);
+            return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
         }
+        reservations.release(submission.precedence);
         let mut state = self.checker.state.clone();
         for command in &submission.commands {
             state.check(command).map_err(Refusal::Rejected)?;

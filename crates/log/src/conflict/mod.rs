@@ -8,6 +8,7 @@
 
 mod checker;
 mod history;
+mod reservations;
 mod span;
 #[cfg(test)]
 mod tests;

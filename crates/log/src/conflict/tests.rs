@@ -1,9 +1,10 @@
 //! The conflict check, against a log that is only a list.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use weir_cluster::{
-    Adjustment, Backfill, ClusterState, Command, Entry, Migration, Submission, SubmissionId,
+    Adjustment, Backfill, ClusterState, Command, Entry, Migration, Precedence, Submission,
+    SubmissionId,
 };
 use weir_plan::{Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Table};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
@@ -335,4 +336,52 @@ fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_c
     log.command(Command::Backfill(NEW_INDEX, Backfill { done: true, ..Backfill::default() }));
     let at = log.history.last();
     assert_eq!(log.submit(&early), Err(Refusal::Conflict { at }));
+}
+
+/// Loses once, asking that `reads` be kept as they are for a second.
+fn lose(log: &mut Log, reads: Vec<Read>) -> Option<Precedence> {
+    let mut loser = log.begin(reads, vec![]);
+    loser.precedence = Some(Precedence { holder: loser.id, duration: Duration::from_secs(1) });
+    loser.snapshot = Position(0);
+    assert!(matches!(log.submit(&loser), Err(Refusal::Conflict { .. })));
+    loser.precedence
+}
+
+#[test]
+fn only_those_who_would_defeat_a_transaction_with_precedence_wait_for_it() {
+    let mut log = Log::new(1 << 20);
+    let older = log.begin(vec![], vec![insert(VOTES, [1, 7, 0])]);
+    let precedence = lose(&mut log, vec![key(BY_STORY, &[7])]);
+    assert!(log.submit(&older).is_ok());
+
+    let again = Submission { precedence, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
+    let rival = log.begin(vec![], vec![insert(VOTES, [2, 7, 0])]);
+    assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    log.write(vec![insert(VOTES, [2, 8, 0])]);
+    assert!(log.submit(&again).is_ok());
+    assert!(log.submit(&rival).is_ok(), "a deferral is no verdict");
+}
+
+#[test]
+fn of_two_with_precedence_the_first_goes_first() {
+    let mut log = Log::new(1 << 20);
+    let scan = || vec![Read::Table(VOTES)];
+    let [first, second] = [1, 2].map(|_| lose(&mut log, scan())).map(|precedence| Submission {
+        precedence,
+        ..log.begin(scan(), vec![insert(VOTES, [1, 1, 0])])
+    });
+    assert_eq!(log.submit(&second), Err(Refusal::Deferred));
+    assert!(log.submit(&first).is_ok());
+}
+
+#[test]
+fn precedence_that_is_not_used_lapses_whichever_way_the_clock_goes() {
+    for jump in [1_000_000, -1] {
+        let mut log = Log::new(1 << 20);
+        lose(&mut log, vec![Read::Table(VOTES)]);
+        let rival = log.begin(vec![], vec![insert(VOTES, [1, 1, 0])]);
+        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+        log.time += jump;
+        assert!(log.submit(&rival).is_ok());
+    }
 }

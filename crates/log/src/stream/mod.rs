@@ -40,6 +40,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long to wait for a leader before calling an outcome unknown.
 const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
 
+/// The pause before a deferred submission is sent again, which doubles each time.
+const MIN_DEFERRAL: Duration = Duration::from_millis(2);
+const MAX_DEFERRAL: Duration = Duration::from_millis(50);
 /// The longest that [`Stream::everywhere`] waits for a silent worker.
 const MAX_SPREAD: Duration = Duration::from_secs(10);
 const SPREAD_POLL: Duration = Duration::from_millis(3);
@@ -231,8 +234,13 @@ impl Stream {
 
 impl Shared {
     async fn insist(&self, envelope: Envelope) -> Verdict {
+        let mut pause = MIN_DEFERRAL;
         loop {
             match Ticket::take(envelope.clone(), &self.submissions).await.await {
+                Ok(Err(Refusal::Deferred)) => {
+                    sleep(pause).await;
+                    pause = (pause * 2).min(MAX_DEFERRAL);
+                }
                 Ok(verdict) => return verdict,
                 Err(_) if self.submissions.is_closed() => return Err(Refusal::Unknown),
                 Err(_) => {}

@@ -3,6 +3,7 @@
 mod client;
 mod guarantees;
 mod malformed;
+mod progress;
 mod sharing;
 mod transcripts;
 

@@ -30,6 +30,7 @@ pub use self::load::Gathered;
 use self::read::Horizon;
 use self::transaction::Transaction;
 use crate::interrupt::{Guard, Interrupt};
+use crate::losses::Losses;
 use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
@@ -93,6 +94,8 @@ pub struct Session {
     uncounted_reads: u64,
     /// How many writes are to go alone before pipelined ones are tried together again.
     writes_apart: u32,
+    /// Those of its latest transactions, which are taken for runs of one.
+    losses: Losses,
     last_values: LastValues,
     guard: Guard,
     /// Room for the last long text that was parsed, until the session rests.
@@ -115,6 +118,7 @@ impl Session {
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             writes_apart: 0,
+            losses: Losses::default(),
             last_values: LastValues::default(),
             guard: Guard::default(),
             parsing: None,

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tokio::time::Instant;
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Read};
@@ -21,6 +22,7 @@ use weir_types::{Error, Position, Result, SqlState, Value};
 use super::control::outside_block;
 use super::cursor::Cursor;
 use super::{Input, Session, TransactionStatus};
+use crate::losses::Retry;
 use crate::migration::{Draft, Load, concurrent_change};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -53,6 +55,7 @@ pub(super) struct Transaction {
 /// What a transaction has once its snapshot is taken.
 struct Data {
     workspace: Workspace,
+    pinned: Instant,
     /// The workspace before any write.
     origin: weir_exec::Savepoint,
     /// Changes to the catalog, which take effect at the commit.
@@ -91,6 +94,7 @@ impl Data {
         Data {
             origin: workspace.transaction.savepoint(),
             workspace,
+            pinned: Instant::now(),
             draft: None,
             view_reads: Vec::new(),
             writes: 0,
@@ -145,8 +149,9 @@ impl Session {
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
     pub async fn give_way(&mut self, conflicts: u32) -> Result<()> {
         self.roll_back();
-        let pause = self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES));
-        tokio::time::sleep(pause).await;
+        if !self.losses.has_asked() {
+            tokio::time::sleep(self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES))).await;
+        }
         self.open_implicit();
         self.guard.interrupt.check()
     }
@@ -357,10 +362,11 @@ impl Session {
                 let transaction = data.workspace.transaction;
                 self.worker.migrations().commit(draft, transaction, guard).await.map_err(expired)?
             }
-            None => match self.worker.submit(data.workspace.submission()).await {
-                Ok(position) => position,
-                Err(refusal) => return Err(self.refused(refusal).await),
-            },
+            None => {
+                let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
+                let (submission, run) = (data.workspace.submission(), data.pinned.elapsed());
+                self.worker.contend(submission, run, retry, &mut self.losses).await?
+            }
         };
         self.worker.metrics().writes.inc_by(data.writes);
         Ok(position)

@@ -1,0 +1,65 @@
+//! A statement that reads or writes much still commits while its table is being written.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::thread;
+
+use postgres::Client;
+use postgres::error::SqlState;
+use weir_harness::Cluster;
+
+use crate::cluster;
+
+const ROWS: i64 = 2000;
+const WRITERS: i64 = 8;
+
+/// Runs `work` while others increment rows of `t`. It says how much it added itself.
+fn under_writes(cluster: &Cluster, work: impl FnOnce(&mut Client) -> i64 + Send) {
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, n bigint)").unwrap();
+    client
+        .execute("INSERT INTO t SELECT g, 0 FROM generate_series(1, $1::int8) g", &[&ROWS])
+        .unwrap();
+    client.batch_execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n)::int8 FROM t").unwrap();
+    let (done, increments) = (&AtomicBool::new(false), &AtomicI64::new(0));
+    let added = thread::scope(|scope| {
+        for writer in 0..WRITERS {
+            let mut rival = cluster.workers[writer as usize % 2].connect().unwrap();
+            scope.spawn(move || {
+                while !done.load(Ordering::Relaxed) {
+                    let id = increments.fetch_add(1, Ordering::Relaxed) % ROWS + 1;
+                    let update = "UPDATE t SET n = n + 1 WHERE id = $1";
+                    assert_eq!(rival.execute(update, &[&id]).unwrap(), 1);
+                }
+            });
+        }
+        while increments.load(Ordering::Relaxed) < 10 * WRITERS {
+            thread::yield_now();
+        }
+        let added = scope.spawn(|| work(&mut client)).join();
+        done.store(true, Ordering::Relaxed);
+        added.unwrap()
+    });
+    client.batch_execute("SET weir.consistency = strict").unwrap();
+    for query in ["SELECT * FROM total", "SELECT sum(n)::int8 FROM t"] {
+        let total: i64 = client.query_one(query, &[]).unwrap().get(0);
+        assert_eq!(total, added + increments.load(Ordering::Relaxed), "{query}");
+    }
+}
+
+#[test]
+fn statements_batches_and_transactions_that_scan_a_busy_table_commit() {
+    under_writes(&cluster(), |client| {
+        let all = "UPDATE t SET n = n + 1";
+        client.batch_execute("SET statement_timeout = '60s'").unwrap();
+        client.batch_execute(all).unwrap();
+        client.batch_execute("UPDATE t SET n = n + 1 WHERE id % 1000 = 0").unwrap();
+        client.batch_execute("DELETE FROM t WHERE n < 0").unwrap();
+        client.batch_execute(&format!("{all}; {all}")).unwrap();
+        let commits = |_| match client.batch_execute(&format!("BEGIN; {all}; COMMIT")) {
+            Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => false,
+            result => result.map(|()| true).unwrap(),
+        };
+        assert!((0..20).any(commits));
+        4 * ROWS + ROWS / 1000
+    });
+}

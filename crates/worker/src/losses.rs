@@ -1,0 +1,76 @@
+//! What becomes of a transaction that keeps losing: it asks the log to hold its rivals back.
+//!
+//! Running again is enough among equals. But a statement that reads a whole table loses to any
+//! write of it, and under steady traffic would never commit.
+
+use std::time::Duration;
+
+use weir_cluster::{Precedence, Submission, SubmissionId};
+use weir_log::Refusal;
+use weir_plan::Read;
+use weir_types::Position;
+
+/// How often a transaction loses before it asks, if it reads much and if it reads little.
+const WIDE_LOSSES: u32 = 2;
+const NARROW_LOSSES: u32 = 8;
+const NARROW_READS: usize = 64;
+/// Rivals wait for twice the last run and this much more, for the round trips.
+const SLACK: Duration = Duration::from_millis(100);
+
+/// Who runs a transaction again.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Retry {
+    /// This worker does, at once.
+    Ours,
+    /// The client may, when it likes. Rivals wait for that only if nothing else would do.
+    Clients,
+}
+
+/// The conflicts that a writer has had in a row.
+#[derive(Default)]
+pub(crate) struct Losses {
+    count: u32,
+    /// Its first submission that asked for precedence, by which the log knows it.
+    holder: Option<SubmissionId>,
+}
+
+impl Losses {
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// Whether rivals may be waiting.
+    pub fn has_asked(&self) -> bool {
+        self.holder.is_some()
+    }
+
+    /// Has `submission`, which took `run` to make, ask for precedence if that is due.
+    pub fn plead(&mut self, submission: &mut Submission, run: Duration, retry: Retry) {
+        let is_wide = submission.reads.len() > NARROW_READS
+            || submission.reads.iter().any(|read| match read {
+                Read::Table(_) => true,
+                Read::Key(_, key) => key.is_empty(),
+                Read::Schema(_) => false,
+            });
+        let (due, longest) = match retry {
+            Retry::Ours if is_wide => (WIDE_LOSSES, Duration::from_secs(10)),
+            Retry::Ours => (NARROW_LOSSES, Duration::from_secs(10)),
+            Retry::Clients if is_wide => (WIDE_LOSSES, Duration::from_secs(2)),
+            Retry::Clients => (u32::MAX, Duration::ZERO),
+        };
+        // No one waits for a run that they could not wait out.
+        let duration = if run < longest { (2 * run + SLACK).min(longest) } else { Duration::ZERO };
+        if self.has_asked() || self.count >= due {
+            let holder = *self.holder.get_or_insert(submission.id);
+            submission.precedence = Some(Precedence { holder, duration });
+        }
+    }
+
+    /// Takes note of the log's verdict.
+    pub fn note(&mut self, verdict: &Result<Position, Refusal>) {
+        match verdict {
+            Err(Refusal::Conflict { .. }) => self.count += 1,
+            _ => *self = Losses::default(),
+        }
+    }
+}
