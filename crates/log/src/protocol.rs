@@ -22,6 +22,9 @@ pub const BATCH_BYTES: usize = 1 << 20;
 /// speaks more often than this, so a longer silence means trouble.
 pub const HOLD: Duration = Duration::from_millis(150);
 
+/// Generous, because verdicts wait out an overload. A dead peer is noticed sooner.
+pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Why a submission has no position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
@@ -93,6 +96,8 @@ pub struct Confirm {
     pub urgent: bool,
     /// News of the sender and the workers below it.
     pub beats: Vec<Beat>,
+    /// Nodes that the sender has just failed to reach. If the leader is one, a follower relays.
+    pub unreachable: Vec<Address>,
 }
 
 /// A worker's sign of life.
@@ -119,7 +124,7 @@ impl Request for Confirm {
     type Reply = Confirmed;
 }
 
-/// Asks for the verdicts on some submissions. `None` means that the caller must ask again.
+/// Asks for the verdicts on some submissions. For any that is missing, the caller must ask again.
 #[derive(Serialize, Deserialize)]
 pub struct Submit(pub Vec<Envelope>);
 

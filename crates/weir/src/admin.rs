@@ -128,6 +128,25 @@ impl Status {
 }
 
 #[derive(clap::Args)]
+pub struct ForceRecovery {
+    #[command(flatten)]
+    voters: Voters,
+    /// The voter that `weir status` shows as recovering.
+    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
+    voter: Address,
+}
+
+impl ForceRecovery {
+    pub async fn run(self) -> Result<()> {
+        let client = self.voters.client()?;
+        ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
+        weir_log::force_recovery(&client.endpoint, &self.voter).await?;
+        println!("{} will go ahead with the voters that answer", self.voter);
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Drain {
     #[command(flatten)]
     voters: Voters,

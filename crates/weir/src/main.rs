@@ -45,6 +45,9 @@ enum Command {
     Drain(admin::Drain),
     /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
     Certs(certs::Certs),
+    /// Lets a restarted voter go ahead without voters that are gone for good. If its disk is not
+    /// the one that it last ran with, acknowledged writes may be lost.
+    ForceRecovery(admin::ForceRecovery),
 }
 
 fn main() -> ExitCode {
@@ -64,6 +67,7 @@ fn run(command: Command) -> ExitCode {
         Command::Migrate(migrate) => block_on(1, migrate.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
         Command::Certs(certs) => certs.run(),
+        Command::ForceRecovery(force) => block_on(1, force.run()),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

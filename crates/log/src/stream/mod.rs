@@ -265,7 +265,7 @@ impl Shared {
             }
         });
         let shared = self.clone();
-        self.endpoint.serve(move |Confirm { urgent, beats }| {
+        self.endpoint.serve(move |Confirm { urgent, beats, .. }| {
             let by_address = beats.into_iter().map(|beat| (beat.report.address.clone(), beat));
             shared.news.lock().from_below.extend(by_address);
             let shared = shared.clone();

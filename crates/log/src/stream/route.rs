@@ -38,6 +38,10 @@ impl Route {
         welcome.unwrap_or(&self.voters[0]).clone()
     }
 
+    pub fn shunned(&self) -> Vec<Address> {
+        self.shunned_until.keys().cloned().collect()
+    }
+
     /// Avoids `peer` for a while.
     pub fn shun(&mut self, peer: &Address) {
         self.shunned_until.insert(peer.clone(), Instant::now() + SHUN);

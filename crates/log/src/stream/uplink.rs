@@ -13,7 +13,7 @@ use weir_net::{Address, CallError};
 
 use super::Shared;
 use crate::freshness::Proof;
-use crate::protocol::{Beat, Confirm, Confirmed, HOLD, Submit, Ticket};
+use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ticket};
 
 /// Periodic requests, and a worker's own reports, are at least this far apart.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +29,6 @@ const STARVING: Duration = Duration::from_millis(650);
 
 /// With this many calls awaiting verdicts, further submissions gather into a batch.
 const SUBMITS_IN_FLIGHT: usize = 4;
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Shared {
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
@@ -54,6 +53,8 @@ impl Shared {
                         route.pass_over(&peer);
                     } else if !self.proofs.any_within(STARVING) {
                         route.shun(&peer);
+                        // The next in line may be the very leader that died, so go on asking too.
+                        self.proofs.demand();
                     }
                     sent + RETRY_PAUSE
                 }
@@ -75,9 +76,11 @@ impl Shared {
     pub(super) async fn confirm_on_demand(self: Arc<Self>) {
         loop {
             self.proofs.demanded().await;
-            // If this fails, those who wait are served by the next periodic proof.
-            self.with_parent(async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await)
-                .await;
+            let call = async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await;
+            // After any other failure, those who wait are served by the next periodic proof.
+            if let Some(Ok(Confirmed::Pending)) = self.with_parent(call).await {
+                self.proofs.demand();
+            }
         }
     }
 
@@ -87,7 +90,8 @@ impl Shared {
         urgent: bool,
         timeout: Duration,
     ) -> Result<Confirmed, CallError> {
-        let request = Confirm { urgent, beats: self.take_beats() };
+        let unreachable = self.route.lock().shunned();
+        let request = Confirm { urgent, beats: self.take_beats(), unreachable };
         let sent = Instant::now();
         let reply = self.endpoint.call(peer, request, timeout).await?;
         if let Confirmed::Proof { position, waited, everywhere } = reply {

@@ -28,7 +28,7 @@ use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
 use crate::LogDisk;
-use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, Submit};
+use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, Submit, Verdict};
 use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
@@ -224,18 +224,37 @@ impl Shared {
             }
         });
         self.serve(|voter, request: Submit| async move {
-            match voter.leadership() {
-                Some(leadership) => leadership.submit(request).await,
-                None => vec![None; request.0.len()],
+            match timeout(HOLD, voter.find_leader()).await {
+                Ok(Ok(leadership)) => leadership.submit(request).await,
+                Ok(Err(leader)) => voter.relay(&leader, request).await.unwrap_or_default(),
+                Err(_) => Vec::new(),
             }
         });
         self.serve(|voter, request: Confirm| async move {
             match timeout(HOLD, voter.find_leader()).await {
                 Ok(Ok(leadership)) => leadership.confirm(request).await,
+                // The extra hop goes uncounted, which only makes the proof look older.
+                Ok(Err(leader)) if request.unreachable.contains(&leader) => {
+                    voter.endpoint.call(&leader, request, HOLD).await.unwrap_or(Confirmed::Pending)
+                }
                 Ok(Err(leader)) => Confirmed::Redirect(leader),
                 Err(_) => Confirmed::Pending,
             }
         });
+    }
+
+    /// Passes submissions on, giving up as soon as another voter leads.
+    async fn relay(&self, leader: &Address, request: Submit) -> Option<Vec<Option<Verdict>>> {
+        let replaced = async {
+            while self.find_leader().await.err().as_ref() == Some(leader) {
+                sleep(LEADER_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.endpoint.call(leader, request, SUBMIT_TIMEOUT) => reply.ok(),
+            () = replaced => None,
+        }
     }
 
     /// Waits until this voter leads, or knows another that does.

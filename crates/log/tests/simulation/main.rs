@@ -52,7 +52,8 @@ fn workers_come_to_one_position_without_the_voters() {
 
 /// No read may be refused, and no write left in doubt, when `victim` is killed or frozen.
 fn goes_unnoticed(workers: usize, victim: fn(&mut Cluster) -> String) {
-    for seed in seeds(0..4) {
+    // With these two, a follower once went on relaying writes to a leader that had been replaced.
+    for seed in seeds(0..4).chain([12, 135]) {
         let mut cluster = Cluster::running(seed, 3, workers);
         let victim = victim(&mut cluster);
         cluster.record().excused = Some(victim.clone());
@@ -78,6 +79,18 @@ fn losing_the_leader_refuses_no_read() {
 #[test]
 fn losing_a_relay_refuses_no_read() {
     goes_unnoticed(10, |cluster| cluster.record().relay());
+}
+
+#[test]
+fn workers_cut_off_from_the_leader_alone_go_through_a_follower() {
+    let mut cluster = Cluster::running(13, 3, 3);
+    let leader = cluster.leader();
+    ["w0", "w1", "w2"].iter().for_each(|worker| cluster.cut(worker, &leader, false));
+    cluster.run_for(8 * SECOND);
+    cluster.wait_for_writes();
+    assert_eq!(cluster.leader(), leader);
+    let record = cluster.record();
+    assert_eq!((record.unproved, record.in_doubt), (0, 0));
 }
 
 #[test]
@@ -205,21 +218,30 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn three_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 3));
+    seeds(0..3).for_each(|seed| random_faults(seed, 3, false));
 }
 
 #[test]
 fn five_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 5));
+    seeds(0..3).for_each(|seed| random_faults(seed, 5, false));
 }
 
-/// Runs overlapping faults, then ends them and waits for health.
-fn random_faults(seed: u64, voter_count: usize) {
+#[test]
+fn faults_may_outlast_the_log() {
+    seeds(0..1).for_each(|seed| random_faults(seed, 3 + seed as usize % 2 * 2, true));
+}
+
+/// Runs overlapping faults, then ends them and waits for health. If `truncating`, some are left in
+/// place for long enough that the log moves on without their victims.
+fn random_faults(seed: u64, voter_count: usize, truncating: bool) {
     let mut cluster = Cluster::running(seed, voter_count, if seed % 4 == 3 { 10 } else { 3 });
     let mut random = StdRng::seed_from_u64(seed);
     let (voters, nodes) = (cluster.voters(), cluster.nodes());
     let mut old_disks: Vec<_> = voters.iter().map(|voter| cluster.disk(voter).copy()).collect();
-    for _ in 0..40 {
+    for round in 0..40 {
+        if truncating && round % 12 == 3 {
+            cluster.run_for(35 * SECOND);
+        }
         let index = random.random_range(0..voters.len());
         let (voter, node) = (&voters[index], nodes.choose(&mut random).unwrap());
         match random.random_range(0..16) {

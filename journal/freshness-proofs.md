@@ -1,0 +1,47 @@
+# Proofs of freshness wait for the leader's next round
+
+**Problem.** Every worker needs a recent round trip to a confirmed leader, the voters may talk to few
+peers, and a failover must fit inside the staleness bound of one second.
+
+**Options**, argued.
+
+- *Each relay asks upward whenever a child asks.* Proofs are young, but the rate of requests multiplies
+  at each level until the round trip limits it.
+- *Each relay asks on its own timer.* Cheap, but each level adds a period to a proof's age.
+- *Entries are proofs, and carry their age down the tree.* No extra message. But a node whose monotonic
+  clock stood still, as in a suspended machine, would pass off an old proof as new; and proofs would stop
+  behind a large entry or a slow disk.
+- *A request waits for the next proof begun after it arrived, and is told how long after.* One leader's
+  round each 100 ms proves the whole tree, and a clock above that stands still only makes a proof look
+  older. We took this. The same request carries reports up and serves as the failure detector.
+
+**Timing.** openraft's followers wait out the leader's lease, which equals the longest election timeout,
+and then their own timeout. So 150–250 ms means 400–500 ms of silence. A follower sends workers to the
+leader only if it heard from it within 120 ms, and otherwise holds the request; without that, a worker
+would spend its margin timing out on a frozen leader a second time. Heartbeats and proofs have their own
+connection, since a 64 MiB frame ahead of them would look like a death.
+
+**Measured** in the simulator (1–10 ms a message, three voters, ten workers in two levels, half the seeds
+a crash and half a freeze), as the oldest that any surviving worker's newest proof became, in steps of 25 ms:
+
+| Lost | Seeds | Median | Worst | Longest write |
+|---|---|---|---|---|
+| a relay, crashed | 30 | 125 ms | 225 ms | 144 ms |
+| a relay, frozen | 30 | 325 ms | 375 ms | 381 ms |
+| the leader, first version | 60 | 675 ms | 950 ms | 683 ms |
+| the leader, now | 200 | 675 ms | 875 ms | 723 ms |
+
+In the first version a worker whose live parent had given no proof for 650 ms left it, perhaps for the
+dead leader, just as the parent found the new one. It now goes on asking the parent while it looks elsewhere.
+(That cause was inferred from the timing, not traced.) The margin is thin: a second round of voting would exceed it.
+
+**Checked.** Workers test every bound from 25 ms to 1 s against what had been acknowledged or seen.
+Dating a proof by its arrival instead fails nearly every test.
+
+**On real processes** (three voters and three workers on loopback, light load, a busy machine), writes paused
+for 0.56–0.62 s when the leader was killed or stopped (nine times) and 0.12–0.13 s on SIGTERM (three times).
+No statement failed.
+
+**A worker that can reach followers but not the leader** says so in its request, and a follower relays for it.
+Otherwise followers only redirect, to keep a hop out of every write. Relaying at first stalled writes for up to
+2.6 s in 2 of 200 failovers: a follower kept waiting on the dead leader. It now gives up once another leads.
