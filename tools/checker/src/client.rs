@@ -111,7 +111,8 @@ impl<'a, C: Connect> Client<'a, C> {
         let sent = run.now();
         let raised =
             session.max_staleness > DEFAULT_STALENESS && session.consistency != Consistency::Strict;
-        let due = if raised { sent.saturating_sub(session.max_staleness) } else { sent };
+        let due = if raised { sent.saturating_sub(session.max_staleness) } else { Duration::MAX };
+        let views = run.views.borrow().clone();
         let send = async |sql| (connection.send(sql).await, run.now());
         let outcomes = join_all(texts.iter().map(send)).await;
         let (mut complete, mut keep) = (true, true);
@@ -119,7 +120,7 @@ impl<'a, C: Connect> Client<'a, C> {
             if let Statement::Select(query) = &statement
                 && let Source::Migrated(number) = query.source
             {
-                if let Err(detail) = run.views.borrow().judge(number, due, &mut outcome) {
+                if let Err(detail) = views.judge(&run.views.borrow(), number, due, &mut outcome) {
                     run.violated(Kind::Migration, format!("{session:?}: {detail}"));
                 }
                 if outcome == Err(Failure::NoSuchView) {

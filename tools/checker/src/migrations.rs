@@ -35,7 +35,7 @@ struct View {
 }
 
 /// The newest migrated views, by number.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Views(BTreeMap<u64, View>);
 
 impl Views {
@@ -45,13 +45,18 @@ impl Views {
         Some(Query::all(view.shape, Source::Migrated(*number)))
     }
 
-    /// Judges a read that has been answered, and must see the stages acknowledged before `due`.
-    /// Strips the editions from its rows.
-    pub fn judge(&self, number: u64, due: Duration, outcome: &mut Outcome) -> Result<(), String> {
-        let view = self.0.get(&number);
-        let stages = view.iter().flat_map(|view| &view.acknowledged);
+    /// Judges a read that was sent at `self` and answered at `after`, and strips its editions. It
+    /// may miss the stages that were acknowledged from `due` on.
+    pub fn judge(
+        &self,
+        after: &Views,
+        number: u64,
+        due: Duration,
+        outcome: &mut Outcome,
+    ) -> Result<(), String> {
+        let stages = self.0.get(&number).into_iter().flat_map(|view| &view.acknowledged);
         let earliest = stages.rev().find(|(at, _)| *at < due).map_or(ABSENT, |(_, stage)| *stage);
-        let latest = view.map_or(DROPPED, |view| view.requested);
+        let latest = after.0.get(&number).map_or(DROPPED, |view| view.requested);
         let seen = match outcome {
             Err(Failure::NoSuchView) if earliest != ABSENT && latest != DROPPED => {
                 "none".to_owned()
@@ -175,7 +180,9 @@ mod tests {
         let acknowledged = vec![(Duration::ZERO, acknowledged), (Duration::MAX, requested)];
         let views = Views([(0, View { shape: Shape::Posts, acknowledged, requested })].into());
         let rows = editions.map(|editions| editions.iter().map(|edition| vec![*edition]).collect());
-        views.judge(0, Duration::MAX, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView)).is_ok()
+        views
+            .judge(&views, 0, Duration::MAX, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView))
+            .is_ok()
     }
 
     #[test]
