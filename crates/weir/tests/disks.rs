@@ -115,6 +115,35 @@ fn full_disks_lose_nothing_and_heal_when_space_returns() {
     cluster.workers[1..].iter().for_each(|worker| assert_notes(worker, 6000));
 }
 
+/// Writes to `/dev/null` succeed, and its fsync fails.
+#[test]
+fn a_failed_fsync_stops_the_voter_and_acknowledges_nothing() {
+    let mut cluster = Cluster::start(Options { voters: 1, ..Options::new(WEIR) }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute(&insert(1, 10)).unwrap();
+
+    let voter = &mut cluster.voters[0];
+    let is_segment = |file: &PathBuf| file.extension() == Some("log".as_ref());
+    let segment = files(voter.dir()).into_iter().filter(is_segment).max().unwrap();
+    let (sound, failing) = (segment.with_extension("sound"), segment.with_extension("failing"));
+    fs::hard_link(&segment, &sound).unwrap();
+    std::os::unix::fs::symlink("/dev/null", &failing).unwrap();
+    fs::rename(failing, &segment).unwrap();
+    wait_for("the voter to stop", || {
+        ensure!(cluster.check_alive().is_err());
+        Ok(())
+    })
+    .unwrap();
+    assert!(cluster.voters[0].log().contains("fsync failed"));
+    assert!(client.batch_execute(&insert(11, 11)).is_err());
+
+    cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| drop(node.kill()));
+    fs::rename(sound, segment).unwrap();
+    cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| node.start().unwrap());
+    assert_notes(&cluster.workers[0], 10);
+}
+
 #[test]
 fn a_rotten_store_is_dropped_and_rebuilt() {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();

@@ -218,12 +218,12 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn three_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 3, false));
+    seeds(0..8).for_each(|seed| random_faults(seed, 3, false));
 }
 
 #[test]
 fn five_voters_survive_random_faults() {
-    seeds(0..3).for_each(|seed| random_faults(seed, 5, false));
+    seeds(0..8).for_each(|seed| random_faults(seed, 5, false));
 }
 
 #[test]

@@ -105,13 +105,16 @@ impl MemorySnapshot {
 
 impl Snapshot for MemorySnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
-        self.verify(key)?;
-        Ok(self.map.get(key).map(|value| value.to_vec()))
+        self.map.get(key).map(|value| self.verify(key).map(|()| value.to_vec())).transpose()
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
-        self.verify(prefix)?;
-        let _ = range(&self.map, prefix, from).try_for_each(|(key, value)| visit(key, value));
+        for (key, value) in range(&self.map, prefix, from) {
+            self.verify(key)?;
+            if visit(key, value).is_break() {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -193,10 +193,7 @@ fn random_faults(seed: u64) {
         match random.random_range(0..6) {
             0 => world.restart_with(first, MemoryEngine::default()),
             1 => world.restart_with(first, backups[first].copy_of_disk()),
-            // Only a read finds corruption, and nothing reads a drained worker.
-            2 if rows_on(&world.machines[first].disk.borrow()) > 0 => {
-                world.machines[first].disk.borrow().corrupt()
-            }
+            2 => world.machines[first].disk.borrow().corrupt(),
             3 => world.add_worker(),
             4 if workers > 3 && world.status().unwrap().workers.iter().all(|w| !w.draining) => {
                 world.command(Command::Drain(address(first)));

@@ -142,3 +142,18 @@ fn a_stock_driver_gets_distinct_serials_and_a_large_result() {
     let rows = transaction.query("SELECT id, body FROM t WHERE id > $1", &[&0i64]).unwrap();
     assert_eq!(rows.iter().map(|row| row.get(0)).collect::<BTreeSet<i64>>().len(), 10_000);
 }
+
+/// Only a worker that is cut off may be late with a migration, however stale its reads may be.
+#[test]
+fn a_raised_bound_does_not_delay_a_migration() {
+    let (_cluster, mut a, mut b) = counters();
+    b.must("SET weir.consistency = bounded; SET weir.max_staleness = '1h'");
+    a.must("CREATE TABLE one (id int PRIMARY KEY); INSERT INTO one VALUES (1)");
+    for edition in 1000..1020 {
+        let key = if edition % 2 == 0 { "WITH (key = 'id')" } else { "" };
+        let query = format!("SELECT id, {edition} AS edition FROM one");
+        a.must(&format!("CREATE OR REPLACE MATERIALIZED VIEW v {key} AS {query}"));
+        let answer = b.ask("SELECT edition FROM v WHERE id = 1");
+        assert!(answer.contains(&edition.to_string()), "{answer}");
+    }
+}
