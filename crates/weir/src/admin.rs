@@ -5,12 +5,14 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::time::timeout;
 use weir_log::LogStatus;
 use weir_net::{Address, Endpoint};
 
 use crate::security::Security;
 
 const POLL: Duration = Duration::from_millis(50);
+const SETTLING: Duration = Duration::from_secs(3);
 const EXPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 /// The flags that say which cluster is meant.
@@ -53,7 +55,9 @@ impl Client<'_> {
         };
         self.explaining(async {
             weir_log::init(&self.endpoint, self.voters, workers).await?;
-            self.until(serving).await
+            self.until(serving).await?;
+            // The last reports of a new cluster are on their way. An old one may have a member down.
+            timeout(SETTLING, self.until(|status| status.healthy)).await.unwrap_or(Ok(()))
         })
         .await
     }

@@ -122,8 +122,8 @@ fn only_init_creates_a_cluster_and_only_once() {
     assert!(http_get(worker, "/ready").is_err());
     assert_eq!(cluster.status().unwrap()["healthy"], false);
 
-    cluster.init().unwrap();
-    cluster.wait_healthy().unwrap();
+    assert!(cluster.command("init").args(["--workers", "3"]).status().unwrap().success());
+    assert_eq!(cluster.status().unwrap()["healthy"], true);
     assert!(http_get(worker, "/").unwrap().contains(&cluster.workers[2].listen().to_string()));
     cluster.workers[0].connect().unwrap().batch_execute(NOTE).unwrap();
     let id = |cluster: &Cluster| {
