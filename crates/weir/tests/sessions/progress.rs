@@ -1,11 +1,12 @@
 //! A statement that reads or writes much still commits while its table is being written.
 
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::thread;
 
 use postgres::Client;
 use postgres::error::SqlState;
-use weir_harness::Cluster;
+use weir_harness::{Cluster, Options};
 
 use crate::cluster;
 
@@ -61,5 +62,29 @@ fn statements_batches_and_transactions_that_scan_a_busy_table_commit() {
         };
         assert!((0..20).any(commits));
         4 * ROWS + ROWS / 1000
+    });
+}
+
+#[test]
+fn a_copy_too_large_for_memory_loses_no_write_that_came_meanwhile() {
+    const LINES: i64 = 80_000;
+    let options = Options { memory: "128MiB".into(), ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(options).unwrap();
+    let mut other = cluster.workers[1].connect().unwrap();
+    under_writes(&cluster, |client| {
+        let mut load_beside = |sql: &str| {
+            let mut transaction = client.transaction().unwrap();
+            let mut copy = transaction.copy_in("COPY t FROM STDIN").unwrap();
+            (1..=LINES).for_each(|line| writeln!(copy, "{}\t1", ROWS + line).unwrap());
+            copy.finish().unwrap();
+            other.batch_execute(sql).unwrap();
+            transaction.commit()
+        };
+        let clash = load_beside("INSERT INTO t VALUES (50000, 5)").unwrap_err();
+        assert_eq!(clash.code(), Some(&SqlState::UNIQUE_VIOLATION));
+        let mut other = cluster.workers[2].connect().unwrap();
+        other.batch_execute("UPDATE t SET id = -1 WHERE id = 50000").unwrap();
+        load_beside("DELETE FROM t WHERE id = -1; INSERT INTO t VALUES (-2, 7)").unwrap();
+        LINES + 7
     });
 }

@@ -239,7 +239,7 @@ impl Migrations {
         }
     }
 
-    fn submission(
+    pub(super) fn submission(
         &self,
         proposal: &Proposal,
         commands: Vec<Command>,

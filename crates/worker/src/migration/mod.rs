@@ -9,6 +9,7 @@
 //! running migration whose [`Footprint`] it meets, and for no other.
 
 mod backfill;
+mod backlog;
 mod commit;
 mod conclude;
 mod doubt;
