@@ -54,13 +54,17 @@ clients' delays with their usual 99th percentile, and halves or raises the backf
 still saw read p99 go from 14 to 51 ms, on an overloaded machine. Resting does not shorten the reading of a page, which
 could take both of the store's threads for reads, so pages now shrink with the share. The simulator then found
 backfills that stayed at the least share for good, because commits were slow for reasons of their own. Delays seen at that
-share now count as usual. The goal of twice the normal p99 has yet to be measured on a quiet machine.
+share now count as usual. Two runs after that, on a machine at a load of 80 to 110, had no failed or wrong request and disagree on
+the rest. In one (2M rows, 4,000 reads/s), read p99 went from 52 to 610 ms and write p99 from 62 to 123. In the other (1M rows, 3,000
+reads/s, on other cores), they went from 9.9 to 10.4 and from 15.7 to 17.4. In both the backfill ran at about a tenth of its idle rate or
+less, so the throttle may be too shy. The goal of twice the normal p99 has yet to be measured on a quiet machine.
 
 ## A thousand migrations
 
 The first test for leaks compared memory after 250 migrations and after 1,000, and failed: 40, then 57 MiB. A longer run
 stayed between 53 and 70 MiB from 1,500 migrations to 3,000, and writes alone took one worker from 19 to 43 MiB. So the growth was
-taken to be bounded caches filling, and the test now begins to count after 1,500. Which caches was not established.
+taken to be bounded caches filling, and the test now begins to count after 1,500. Which caches was not established. It then
+measured 55 and 57 MiB.
 
 ## Two things nearly missed
 
@@ -70,4 +74,4 @@ runs again. The first version recorded that only in the leader's uncommitted ent
 should have met a conflict.
 
 Deleting an index's range frees no disk until something compacts it. After a `TRUNCATE` of 3M rows each worker still had
-over 300 MB, a minute later. The engine now compacts a deleted range once no snapshot can see it.
+over 300 MB, a minute later. The engine now compacts a deleted range once no snapshot can see it, and the same trial leaves 9 MB.
