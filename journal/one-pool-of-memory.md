@@ -35,6 +35,7 @@ The worker's peak in `tests/memory.rs`, in MiB, in the dev profile. One run each
 The wrong guess was that a peak is live data. After the sorts had failed and freed everything, the process
 was as large as at its peak: freed blocks sat in the pages of threads that had gone idle, and only a page's
 own thread can return it. The last row's settings were not timed, so they apply only below 256 MiB.
+Confined to two cores, the same sorts reached 120 MiB.
 
 Lanternpost with 50,000 accounts on three workers, which peaked at 143 to 158 MiB, now peaks at 107 MiB. At that
 size the keys are left their floor of 8 MB: the program's own pages and the engine take most of the rest.

@@ -29,7 +29,7 @@ const ROWS_PER_DEFERRED_CHANGE: usize = 8;
 const LIVE_ON_PROBATION: usize = 4096;
 
 /// When memory is short, live keys get one part in this many of it.
-const LIVE_SHARE: usize = 3;
+const LIVE_SHARE: usize = 8;
 
 /// Names an operator that was added to a graph. Never reused within it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
