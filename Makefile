@@ -20,7 +20,7 @@ demo: build
 	@target/release/lanternpost demo $(ARGS)
 
 test:
-	@scripts/prerequisites build lint postgres psql redis network
+	@scripts/prerequisites build lint postgres psql redis network browser
 	cargo fmt --all --check
 	scripts/licences
 	cargo test --release --locked --workspace --no-fail-fast -- --test-threads $(TEST_THREADS)

@@ -25,6 +25,10 @@ pub struct Status {
     pub shards: usize,
     /// How many shards have a replica on its way to another worker.
     pub moving_shards: usize,
+    /// How many of the wanted replicas are up and durable.
+    pub replicas: usize,
+    /// How many replicas there should be, of all shards.
+    pub replicas_wanted: usize,
     /// The members.
     pub workers: Vec<WorkerStatus>,
 }
@@ -74,6 +78,8 @@ impl Status {
             position,
             shards: placement.shards().count(),
             moving_shards: moving.count(),
+            replicas: 0,
+            replicas_wanted: 0,
             workers: workers(placement, reports),
         };
         if state.id.is_none() {
@@ -124,6 +130,8 @@ impl Status {
             });
             *by_copies.entry(sound.count()).or_default() += 1;
         }
+        self.replicas_wanted = self.shards * wanted;
+        self.replicas = by_copies.iter().map(|(&copies, shards)| copies.min(wanted) * shards).sum();
         for (copies, shards) in by_copies.range(..wanted) {
             self.add_problem(format!("{shards} shards have {copies} of their {wanted} replicas"));
         }

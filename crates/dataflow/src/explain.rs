@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::sync::Arc;
 
 use weir_plan::{
     Catalog, Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Reduce, Window,
@@ -41,10 +42,10 @@ pub fn explain(flow: &Flow, catalog: &Catalog) -> String {
 }
 
 /// The views that run each operator.
-type Users<'a> = HashMap<&'a Operator, BTreeSet<&'a str>>;
+pub(crate) type Users<'a> = HashMap<&'a Operator, BTreeSet<&'a str>>;
 
 /// Who else runs in the same graphs as `flow`. A whole view has graphs of its own.
-fn users<'a>(flow: &Flow, catalog: &'a Catalog) -> Users<'a> {
+pub(crate) fn users<'a>(flow: &Flow, catalog: &'a Catalog) -> Users<'a> {
     let mut users = Users::default();
     for view in catalog.views().filter(|_| matches!(flow, Flow::Keyed(_))) {
         for reader in view.readers.iter().filter(|reader| !std::ptr::eq(&reader.flow, flow)) {
@@ -70,15 +71,20 @@ fn write_tree(
         format!(" [shared with {}{more}]", list(views.iter().take(NAMES_SHOWN)))
     });
     text.push_str(&format!("{}{}{sharing}\n", "  ".repeat(depth), describe(operator, catalog)));
-    let inputs = match operator {
+    for input in shown_inputs(operator) {
+        write_tree(text, input, catalog, users, depth + 1);
+    }
+}
+
+pub(crate) fn shown_inputs(operator: &Operator) -> Vec<&Arc<Operator>> {
+    match operator {
         // Its other inputs are this one again, or a part of it.
         Operator::Shortcut(shortcut) => vec![&shortcut.short],
         _ => operator.inputs(),
-    };
-    inputs.into_iter().for_each(|input| write_tree(text, input, catalog, users, depth + 1));
+    }
 }
 
-fn describe(operator: &Operator, catalog: &Catalog) -> String {
+pub(crate) fn describe(operator: &Operator, catalog: &Catalog) -> String {
     match operator {
         Operator::Leaf(leaf) => describe_leaf(leaf, catalog),
         Operator::Exchange(index) => format!("Exchange from partition {index}"),

@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
-use weir_types::{FixedState, Key, PackedRow, Position, Row};
+use weir_types::{FixedState, HashMap, Key, PackedRow, Position, Row};
 
 use crate::eviction::{Clock, Ghosts, Plea, Standing};
 use crate::map::{Weigh, block_size};
 use crate::network::NodeId;
-use crate::output::OutputId;
+use crate::output::{Holding, OutputId, share};
 use crate::routes::Tripwire;
 
 /// An index into the entries.
@@ -31,6 +31,8 @@ pub(crate) struct Frozen {
     clock: Clock<Place>,
     stubs: usize,
     records_weight: usize,
+    /// The answers of each output that has entries, and the weight of its records.
+    holdings: HashMap<OutputId, Holding>,
 }
 
 /// Has its key's hash with it, so that the table can grow without reading any entry.
@@ -111,6 +113,12 @@ impl Frozen {
         self.places.len() - self.stubs
     }
 
+    /// The keys of `output` that have answers, and its share of the weight.
+    pub fn holding(&self, output: OutputId) -> Holding {
+        let Holding { keys, bytes } = self.holdings.get(&output).copied().unwrap_or_default();
+        Holding { keys, bytes: share(self.weight(), bytes, self.records_weight) }
+    }
+
     fn find(&self, output: OutputId, key: &Key) -> Option<Place> {
         let is_it = |listing: &Listing| {
             let entry = &self.entries[listing.place as usize];
@@ -186,10 +194,18 @@ impl Frozen {
     fn replace(&mut self, place: Place, new: Entry) -> Entry {
         self.records_weight += block_size(new.bytes.len());
         self.stubs += usize::from(new.is_stub);
+        if !new.bytes.is_empty() {
+            let holding = self.holdings.entry(new.output).or_default();
+            holding.keys += usize::from(!new.is_stub);
+            holding.bytes += block_size(new.bytes.len());
+        }
         let old = std::mem::replace(&mut self.entries[place as usize], new);
         self.records_weight -= block_size(old.bytes.len());
         self.stubs -= usize::from(old.is_stub);
         if !old.bytes.is_empty() {
+            let holding = self.holdings.entry(old.output).or_default();
+            holding.keys -= usize::from(!old.is_stub);
+            holding.bytes -= block_size(old.bytes.len());
             let tripwires: Vec<Tripwire> =
                 postcard::from_bytes(old.record().0.tripwires).expect("a record has tripwires");
             tripwires
@@ -233,6 +249,7 @@ impl Frozen {
         for place in self.clock.extract(|&place| self.entries[place as usize].output == output) {
             self.remove(place);
         }
+        self.holdings.remove(&output);
         self.compact();
     }
 

@@ -14,7 +14,7 @@ use crate::fuse::Fuse;
 use crate::map::Weigh;
 use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
-use crate::output::{Answer, OutputId, Outputs};
+use crate::output::{Answer, Holding, OutputId, Outputs};
 use crate::routes::{matters, unpack};
 use crate::upquery::{Upquery, UpqueryId};
 
@@ -323,6 +323,11 @@ impl Graph {
     ) -> impl Iterator<Item = (&weir_plan::Leaf, Key)> {
         let leaves = self.outputs.root(output).map(|root| self.network.leaves_under(root, key));
         leaves.into_iter().flatten().map(|(_, leaf, key)| (leaf, key))
+    }
+
+    /// The part of [`Graph::stats`] that is due to `output`. Takes constant time.
+    pub fn holding(&self, output: OutputId) -> Holding {
+        self.outputs.holding(output, &self.network)
     }
 
     /// Its size and its counters. Takes constant time.

@@ -21,6 +21,7 @@
 mod cell;
 mod compile;
 mod delta;
+mod diagram;
 mod eviction;
 mod explain;
 mod frozen;
@@ -36,8 +37,9 @@ mod upquery;
 
 pub use compile::{Compiled, compile};
 pub use delta::Delta;
+pub use diagram::{Vertex, diagram};
 pub use explain::explain;
 pub use graph::{Graph, Stats};
-pub use output::{Answer, OutputId};
+pub use output::{Answer, Holding, OutputId};
 pub use summary::{Links, Scan, Slicing, Summary};
 pub use upquery::{MAX_UPQUERIES_OUTSTANDING, Upquery, UpqueryId};

@@ -75,6 +75,14 @@ impl<K: Eq + Hash + Clone + Weigh, V: Slot> Map<K, V> {
         self.get(key).is_some()
     }
 
+    pub fn len(&self) -> usize {
+        match self {
+            Map::Empty => 0,
+            Map::One(..) => 1,
+            Map::Many(table) => table.entries.len(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         matches!(self, Map::Empty)
     }

@@ -48,6 +48,20 @@ pub struct Answer {
     pub upto: Position,
 }
 
+/// One output's part of what a graph holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Holding {
+    /// Its keys, live and frozen.
+    pub keys: usize,
+    /// Their memory. That of the operators is divided among the outputs by their live keys.
+    pub bytes: usize,
+}
+
+/// What falls to `part` of `whole`, when `total` is divided in proportion.
+pub(crate) fn share(total: usize, part: usize, whole: usize) -> usize {
+    (total as u128 * part as u128).checked_div(whole as u128).unwrap_or(0) as usize
+}
+
 /// A key held for reading.
 #[derive(Default)]
 struct Sorted {
@@ -204,6 +218,13 @@ impl Outputs {
 
     pub fn held_keys(&self) -> usize {
         self.clock.len() + self.frozen.len()
+    }
+
+    pub fn holding(&self, id: OutputId, network: &Network) -> Holding {
+        let Some(output) = self.get(id) else { return Holding::default() };
+        let (live, frozen) = (output.answers.len(), self.frozen.holding(id));
+        let cells = share(network.weight() + self.clock.weight(), live, self.clock.len());
+        Holding { keys: live + frozen.keys, bytes: output.weight() + cells + frozen.bytes }
     }
 
     pub fn keys(&self, id: OutputId) -> Vec<Key> {

@@ -9,6 +9,7 @@ use weir_cluster::{Command, Status, Submission, SubmissionId};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
 
+use crate::advice::advise;
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 
@@ -25,6 +26,8 @@ pub struct LogStatus {
     pub healthy: bool,
     /// All that is wrong, with voters and workers alike.
     pub problems: Vec<String>,
+    /// What to do about it, most urgent first.
+    pub advice: Vec<String>,
     /// The voter that a majority follows.
     pub leader: Option<Address>,
     /// The voters, in the order given.
@@ -69,8 +72,14 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     if let Some((leader, cluster)) = leader.as_ref().zip(cluster.as_mut()) {
         confirm_health(endpoint, leader, cluster).await;
     }
-    let mut status =
-        LogStatus { healthy: false, problems: Vec::new(), leader, voters: Vec::new(), cluster };
+    let mut status = LogStatus {
+        healthy: false,
+        problems: Vec::new(),
+        advice: Vec::new(),
+        leader,
+        voters: Vec::new(),
+        cluster,
+    };
     if status.leader.is_none() {
         status.problems.push("the log has no leader".into());
     }
@@ -88,6 +97,7 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     status.problems.extend(problems.into_iter().flatten());
     status.problems.extend(status.cluster.iter().flat_map(|cluster| cluster.problems.clone()));
     status.healthy = status.problems.is_empty();
+    status.advice = advise(&status);
     status
 }
 

@@ -8,6 +8,7 @@
 //! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
 
 mod admin;
+mod advice;
 mod conflict;
 mod disk;
 mod encoded;

@@ -8,11 +8,13 @@
 //! Freshness and session guarantees are the caller's choice of floor: nothing here proves either,
 //! so any worker's copy of anything is as good as any other's.
 
+mod census;
 mod context;
 mod keyed;
 mod metrics;
 mod paging;
 mod upqueries;
+mod usage;
 mod whole;
 
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use weir_store::{Scratch, Shards};
 use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
 pub use crate::paging::Paging;
+pub use crate::usage::{Condition, Meter, Sampler, Usage};
 use crate::{context::Context, keyed::Keyed, metrics::Metrics, whole::Whole};
 
 /// How much of a worker the views may use.
@@ -128,6 +131,11 @@ impl Views {
     /// indexes must be complete, though its view need not be published.
     pub async fn warm(&self, old: ReaderId, new: ReaderId) {
         self.keyed.warm_everywhere(old, new).await;
+    }
+
+    /// Where sessions tell of their reads.
+    pub fn meter(&self) -> &Meter {
+        &self.context.metrics.meter
     }
 
     /// Waits until `reader` can be read, or has left the catalog. Only a whole view takes time.

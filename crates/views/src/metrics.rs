@@ -1,8 +1,15 @@
 //! What a worker counts about its views. A key that is read is a hit or a miss on the worker that
 //! answers for it, and also a forward on its gateway if that is another.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use weir_net::Host;
+use weir_types::ReaderId;
+
+use crate::usage::Meter;
 
 pub struct Metrics {
     pub hits: Counter,
@@ -13,7 +20,9 @@ pub struct Metrics {
     pub bytes: Gauge,
     pub keys: Gauge,
     pub operators: Gauge,
-    pub whole_bytes: Gauge,
+    whole_bytes: Gauge,
+    whole_bytes_by_reader: Mutex<BTreeMap<ReaderId, Weak<Gauge>>>,
+    pub meter: Meter,
 }
 
 impl Metrics {
@@ -30,23 +39,42 @@ impl Metrics {
                 .metric("view_operators", "Operators that keyed views run, over all lanes"),
             whole_bytes: host
                 .metric("whole_view_bytes", "Memory held by the graphs of whole views"),
+            whole_bytes_by_reader: Mutex::default(),
+            meter: Meter::default(),
         }
+    }
+
+    /// A contribution to the memory of all whole views, and to that of `reader`.
+    pub fn whole_share(&self, reader: ReaderId) -> Share {
+        let mut gauges = self.whole_bytes_by_reader.lock();
+        gauges.retain(|_, gauge| gauge.strong_count() > 0);
+        let own = gauges.get(&reader).and_then(Weak::upgrade).unwrap_or_default();
+        gauges.insert(reader, Arc::downgrade(&own));
+        Share { gauge: self.whole_bytes.clone(), also: Some(own), value: 0 }
+    }
+
+    pub fn whole_bytes_of(&self, reader: ReaderId) -> u64 {
+        let gauge = self.whole_bytes_by_reader.lock().get(&reader).and_then(Weak::upgrade);
+        gauge.map_or(0, |gauge| gauge.get() as u64)
     }
 }
 
 /// One contribution to a gauge that sums several. It is withdrawn when dropped.
 pub struct Share {
     gauge: Gauge,
+    also: Option<Arc<Gauge>>,
     value: i64,
 }
 
 impl Share {
     pub fn of(gauge: &Gauge) -> Self {
-        Self { gauge: gauge.clone(), value: 0 }
+        Self { gauge: gauge.clone(), also: None, value: 0 }
     }
 
     pub fn set(&mut self, value: usize) {
-        self.gauge.inc_by(value as i64 - self.value);
+        for gauge in std::iter::once(&self.gauge).chain(self.also.as_deref()) {
+            gauge.inc_by(value as i64 - self.value);
+        }
         self.value = value as i64;
     }
 }

@@ -1,4 +1,5 @@
-//! `weir init`, `status` and `drain`: short-lived clients of the voters. Each is safe to run again.
+//! `weir init`, `status`, `drain` and `force-recovery`: short-lived clients of the voters. Each is safe
+//! to run again.
 
 use std::fmt;
 use std::str::FromStr;
@@ -170,13 +171,17 @@ impl Drain {
 }
 
 /// A status, for people.
-pub struct Overview<'a>(pub &'a LogStatus);
+struct Overview<'a>(&'a LogStatus);
 
 impl fmt::Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Overview(status) = self;
         writeln!(f, "The cluster is {}.", if status.healthy { "healthy" } else { "not healthy" })?;
         status.problems.iter().try_for_each(|problem| writeln!(f, "  - {problem}"))?;
+        if !status.advice.is_empty() {
+            writeln!(f, "\nWhat to do:")?;
+            status.advice.iter().try_for_each(|advice| writeln!(f, "  - {advice}"))?;
+        }
         writeln!(f, "\n{:<24} STATE           TERM  COMMITTED", "VOTER")?;
         for voter in &status.voters {
             let role = format!("{:?}", voter.role).to_lowercase();
@@ -198,6 +203,12 @@ impl fmt::Display for Overview<'_> {
                 "{address:<24} {state:<9} {zone:<10} {applied:>10} {serving:>7} {copying:>8}"
             )?;
         }
-        writeln!(f, "\nThe log is at position {}.", cluster.position.0)
+        let (sound, wanted) = (cluster.replicas, cluster.replicas_wanted);
+        let (position, moving) = (cluster.position.0, cluster.moving_shards);
+        writeln!(f, "\nThe log is at position {position}.")?;
+        writeln!(
+            f,
+            "{sound} of {wanted} replicas are up and durable, and {moving} shards are to move."
+        )
     }
 }

@@ -8,6 +8,7 @@ mod certs;
 mod folder;
 mod gate;
 mod http;
+mod logging;
 mod migrate;
 mod node;
 mod resources;

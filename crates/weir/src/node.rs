@@ -3,7 +3,6 @@
 //! A node exits only when it is told to, when it cannot start, or when an invariant breaks: a panic on
 //! any thread ends the whole process, so that no half of a node goes on answering.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
@@ -12,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpListener;
-use tracing_subscriber::EnvFilter;
 use weir_log::{FileDisk, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store::RocksEngine;
@@ -43,7 +41,7 @@ pub struct Node {
     /// Where a worker listens for SQL clients.
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     sql: Address,
-    /// Where to serve the status page, /metrics and /ready.
+    /// Where to serve the dashboard, /metrics and /ready.
     #[arg(long, value_name = "HOST:PORT", value_parser = Address::from_str)]
     http: Address,
     #[command(flatten)]
@@ -91,6 +89,7 @@ impl Node {
         }
         let (address, memory) = (self.address()?, self.limits.memory()?);
         let folder = Folder::lock(&self.dir)?;
+        crate::logging::start()?;
         prepare_process(&memory);
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
@@ -188,23 +187,9 @@ impl Node {
     }
 }
 
-/// Sets up what belongs to the whole process: its allocator, log, ways to end and open files.
+/// Sets up what belongs to the whole process: its allocator, ways to end and open files.
 fn prepare_process(memory: &Memory) {
     tune_allocator(memory.total);
-
-    let filter = EnvFilter::try_from_env("WEIR_LOG");
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("info,openraft=off")))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
-
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
 
     if std::env::var_os(EXIT_WITH_STDIN).is_some() {
         std::thread::spawn(|| {

@@ -124,7 +124,8 @@ fn only_init_creates_a_cluster_and_only_once() {
 
     assert!(cluster.command("init").args(["--workers", "3"]).status().unwrap().success());
     assert_eq!(cluster.status().unwrap()["healthy"], true);
-    assert!(http_get(worker, "/").unwrap().contains(&cluster.workers[2].listen().to_string()));
+    let overview = http_get(worker, "/api/overview").unwrap();
+    assert!(overview.contains(&cluster.workers[2].listen().to_string()));
     cluster.workers[0].connect().unwrap().batch_execute(NOTE).unwrap();
     let id = |cluster: &Cluster| {
         wait_for("an id", || cluster.status()?["cluster"]["cluster"].as_u64().context("none"))

@@ -5,14 +5,30 @@ use weir_plan::Catalog;
 use weir_sql::SystemTable;
 use weir_types::{Row, TableId, Value};
 
+use crate::migration::{MigrationFacts, progress};
+use crate::{Worker, survey};
+
 /// The rows of `table`, for a statement that reads at `step` and sees `catalog`.
-pub(crate) fn rows(table: TableId, step: &Step, catalog: &Catalog) -> Vec<Row> {
+pub(crate) async fn rows(
+    worker: &Worker,
+    table: TableId,
+    step: &Step,
+    catalog: &Catalog,
+) -> Vec<Row> {
     let table = SystemTable::with_id(table).expect("the binder found the table");
-    table.rows(catalog).unwrap_or_else(|| match table.name() {
-        "weir_migrations" => crate::migration::progress(&step.state),
+    if let Some(rows) = table.rows(catalog) {
+        return rows;
+    }
+    match table.name() {
+        "weir_health" => survey::health(worker, step).await,
+        "weir_hot_keys" => survey::hot_keys(worker, step).await,
+        "weir_migrations" => progress(&step.state).into_iter().map(MigrationFacts::row).collect(),
+        "weir_operators" => survey::operators(step),
+        "weir_views" => survey::views(worker, step).await,
+        "weir_worker_activity" => survey::worker_activity(worker, step).await,
         "weir_workers" => workers(step),
         name => unreachable!("no rows are made for {name}"),
-    })
+    }
 }
 
 fn workers(step: &Step) -> Vec<Row> {

@@ -49,6 +49,7 @@ pub struct Worker(Arc<Parts>);
 
 struct Parts {
     host: Host,
+    endpoint: Endpoint,
     stream: Stream,
     shards: Shards,
     views: Views,
@@ -88,10 +89,11 @@ impl Worker {
             fuse_bytes: shares.replies.limit(),
             scratch: Scratch::new(scratch),
         };
-        let views = Views::start(host.clone(), endpoint, stream.clone(), shards.clone(), holding);
+        let views =
+            Views::start(host.clone(), endpoint.clone(), stream.clone(), shards.clone(), holding);
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
-        Ok(Worker(Arc::new(Parts {
+        let worker = Worker(Arc::new(Parts {
             traffic: Traffic::start(&host, stream.clone(), backfills, reads),
             migrations: Migrations::start(
                 host.clone(),
@@ -108,10 +110,13 @@ impl Worker {
             metrics,
             catalog_seen: Mutex::default(),
             host,
+            endpoint,
             stream,
             shards,
             views,
-        })))
+        }));
+        crate::survey::serve(&worker);
+        Ok(worker)
     }
 
     /// Whether it can serve a read within the cluster's staleness bound now.
@@ -142,6 +147,10 @@ impl Worker {
     /// Its views.
     pub fn views(&self) -> &Views {
         &self.0.views
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.0.endpoint
     }
 
     pub(crate) fn shards(&self) -> &Shards {

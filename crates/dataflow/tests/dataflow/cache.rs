@@ -125,6 +125,26 @@ fn a_key_that_was_changed_while_frozen_comes_back_live_and_stays_so_through_a_sc
 }
 
 #[test]
+fn each_view_is_charged_for_its_own_keys_live_or_frozen() {
+    let mut site = Site::new();
+    let views = [site.view("id", STORY_VOTES), site.view("author", BY_AUTHOR)];
+    for n in 0..6000 {
+        site.read(views[usize::from(n % 3 == 0)], &[n]);
+        site.graph.evict_to(usize::MAX);
+    }
+    assert!(site.graph.stats().frozen_keys > 0);
+    assert_eq!(views.map(|view| site.graph.holding(view).keys), [4000, 2000]);
+
+    site.put("votes", [[5, 1]]);
+    for budget in [usize::MAX, 100_000, 0] {
+        site.graph.evict_to(budget);
+        let (stats, [a, b]) = (site.graph.stats(), views.map(|view| site.graph.holding(view)));
+        assert_eq!(a.keys + b.keys, stats.held_keys);
+        assert!(stats.bytes - a.bytes - b.bytes < 8, "{a:?} and {b:?} of {stats:?}");
+    }
+}
+
+#[test]
 fn a_frozen_key_that_is_read_a_lot_comes_back_to_life_without_a_miss() {
     let (mut site, view) = frozen(STORY_VOTES);
     assert!((0..1000).all(|_| site.graph.read(view, &key(&[1])).is_some()));

@@ -67,6 +67,36 @@ static WEIR: &[Declaration] = &[
         "id:int8 objects:text phase:text rows_done:int8 rows_expected:int8 rows_per_second:int8 seconds_left:int8",
         Source::Worker,
     ),
+    Declaration(
+        12511,
+        "weir_views",
+        "name:text key:text kept:text condition:text reads_per_second:float8 hit_ratio:float8 lag_ms:float8 bytes:int8 keys:int8",
+        Source::Worker,
+    ),
+    Declaration(
+        12512,
+        "weir_hot_keys",
+        "name:text key:text value:text reads_per_second:float8",
+        Source::Worker,
+    ),
+    Declaration(
+        12513,
+        "weir_operators",
+        "name:text key:text id:int4 inputs:int4[] operator:text detail:text kept:text shared_with:text[]",
+        Source::Worker,
+    ),
+    Declaration(
+        12514,
+        "weir_worker_activity",
+        "address:text fresh:bool reads:int8 writes:int8 view_bytes:int8",
+        Source::Worker,
+    ),
+    Declaration(
+        12515,
+        "weir_health",
+        "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4",
+        Source::Worker,
+    ),
 ];
 
 /// Builds one row of a system table from values of any types.

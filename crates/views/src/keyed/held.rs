@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::{sync::oneshot, time::Instant};
-use weir_dataflow::{Graph, OutputId};
+use weir_dataflow::{Graph, Holding, OutputId};
 use weir_log::Step;
 use weir_plan::{Catalog, Flow};
 use weir_types::{HashMap, Key, ReaderId};
@@ -99,6 +99,10 @@ impl Held {
             self.graph.remove(output);
         }
         self.catalog = catalog.clone();
+    }
+
+    pub fn holdings(&self) -> Vec<(ReaderId, Holding)> {
+        self.outputs.iter().map(|(&reader, &output)| (reader, self.graph.holding(output))).collect()
     }
 
     /// The keys that `old` holds and `new` does not.

@@ -10,6 +10,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout};
+use weir_dataflow::Holding;
 use weir_store::Priority;
 use weir_types::{Cache, Key, Position, ReaderId, SqlState};
 
@@ -67,6 +68,7 @@ impl Lane {
                 }
                 Ok(Begun::Miss(outcome)) => {
                     metrics.misses.inc_by(keys.len() as u64);
+                    metrics.meter.missed(reader, keys.len());
                     self.missed.notify_one();
                     if let Ok(outcome) = outcome.await {
                         return outcome;
@@ -76,6 +78,12 @@ impl Lane {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Where the lane is, and what each view holds in it.
+    pub fn holdings(&self) -> (Position, Vec<(ReaderId, Holding)>) {
+        let held = self.held.lock();
+        (held.graph.position(), held.holdings())
     }
 
     /// The keys that `old` holds and `new` does not, at `since` or later.

@@ -75,6 +75,10 @@ impl Keyed {
         }
     }
 
+    pub fn lanes(&self) -> &[Arc<Lane>] {
+        &self.lanes
+    }
+
     pub fn try_read(&self, reader: ReaderId, key: &Key, floor: Position) -> Option<Answer> {
         self.lane(key).try_read(reader, key, floor)
     }

@@ -1,6 +1,6 @@
 //! The memory of one feed or merger, out of what all whole views share.
 
-use weir_types::{Budget, Lease};
+use weir_types::{Budget, Lease, ReaderId};
 
 use crate::{context::Context, metrics::Share};
 
@@ -19,9 +19,9 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, reader: ReaderId) -> Self {
         let budget = context.config.whole_views.clone();
-        Self { lease: budget.lease(), budget, gauge: Share::of(&context.metrics.whole_bytes) }
+        Self { lease: budget.lease(), budget, gauge: context.metrics.whole_share(reader) }
     }
 
     pub fn set(&mut self, bytes: usize) -> Result<(), Oversized> {

@@ -149,7 +149,7 @@ impl Merger {
             feeds: BTreeMap::new(),
             resends: JoinSet::new(),
         };
-        let mut footprint = Footprint::new(&context);
+        let mut footprint = Footprint::new(&context, self.reader);
         let mut measure_at = Instant::now();
         let mut lines = Vec::new();
         loop {

@@ -37,7 +37,7 @@ use weir_plan::Flow;
 use weir_types::{Key, Position, ReaderId};
 
 use self::{merger::ReadMerged, roles::Roles, shelf::Shelf};
-use crate::{Answer, Paging, ReadError, context::Context};
+use crate::{Answer, Condition, Paging, ReadError, context::Context};
 
 /// How many workers keep each partition, and how many merge.
 const COPIES: usize = 2;
@@ -153,6 +153,14 @@ impl Whole {
             *last = Instant::now();
         }
         may
+    }
+
+    /// How far the view has come on this worker, or else why it is not being kept.
+    pub fn reached(&self, reader: ReaderId) -> Result<Position, Condition> {
+        if self.shelf.is_oversized(reader) {
+            return Err(Condition::Oversized);
+        }
+        self.shelf.reached(reader).ok_or(Condition::Building)
     }
 
     pub async fn built(&self, reader: ReaderId) {

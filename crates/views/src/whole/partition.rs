@@ -97,7 +97,7 @@ impl Feed {
         let mut keeper = Keeper {
             shares: Arc::new(Mutex::new(Shares::new(&context, &step, &flow, self.shards()))),
             upqueries: Upqueries::new(context.clone()),
-            footprint: Footprint::new(&context),
+            footprint: Footprint::new(&context, self.reader),
             feed: self.clone(),
             context,
             courier,

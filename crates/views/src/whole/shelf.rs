@@ -138,6 +138,11 @@ impl Shelf {
         self.until(|| self.read(reader, floor)).await
     }
 
+    /// The position of the view's newest edition.
+    pub fn reached(&self, reader: ReaderId) -> Option<Position> {
+        Some(self.editions.read().get(&reader)?.as_ref()?.upto)
+    }
+
     /// Whether the view has had any edition.
     pub fn knows(&self, reader: ReaderId) -> bool {
         matches!(self.editions.read().get(&reader), Some(Some(_)))

@@ -41,6 +41,7 @@ use self::commit::Proposal;
 pub(crate) use self::draft::Draft;
 pub use self::load::Load;
 pub(crate) use self::pace::Traffic;
+pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 use crate::interrupt::{Guard, canceled};
 

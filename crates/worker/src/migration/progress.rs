@@ -1,17 +1,52 @@
-//! The rows of `weir_migrations`: one for each running migration, the same on every worker.
+//! How far each running migration has come. It is the same on every worker.
 
+use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, MigrationId, RunningMigration};
 use weir_plan::{Edit, Object, ObjectId};
 use weir_types::{Row, Value};
 
 use super::conclude::pending_constraints;
 
-pub(crate) fn progress(state: &ClusterState) -> Vec<Row> {
-    state.migrations.iter().map(|(&id, running)| row(state, id, running)).collect()
+/// A running migration. The counts are estimates, and absent if it scans nothing or has just begun.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MigrationFacts {
+    /// What `weir_cancel_migration` knows it by.
+    pub id: u64,
+    /// The names of what it makes or changes.
+    pub objects: String,
+    /// What it is doing.
+    pub phase: String,
+    /// The rows that have been backfilled.
+    pub rows_done: Option<u64>,
+    /// All that are to be.
+    pub rows_expected: Option<u64>,
+    /// The recent rate.
+    pub rows_per_second: Option<u64>,
+    /// How long the rest will take at that rate.
+    pub seconds_left: Option<u64>,
 }
 
-fn row(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> Row {
-    let number = |n: Option<u64>| n.map_or(Value::Null, |n| Value::Int(n as i64));
+impl MigrationFacts {
+    /// Its row of `weir_migrations`.
+    pub(crate) fn row(self) -> Row {
+        let number = |n: Option<u64>| n.map_or(Value::Null, |n| Value::Int(n as i64));
+        Row::from([
+            number(Some(self.id)),
+            self.objects.into(),
+            self.phase.into(),
+            number(self.rows_done),
+            number(self.rows_expected),
+            number(self.rows_per_second),
+            number(self.seconds_left),
+        ])
+    }
+}
+
+pub(crate) fn progress(state: &ClusterState) -> Vec<MigrationFacts> {
+    state.migrations.iter().map(|(&id, running)| facts(state, id, running)).collect()
+}
+
+fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> MigrationFacts {
     let all = running.backfills.values();
     let done: u64 = all.clone().map(|backfill| backfill.rows).sum();
     let expected = all.clone().map(|backfill| Some(backfill.expected_rows?.max(backfill.rows)));
@@ -22,15 +57,15 @@ fn row(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> Row
     });
     let seconds = seconds.collect::<Option<Vec<u64>>>().and_then(|each| each.into_iter().max());
     let scans = !running.backfills.is_empty();
-    Row::from([
-        number(Some(id.0)),
-        Value::text(subjects(running).join(", ")),
-        Value::text(phase(state, id, running)),
-        number(scans.then_some(done)),
-        number(expected.sum::<Option<u64>>().filter(|_| scans)),
-        number((!running.is_backfilled()).then_some(rate)),
-        number(seconds),
-    ])
+    MigrationFacts {
+        id: id.0,
+        objects: subjects(running).join(", "),
+        phase: phase(state, id, running).to_owned(),
+        rows_done: scans.then_some(done),
+        rows_expected: expected.sum::<Option<u64>>().filter(|_| scans),
+        rows_per_second: (!running.is_backfilled()).then_some(rate),
+        seconds_left: seconds,
+    }
 }
 
 /// The names of what it makes or changes, apart from what Weir makes for itself.

@@ -24,6 +24,7 @@ use weir_expr::Context;
 use weir_plan::RoleId;
 use weir_sql::{Arguments, Statement};
 use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
+use weir_views::Sampler;
 
 use self::ahead::ReadsAhead;
 pub use self::load::Gathered;
@@ -92,6 +93,7 @@ pub struct Session {
     ahead: ReadsAhead,
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
+    sampler: Sampler,
     /// How many writes are to go alone before pipelined ones are tried together again.
     writes_apart: u32,
     /// Those of its latest transactions, which are taken for runs of one.
@@ -117,6 +119,7 @@ impl Session {
             horizon: None,
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
+            sampler: Sampler::default(),
             writes_apart: 0,
             losses: Losses::default(),
             last_values: LastValues::default(),

@@ -63,6 +63,7 @@ impl Session {
         let context = Context::new(params, self.horizon.as_ref()?.now);
         let rows = page.of(answer.rows.ok()?, keys.len(), &context).ok()?;
         self.uncounted_reads += 1;
+        self.sampler.note(self.worker.views().meter(), read.reader, &keys);
         Some(rows)
     }
 
@@ -195,6 +196,7 @@ impl Session {
         floor: Position,
     ) -> Result<Option<Answer>> {
         let views = self.worker.views();
+        self.sampler.note(views.meter(), read.reader, keys);
         let result = match self.ahead.take(views, read, keys, params, floor).await {
             Some(result) => result,
             None if keys.is_empty() => {

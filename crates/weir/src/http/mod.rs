@@ -1,17 +1,18 @@
 //! What a node serves on `--http`. It answers from the moment the port is bound, even while recovering.
 
+mod dashboard;
+mod overview;
+
 use std::sync::{Arc, OnceLock};
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_TYPE, REFRESH};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use tokio::net::TcpListener;
 use weir_net::{Address, Endpoint, Host};
 
-use crate::admin::Overview;
 use crate::node::Role;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -27,9 +28,9 @@ pub struct Pages {
 
 impl Pages {
     pub async fn serve(self, listener: TcpListener) {
-        let routes = Router::new()
-            .route("/", get(status))
+        let routes = dashboard::routes()
             .route("/metrics", get(metrics))
+            .route("/metrics/cluster", get(cluster_metrics))
             .route("/ready", get(ready));
         let (tls, role) = (self.host.tls().cloned(), self.role.clone());
         crate::gate::serve(listener, routes.with_state(self), tls, role).await;
@@ -43,14 +44,8 @@ impl Pages {
     }
 }
 
-async fn status(State(pages): State<Pages>) -> impl IntoResponse {
-    let status = weir_log::status(&pages.endpoint, &pages.voters).await;
-    let (address, (_, readiness)) = (pages.endpoint.address(), pages.readiness());
-    let metrics = pages.host.metrics_text();
-    let plain = |line: &&str| !line.starts_with('#') && !line.contains("_bucket");
-    let metrics: Vec<_> = metrics.lines().filter(plain).collect();
-    let (overview, metrics) = (Overview(&status), metrics.join("\n"));
-    ([(REFRESH, "2")], format!("Weir node {address}: {readiness}\n{overview}\n{metrics}\n"))
+async fn cluster_metrics(State(pages): State<Pages>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], pages.overview().await.metrics())
 }
 
 async fn metrics(State(pages): State<Pages>) -> impl IntoResponse {

@@ -1,0 +1,116 @@
+//! What an operator should do about a cluster that is not healthy, most urgent first.
+
+use weir_cluster::Status;
+use weir_net::Address;
+
+use crate::{LogStatus, VoterRole};
+
+/// A longer list of addresses is cut short.
+const NAMES_SHOWN: usize = 5;
+
+pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
+    let mut advice = about_voters(status);
+    advice.extend(status.cluster.iter().flat_map(about_workers));
+    if advice.is_empty() && !status.healthy {
+        advice.push(
+            "Wait a few seconds and look again: this mends itself. If it lasts, read the log of the \
+             node that is named, and check its disk, its load and the network."
+                .into(),
+        );
+    }
+    advice
+}
+
+fn about_voters(status: &LogStatus) -> Vec<String> {
+    let having = |role| {
+        let voters = status.voters.iter().filter(|voter| voter.role == role);
+        voters.map(|voter| &voter.address).collect::<Vec<_>>()
+    };
+    let (down, recovering) = (having(VoterRole::Down), having(VoterRole::Recovering));
+    if down.len() == status.voters.len() {
+        return vec!["No voter answers. Check --log and the network, and start the voters.".into()];
+    }
+    let mut advice = Vec::new();
+    if !down.is_empty() {
+        let stakes = match status.leader {
+            Some(_) => "Writes go on meanwhile, but restart no other voter.",
+            None => "Nothing can be written until there is a leader.",
+        };
+        advice.push(format!(
+            "Start voter {} with its usual command line. If its disk or machine is lost, start it at \
+             the same address with an empty --dir. {stakes}",
+            list(&down)
+        ));
+    }
+    if !down.is_empty() && !recovering.is_empty() && status.leader.is_none() {
+        advice.push(format!(
+            "Only if nothing can be started there, run `weir force-recovery` on {}. That can lose \
+             acknowledged writes: read docs/operations.md first.",
+            list(&recovering)
+        ));
+    }
+    if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {
+        advice.push("If this is a new cluster, run `weir init`.".into());
+    }
+    advice
+}
+
+fn about_workers(cluster: &Status) -> Vec<String> {
+    if cluster.shards == 0 {
+        return vec!["Run `weir init`, and start as many workers as its --workers says.".into()];
+    }
+    let down = cluster.workers.iter().filter(|worker| !worker.up);
+    let down: Vec<_> = down.map(|worker| &worker.address).collect();
+    let mut advice = Vec::new();
+    if !down.is_empty() {
+        advice.push(format!(
+            "Start worker {} with its usual command line, or read its log if it is running. If it is \
+             gone for good, start a new worker: once weir.give_up_after has passed, its shards are \
+             copied to any that lack them.",
+            list(&down)
+        ));
+    }
+    if cluster.workers.iter().any(|worker| worker.up && worker.copying > 0) {
+        advice.push("Shards are being copied. Stop no worker until that is done.".into());
+    }
+    advice
+}
+
+fn list(addresses: &[&Address]) -> String {
+    let shown: Vec<_> = addresses.iter().take(NAMES_SHOWN).map(|at| at.as_str()).collect();
+    match addresses.len() - shown.len() {
+        0 => shown.join(" and "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::Position;
+
+    use super::*;
+    use crate::VoterRole::{Down, Follower, Leader, Recovering};
+    use crate::VoterStatus;
+
+    fn advice(roles: [VoterRole; 3]) -> String {
+        let voter = |(n, role)| {
+            let address = format!("v{n}:1").parse().unwrap();
+            VoterStatus { address, role, term: 1, position: Position(0) }
+        };
+        let voters: Vec<_> = (0..).zip(roles).map(voter).collect();
+        let leader = voters.iter().find(|v| v.role == Leader).map(|v| v.address.clone());
+        let (problems, advice) = (Vec::new(), Vec::new());
+        advise(&LogStatus { healthy: false, problems, advice, leader, voters, cluster: None })
+            .join("\n")
+    }
+
+    #[test]
+    fn force_is_mentioned_only_when_a_missing_voter_keeps_the_log_from_having_a_leader() {
+        let stuck = advice([Follower, Recovering, Down]);
+        assert!(stuck.starts_with("Start voter v2:1") && stuck.contains("force-recovery` on v1:1"));
+        for roles in [[Leader, Follower, Down], [Leader, Follower, Recovering], [Down; 3]] {
+            let advice = advice(roles);
+            assert!(!advice.is_empty() && !advice.contains("force"), "{advice}");
+        }
+    }
+}

@@ -1,0 +1,46 @@
+// Asks the node for an overview every few seconds, while the page can be seen, and shows it.
+
+import { showCluster, showHealth } from "./cluster.js";
+import { byId } from "./draw.js";
+import { chooseView, showViews } from "./views.js";
+
+const PAUSE_MS = 1500;
+const PATIENCE_MS = 15000;
+
+// The address is #views, #views/ID or #nodes.
+function route() {
+  const [name, id] = location.hash.slice(1).split("/");
+  const page = name === "nodes" ? "nodes" : "views";
+  for (const section of document.querySelectorAll(".page")) section.hidden = section.id !== `${page}-page`;
+  for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
+  if (id) chooseView(Number(id));
+}
+
+async function fetchOverview() {
+  const reply = await fetch(new URL("../api/overview", import.meta.url), { signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (!reply.ok) throw new Error(`status ${reply.status}`);
+  return reply.json();
+}
+
+async function refresh() {
+  const overview = await fetchOverview().catch((error) => {
+    const problem = `this node does not answer (${error.message}), so the figures below are old`;
+    showHealth("Unreachable", [problem], ["Open the dashboard of another node, or run `weir status`."]);
+  });
+  document.body.classList.toggle("old", !overview);
+  if (!overview) return;
+  showCluster(overview);
+  showViews(overview.survey);
+}
+
+addEventListener("hashchange", route);
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target.matches("input")) return;
+  event.preventDefault();
+  byId(byId("views-page").hidden ? "worker-search" : "view-search").focus();
+});
+route();
+for (;;) {
+  if (!document.hidden) await refresh();
+  await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+}

@@ -1,0 +1,122 @@
+//! The dashboard in a real browser, on a real cluster with 300 views under the Lanternpost load.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use lanternpost::{Clients, Hooks, Load, Part, Site, Target, Trial};
+use serde_json::json;
+use weir_harness::{Cluster, Options};
+
+use crate::{WEIR, browser::Browser};
+
+/// It runs until it is interrupted.
+const TRIAL: Trial = Trial {
+    rate: Some(500.0),
+    warm_up_s: 0,
+    seconds: 600,
+    migrate: false,
+    keyed_only: false,
+    clients: Clients { threads: 1, readers: 6, writers: 6, depth: 4 },
+};
+const MARKUP: &str = "<img src=x onerror=alert(1)>";
+const NAMES: &str = "#views td:first-child";
+
+struct Interrupt<'a>(&'a AtomicBool);
+
+impl Drop for Interrupt<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+fn any(words: &str) -> impl Fn(&[String]) -> bool {
+    move |texts| texts.iter().any(|text| text.contains(words))
+}
+
+#[test]
+fn the_dashboard_shows_a_busy_cluster_and_then_its_troubles() {
+    let mut cluster = Cluster::start(Options { workers: 4, ..Options::new(WEIR) }).unwrap();
+    let site = Site::new(1, 0.03).unwrap().with_views(Site::LARGE).unwrap();
+    let target = Target::weir(&cluster);
+    target.create_site(&site, |_, _| ()).unwrap();
+    let mut load = Load::new(site, Part::WHOLE, target).unwrap();
+    let browser = Browser::start().unwrap();
+    // A voter has no views of its own to tell of.
+    browser.open(&format!("http://{}/", cluster.voters[0].http()));
+
+    let stop = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _interrupt = Interrupt(&stop);
+        scope.spawn(|| load.run(&TRIAL, Hooks { interrupt: Some(&stop), ..Hooks::default() }));
+        views_can_be_sorted_searched_and_drawn(&browser);
+    });
+    data_is_never_markup(&browser, &cluster);
+    a_migration_shows_its_progress(&browser, &cluster);
+    assert_eq!(browser.errors(), json!([]));
+
+    let lost = cluster.workers[3].listen().to_string();
+    cluster.workers[3].kill().unwrap();
+    browser.wait("#trouble li", any(&format!("Start worker {lost}")));
+    browser.click("nav a[href='#nodes']");
+    browser.type_in("#worker-search", "down");
+    browser.wait("#workers td:first-child", |addresses| addresses == [lost.as_str()]);
+    cluster.workers[3].start().unwrap();
+    browser.wait("#health", any("Healthy"));
+    cluster.voters[0].kill().unwrap();
+    browser.wait("#health", any("Unreachable"));
+}
+
+fn views_can_be_sorted_searched_and_drawn(browser: &Browser) {
+    browser.wait(NAMES, |names| names.len() >= Site::LARGE);
+    let is_positive = |text: &String| text.starts_with(|first| ('1'..='9').contains(&first));
+    browser.wait("#figures strong", |all| all.len() == 6 && all[..2].iter().all(is_positive));
+    browser.click("#views th:first-child button");
+    let first = browser.wait(NAMES, |names| names[0].starts_with('a')).remove(0);
+    browser.click("#views th:first-child button");
+    browser.wait(NAMES, |names| names.last() == Some(&first));
+
+    browser.type_in("#view-search", "front_page whole");
+    browser.wait(NAMES, |names| any("front_page")(names) && names.len() < 30);
+    browser.click("#views a[title^='front_page ']");
+    browser.wait("#graph .whole .title", any("Scan stories"));
+    browser.wait("#graph .partial", <[String]>::is_empty);
+
+    browser.type_in("#view-search", "story_votes");
+    browser.click("#views a[title^='story_votes ']");
+    browser.wait("#graph .partial.shared .title", any("Upquery votes"));
+    browser.click("#graph .shared");
+    browser.wait("#operator", any("Shared with"));
+    browser.wait("#hot-keys code", |keys| !keys.is_empty());
+}
+
+fn data_is_never_markup(browser: &Browser, cluster: &Cluster) {
+    let mut client = cluster.workers[0].connect().unwrap();
+    let (name, text) = (format!("\"{MARKUP}\""), format!("'{MARKUP}'"));
+    let create = format!(
+        "CREATE TABLE {name} ({name} text PRIMARY KEY);
+         CREATE MATERIALIZED VIEW \"v{MARKUP}\" WITH (key = 'k') AS
+             SELECT {name} AS k FROM {name} WHERE {name} <> {text} || 'x'"
+    );
+    client.batch_execute(&create).unwrap();
+    browser.type_in("#view-search", "onerror");
+    browser.wait(NAMES, |names| names == [format!("v{MARKUP}")]);
+    browser.click(NAMES);
+    browser.wait("#sql", any(MARKUP));
+    let client = std::cell::RefCell::new(client);
+    browser.wait("#hot-keys code", |keys| {
+        let read = format!("SELECT * FROM \"v{MARKUP}\" WHERE k = {text}");
+        client.borrow_mut().batch_execute(&read).unwrap();
+        keys == [MARKUP]
+    });
+    browser.wait("main img", <[String]>::is_empty);
+}
+
+fn a_migration_shows_its_progress(browser: &Browser, cluster: &Cluster) {
+    let [mut author, mut operator] = [0, 1].map(|n| cluster.workers[n].connect().unwrap());
+    operator.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1").unwrap();
+    let index = "CREATE INDEX slowly ON votes (story_id, account_id)";
+    let migration = std::thread::spawn(move || author.batch_execute(index).unwrap());
+    browser.wait("#work .job", any("backfillingslowly"));
+    operator.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate").unwrap();
+    migration.join().unwrap();
+    browser.wait("#work .job", <[String]>::is_empty);
+}

@@ -1,0 +1,167 @@
+//! What the cluster is doing, for people to watch. Nothing is gathered until somebody asks.
+//!
+//! Any worker can take a [`Survey`]: it has a tally brought up the fan-out tree, and puts the names of
+//! its catalog to it. The dashboard, the system views and the cluster's metrics all show that.
+
+mod tables;
+mod tally;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_dataflow::Vertex;
+use weir_log::Step;
+use weir_net::{Address, CallError, Endpoint, Request};
+use weir_plan::{Flow, Reader, View};
+use weir_types::{Key, ReaderId};
+use weir_views::{Condition, Usage};
+
+pub(crate) use self::tables::{health, hot_keys, operators, views, worker_activity};
+pub use self::tally::WorkerFacts;
+use crate::Worker;
+use crate::migration::{MigrationFacts, progress};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The cluster's work, as one worker found it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    /// The workers that answered in time. The figures of the views leave out any others.
+    pub workers: Vec<WorkerFacts>,
+    /// Each materialized view, once for each of its keys.
+    pub views: Vec<ViewFacts>,
+    /// The migrations that are running.
+    pub migrations: Vec<MigrationFacts>,
+}
+
+/// One way to read a view, over all workers. Rates are of the last few seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewFacts {
+    /// Its reader.
+    pub id: ReaderId,
+    /// The view's name.
+    pub name: String,
+    /// The key's columns, if it has any.
+    pub key: String,
+    /// Whether it holds all rows, rather than the keys that are read.
+    pub whole: bool,
+    /// How it stands. One that is not yet published is building.
+    pub condition: Condition,
+    /// Keys read in a second.
+    pub reads_per_second: f64,
+    /// The part of those that waited for no upquery. A whole view has none.
+    pub hit_ratio: Option<f64>,
+    /// How far behind the log it is, where it is furthest.
+    pub lag_ms: f64,
+    /// The memory that it takes.
+    pub bytes: u64,
+    /// The keys that it holds, once for each worker that holds them.
+    pub keys: u64,
+    /// The keys that are read most, with their reads in a second.
+    pub hot_keys: Vec<(String, f64)>,
+}
+
+/// What a view computes, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Definition {
+    /// Its query.
+    pub sql: String,
+    /// Its operators, each after its inputs.
+    pub operators: Vec<Vertex>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TakeSurvey;
+
+impl Request for TakeSurvey {
+    const METHOD: &'static str = "worker.survey";
+    type Reply = Survey;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Define(ReaderId);
+
+impl Request for Define {
+    const METHOD: &'static str = "worker.define";
+    type Reply = Option<Definition>;
+}
+
+impl Survey {
+    /// Has `worker` take one.
+    pub async fn ask(endpoint: &Endpoint, worker: &Address) -> Result<Survey, CallError> {
+        endpoint.call(worker, TakeSurvey, CALL_TIMEOUT).await
+    }
+
+    async fn take(worker: &Worker, step: &Step) -> Survey {
+        let mut tally = tally::gather(worker).await;
+        let views = readers(step).map(|(view, reader)| {
+            ViewFacts::new(view, reader, tally.views.remove(&reader.id).unwrap_or_default())
+        });
+        Survey { views: views.collect(), workers: tally.workers, migrations: progress(&step.state) }
+    }
+}
+
+impl Definition {
+    /// Asks `worker` for that of a reader, which may have been dropped.
+    pub async fn ask(
+        endpoint: &Endpoint,
+        worker: &Address,
+        reader: ReaderId,
+    ) -> Result<Option<Definition>, CallError> {
+        endpoint.call(worker, Define(reader), CALL_TIMEOUT).await
+    }
+}
+
+impl ViewFacts {
+    fn new(view: &View, reader: &Reader, usage: Usage) -> ViewFacts {
+        let whole = matches!(reader.flow, Flow::Whole { .. });
+        let show = |(key, rate): &(Key, f64)| (key_text(view, reader, key), *rate);
+        ViewFacts {
+            id: reader.id,
+            name: view.name.clone(),
+            key: key_columns(view, reader),
+            whole,
+            condition: if view.ready { usage.condition } else { Condition::Building },
+            reads_per_second: usage.reads_per_second,
+            hit_ratio: usage.hit_ratio().filter(|_| !whole),
+            lag_ms: usage.lag.as_secs_f64() * 1e3,
+            bytes: usage.bytes,
+            keys: usage.keys,
+            hot_keys: usage.hot_keys.iter().map(show).collect(),
+        }
+    }
+}
+
+/// Answers those who ask `worker` for a survey, or for its part in one.
+pub(crate) fn serve(worker: &Worker) {
+    tally::serve(worker);
+    let surveyor = worker.clone();
+    worker.endpoint().serve(move |TakeSurvey| {
+        let worker = surveyor.clone();
+        async move { Survey::take(&worker, &worker.stream().head()).await }
+    });
+    let stream = worker.stream().clone();
+    worker.endpoint().serve(move |Define(reader)| {
+        let catalog = stream.head().state.catalog.clone();
+        std::future::ready(catalog.reader(reader).map(|(view, reader)| Definition {
+            sql: view.sql.clone(),
+            operators: weir_dataflow::diagram(&reader.flow, &catalog),
+        }))
+    });
+}
+
+fn readers(step: &Step) -> impl Iterator<Item = (&View, &Reader)> {
+    let views = step.state.catalog.views();
+    views.flat_map(|view| view.readers.iter().map(move |reader| (&**view, reader)))
+}
+
+fn key_columns(view: &View, reader: &Reader) -> String {
+    let names = reader.key.iter().map(|&column| &*view.query.columns[column].name);
+    names.collect::<Vec<_>>().join(", ")
+}
+
+fn key_text(view: &View, reader: &Reader, key: &Key) -> String {
+    let types = reader.key.iter().map(|&column| &view.query.columns[column].ty);
+    let texts = key.values().into_iter().zip(types).map(|(value, ty)| value.to_text(ty));
+    texts.collect::<Vec<_>>().join(", ")
+}
