@@ -1,0 +1,62 @@
+# The journal
+
+Why Weir is as it is. Each entry gives a problem, the options, and what decided it, and says what was measured and what only argued.
+[ARCHITECTURE.md](../ARCHITECTURE.md) has the words that they use.
+
+## The log and the cluster
+
+- [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
+- [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
+- [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
+- [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
+- [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
+
+## The store
+
+- [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
+- [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool.
+
+## Dataflow and views
+
+- [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two.
+- [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it.
+- [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim.
+- [keys-that-do-not-trace](keys-that-do-not-trace.md): keeping a view partial when its key does not reach every table.
+- [first-rows](first-rows.md): the first rows of a join, without holding the join.
+- [whole-views](whole-views.md): views with no key are spread over the workers, with no all-pairs exchange.
+- [summaries](summaries.md): rankings and totals are kept without the rows that they are made from.
+- [exact-aggregates](exact-aggregates.md): an aggregate depends on its rows, and not on their history.
+
+## SQL
+
+- [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed.
+- [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
+- [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.
+- [bounding-a-statement](bounding-a-statement.md): no statement can exhaust the stack or the memory.
+
+## Sessions
+
+- [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes.
+- [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
+- [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
+
+## Migrations
+
+- [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
+- [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes.
+- [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic.
+
+## Running it
+
+- [one-allocator](one-allocator.md): keeping the resident size within `--memory`.
+- [one-pool-of-memory](one-pool-of-memory.md): how statements, views and caches share a worker's memory.
+- [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
+- [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for.
+
+## Testing
+
+- [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
+- [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
+- [checking-answers-under-load](checking-answers-under-load.md): the benchmark checks every answer as it runs.
+- [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
+- [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
