@@ -1,12 +1,12 @@
 //! The answering side of a node's connections.
 //!
 //! Requests start in the order they arrive and finish in any order. A handler runs to its end even
-//! if its caller has gone, so it need not be safe to cancel. A caller with too many requests in
+//! if its caller has gone, unless that turns out to be of another cluster. A caller with too many requests in
 //! progress, or too many replies unread, is not read from until that changes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
@@ -31,7 +31,7 @@ type Handler =
 pub struct Server {
     handlers: RwLock<BTreeMap<u32, Handler>>,
     /// Zero until this node has joined a cluster.
-    pub cluster: AtomicU64,
+    pub cluster: Arc<AtomicU64>,
 }
 
 /// Handlers usually hold the endpoint that holds them. Breaking that cycle when the runtime ends
@@ -147,17 +147,33 @@ impl Server {
     ) -> BoxFuture<'static, Vec<u8>> {
         let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
         let ours = self.cluster.load(Ordering::Relaxed);
-        if ours != 0 && cluster != 0 && ours != cluster {
-            return refuse(&format!(
-                "it belongs to cluster {ours:016x}, and the caller to cluster {cluster:016x}"
-            ));
+        if let Some(reason) = mismatch(ours, cluster) {
+            return refuse(&reason);
         }
         let Some(handler) = self.handlers.read().get(&method).cloned() else {
             return refuse("it does not serve that request yet");
         };
-        handler(call, body)
-            .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")))
+        let mut reply = handler(call, body)
+            .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")));
+        if ours == cluster || cluster == 0 {
+            return reply;
+        }
+        // This node is blank, and may join some other cluster while the request waits.
+        let ours = self.cluster.clone();
+        let stranger = move || mismatch(ours.load(Ordering::Relaxed), cluster);
+        let checked = std::future::poll_fn(move |context| {
+            let reply =
+                if stranger().is_none() { reply.poll_unpin(context) } else { Poll::Pending };
+            stranger().map_or(reply, |reason| Poll::Ready(refusal_frame(call, &reason)))
+        });
+        checked.boxed()
     }
+}
+
+fn mismatch(ours: u64, theirs: u64) -> Option<String> {
+    (ours != 0 && theirs != 0 && ours != theirs).then(|| {
+        format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}")
+    })
 }
 
 fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Vec<u8> {

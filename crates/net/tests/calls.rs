@@ -86,6 +86,32 @@ fn a_node_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn a_request_that_waits_while_a_blank_node_joins_a_cluster_is_for_members_only() {
+    for (cluster, is_served) in [(1, true), (2, false)] {
+        let mut simulation = turmoil::Builder::new().build();
+        simulation.host("server", || async {
+            let endpoint = Endpoint::bind(sim::host(1), &server(), server()).await?;
+            let joining = endpoint.clone();
+            endpoint.serve(move |echo: Echo| {
+                let endpoint = joining.clone();
+                async move {
+                    tokio::spawn(async move { endpoint.join_cluster(1) }).await.unwrap();
+                    echo.payload
+                }
+            });
+            std::future::pending().await
+        });
+        simulation.client("client", async move {
+            let endpoint = Endpoint::client(sim::host(2));
+            endpoint.join_cluster(cluster);
+            assert_eq!(echo(&endpoint, 0, b"").await.is_ok(), is_served);
+            Ok(())
+        });
+        simulation.run().unwrap();
+    }
+}
+
+#[test]
 fn another_version_is_told_which_one_is_spoken() {
     simulate(async |_| {
         let mut socket = sim::host(3).connect(&server()).await.unwrap();
