@@ -180,7 +180,10 @@ impl Controller {
         }
         let strangers =
             self.reports.all_recent(now).filter(|r| !known.contains(&(&r.address, &r.zone)));
-        adjustments.extend(strangers.map(|r| Adjustment::Join(r.address.clone(), r.zone.clone())));
+        adjustments.extend(strangers.map(|report| {
+            let join = if report.drained { Adjustment::JoinDrained } else { Adjustment::Join };
+            join(report.address.clone(), report.zone.clone())
+        }));
         adjustments
     }
 

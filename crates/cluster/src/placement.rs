@@ -69,6 +69,8 @@ pub enum Adjustment {
     Place(Vec<Vec<Replica>>),
     /// Replaces the replicas of a shard.
     Assign(ShardId, Vec<Replica>),
+    /// Like `Join`, for a drained worker that was removed while it was silent.
+    JoinDrained(Address, String),
 }
 
 /// Members and shards.
@@ -202,7 +204,8 @@ impl Placement {
         self.version += 1;
         for adjustment in adjustments {
             match adjustment {
-                Adjustment::Join(address, zone) => self.join(address, zone),
+                Adjustment::Join(address, zone) => self.join(address, zone, false),
+                Adjustment::JoinDrained(address, zone) => self.join(address, zone, true),
                 Adjustment::Up(worker) => {
                     self.member_mut(*worker).up = true;
                     self.tree.push(*worker);
@@ -222,13 +225,13 @@ impl Placement {
         }
     }
 
-    fn join(&mut self, address: &Address, zone: &str) {
+    fn join(&mut self, address: &Address, zone: &str, draining: bool) {
         if let Some(worker) = self.worker_at(address) {
             self.member_mut(worker).zone = zone.to_owned();
             return;
         }
         let member =
-            Member { address: address.clone(), zone: zone.to_owned(), up: false, draining: false };
+            Member { address: address.clone(), zone: zone.to_owned(), up: false, draining };
         self.workers.insert(WorkerId(self.next_worker), member);
         self.next_worker += 1;
     }

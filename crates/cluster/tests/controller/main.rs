@@ -95,6 +95,12 @@ fn a_drained_worker_is_emptied_and_leaves_when_it_stops() {
     rig.worker(3).silent = true;
     rig.settle();
     assert_eq!(rig.transcript(), ["w3 is down", "w3 leaves"]);
+
+    // It was only paused, and its operator still takes it for empty.
+    (rig.worker(3).silent, rig.worker(3).drained) = (false, true);
+    rig.settle();
+    assert_eq!(rig.transcript(), ["w3 joins", "w3 is up"]);
+    assert_eq!(rig.loads(), [32, 32, 32, 0]);
 }
 
 #[test]
@@ -190,8 +196,14 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
     rig.restart_empty(0);
     rig.run_ms(100);
     assert_eq!(rig.truncation_limit(), Position(0));
-    let late =
-        Report { address: address(0), zone: "a".into(), incarnation: 0, stopping: false, progress };
+    let late = Report {
+        address: address(0),
+        zone: "a".into(),
+        incarnation: 0,
+        stopping: false,
+        drained: false,
+        progress,
+    };
     rig.controller.observe(late, rig.now);
     assert_eq!(rig.truncation_limit(), Position(0));
 }

@@ -18,6 +18,7 @@ pub struct Worker {
     zone: String,
     pub silent: bool,
     pub stopping: bool,
+    pub drained: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
     incarnation: i64,
@@ -142,6 +143,7 @@ impl Rig {
                     zone,
                     incarnation: worker.incarnation,
                     stopping: worker.stopping,
+                    drained: worker.drained,
                     progress,
                 },
                 self.now,
@@ -167,7 +169,9 @@ impl Rig {
     fn inspect(&mut self, adjustment: &Adjustment) {
         let placement = self.state.placement.clone();
         match adjustment {
-            Adjustment::Join(address, _) => self.events.push(format!("{address} joins")),
+            Adjustment::Join(address, _) | Adjustment::JoinDrained(address, _) => {
+                self.events.push(format!("{address} joins"))
+            }
             Adjustment::Up(id) => self.events.push(format!("{} is up", placement.address(*id))),
             Adjustment::Down(id) => self.events.push(format!("{} is down", placement.address(*id))),
             Adjustment::Remove(id) => {

@@ -106,7 +106,7 @@ impl Stream {
         let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
-        let own = Report { address, zone, incarnation, stopping: false, progress };
+        let own = Report { address, zone, incarnation, stopping: false, drained: false, progress };
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, Arc::new(state), config.window_bytes)),
             has_follower: AtomicBool::new(false),

@@ -105,8 +105,14 @@ impl Shared {
     }
 
     fn take_beats(&self) -> Vec<Beat> {
-        let received = self.window.head().position;
+        let head = self.window.head();
+        let (received, placement) = (head.position, &head.state.placement);
         let mut news = self.news.lock();
+        // What is replayed after a restart may be about an earlier life.
+        news.own.drained |= self.proofs.newest().is_some_and(|proof| proof.position <= received)
+            && placement
+                .worker_at(self.endpoint.address())
+                .is_some_and(|me| placement.workers[&me].draining);
         let mut beats: Vec<Beat> = std::mem::take(&mut news.from_below).into_values().collect();
         if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
             news.last_sent = Some(Instant::now());
