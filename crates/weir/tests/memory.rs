@@ -149,6 +149,16 @@ fn bulk_inserts_from_many_clients_stay_within_memory() {
 }
 
 #[test]
+fn writes_that_fit_one_at_a_time_wait_for_each_other() {
+    let site = Site::start();
+    site.in_parallel(12, |index, client| {
+        let sql = format!("INSERT INTO votes SELECT {index}, n FROM generate_series(1, 12000) n");
+        client.batch_execute(&sql).unwrap();
+    });
+    site.assert_within_memory("taking turns");
+}
+
+#[test]
 fn statements_too_large_for_the_node_are_refused_within_memory() {
     let mut site = Site::start();
     let long_text = format!("INSERT INTO stories VALUES (1, 1, '{}')", "x".repeat(7 << 20));

@@ -7,11 +7,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep};
 use weir_types::{Budget, Error, Lease, Memory, Result, SqlState};
 
 /// How long a large message waits for its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long a write that found no room waits for others to end, and how often it looks.
+const ROOM_PATIENCE: Duration = Duration::from_secs(1);
+const ROOM_POLL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Shares {
     pub window_bytes: usize,
@@ -27,6 +32,8 @@ pub(crate) struct Shares {
     pub messages: Turnstile,
     /// For what long statements are parsed into. It is entered after `messages`, never before.
     pub trees: Turnstile,
+    /// Held by the one write that is being run again after it found no room in `statements`.
+    second_try: Mutex<()>,
 }
 
 impl Shares {
@@ -42,7 +49,27 @@ impl Shares {
             whole_views: pool.budget(pool_bytes / 3),
             messages: Turnstile::new(&pool, pool_bytes / 4),
             trees: Turnstile::new(&pool, pool_bytes / 4),
+            second_try: Mutex::default(),
             pool,
+        }
+    }
+
+    /// Whether statements have taken so little that one which finds no room has itself to blame.
+    pub fn is_roomy(&self) -> bool {
+        self.statements.available() >= self.statements.limit() / 4 * 3
+    }
+
+    /// Waits for the turn to run a write again, and then a while for room.
+    pub async fn second_try(&self) -> MutexGuard<'_, ()> {
+        let turn = self.second_try.lock().await;
+        self.await_room().await;
+        turn
+    }
+
+    pub async fn await_room(&self) {
+        let deadline = Instant::now() + ROOM_PATIENCE;
+        while !self.is_roomy() && Instant::now() < deadline {
+            sleep(ROOM_POLL).await;
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use weir_sql::Statement;
-use weir_types::Result;
+use weir_types::{Result, SqlState};
 
 use super::{Input, Session};
 use crate::outcome::Outcome;
@@ -16,6 +16,8 @@ use crate::writes::{Job, Verdict};
 /// After writes have failed to commit together, this many go alone. They may be of hot rows, and
 /// only a write that is alone can wait in a row's line.
 const WRITES_APART: u32 = 16;
+/// How often a write is run again because others had the memory that it needs.
+const TRIES_FOR_MEMORY: usize = 5;
 
 impl Session {
     pub(super) async fn write_alone(
@@ -24,6 +26,28 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         self.writes_apart = self.writes_apart.saturating_sub(1);
+        let is_cramped = |result: &Result<Outcome>| {
+            result.as_ref().is_err_and(|error| error.code == SqlState::OUT_OF_MEMORY)
+        };
+        let mut result = self.run_write(statement, input).await;
+        if !is_cramped(&result) {
+            return result;
+        }
+        // Other statements may have had the memory, and overload must only delay a write.
+        let worker = self.worker.clone();
+        let _turn = self.guard.run(async { Ok(worker.shares().second_try().await) }).await?;
+        for _ in 0..TRIES_FOR_MEMORY {
+            let was_roomy = worker.shares().is_roomy();
+            result = Box::pin(self.run_write(statement, input)).await;
+            if !is_cramped(&result) || (was_roomy && worker.shares().is_roomy()) {
+                break;
+            }
+            worker.shares().await_room().await;
+        }
+        result
+    }
+
+    async fn run_write(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
         loop {
             let binding = self.current_binding(statement).await?;
             let catalog = binding.catalog.clone();
