@@ -40,4 +40,4 @@ rows such groups mostly lose, and the writes go one by one.
 
 **What is left.** One worker wins each round, so a hot row's latency should grow with the number of workers that
 write it; at 200 workers option 2 may be needed after all. Transactions of several statements, and statements
-that change more than 16 rows, join no line, and can lose to a busy one for a long time.
+that change more than 16 rows, join no line. What keeps them from losing for ever is [precedence](precedence.md).

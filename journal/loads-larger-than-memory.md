@@ -8,8 +8,12 @@ exist nowhere else. So they go through the log, for durability, and the question
   of the load alone. But it touches every read, an abort leaves rows to sweep, and a write of the same key must find the hidden row.
   This was argued, not built.
 - *Fill a twin of the table and swap their indexes,* chosen. The twin is a table like any other, so constraints, recovery and shard
-  moves need no new code, and `TRUNCATE` is the same swap with nothing in the twin. The price is that old rows are copied too,
-  and that a write to the table meanwhile fails the load. So it is used only for a `COPY` that would otherwise fail.
+  moves need no new code, and `TRUNCATE` is the same swap with nothing in the twin. The price is that old rows are copied too.
+  So it is used only for a `COPY` that would otherwise fail.
+
+At first any write to the table meanwhile failed the load, with a `40001` that a lone statement must never get. Now the gateway
+keeps those writes from the stream and copies them into the twin before each batch, and wins the last race by
+[precedence](precedence.md).
 
 Measured once, on three workers of one thread on a machine at a load of over 100: 3M rows of four columns in 42 s, with no
 node above 190 MB resident, and their `TRUNCATE` in 3 ms. Batches go one at a time and to every worker, so this does not grow
