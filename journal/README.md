@@ -38,6 +38,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 - [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
+- [precedence](precedence.md): a transaction that keeps losing holds its rivals back.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
 
 ## Migrations
