@@ -41,7 +41,8 @@ impl Certs {
     }
 
     fn cluster(&self) -> Cluster {
-        Cluster::start(Options { certs: Some(self.path("127.0.0.1")), ..small() }).unwrap()
+        Cluster::start(Options { certs: Some(self.path("127.0.0.1")), voters: 3, ..small() })
+            .unwrap()
     }
 
     /// Runs `sql` by psql, which checks the server's certificate.
@@ -154,7 +155,8 @@ fn a_foreign_certificate_is_refused_and_so_is_none() {
     let cluster = ours.cluster();
     let status = |flag: &[&Path]| {
         let mut command = Command::new(WEIR);
-        command.args(["status", "--log", &cluster.voters[0].listen().to_string()]);
+        let voters: Vec<_> = cluster.voters.iter().map(|node| node.listen().to_string()).collect();
+        command.args(["status", "--log", &voters.join(",")]);
         command.args(flag.iter().flat_map(|folder| [Path::new("--certs"), folder]));
         command
     };
@@ -183,6 +185,8 @@ async fn clients_need_tls_and_the_right_password() {
     assert!(!printed(migrate.arg(certs.path("operator")).arg(&script)).contains("horse"));
     let roles = "SELECT rolname, rolsuper FROM pg_roles ORDER BY 1";
     assert_eq!(printed(&mut certs.psql(first, &certs.operator(), roles)), "web|f\nweir|t\n");
+
+    assert_says(&mut certs.psql(first, &certs.operator(), r"\dp names"), "web=r/weir");
 
     let web = |settings: &str, sql| certs.psql(second, &format!("user=web {settings}"), sql);
     let right = "password='correct horse'";
@@ -216,6 +220,8 @@ async fn clients_need_tls_and_the_right_password() {
     let verifier = postgres_protocol::password::scram_sha_256("nëw".as_bytes());
     let web = certs.connect(first, "web", "correct horse").await.unwrap();
     web.batch_execute(&format!("ALTER USER web PASSWORD '{verifier}'")).await.unwrap();
+    let leader = cluster.leader().unwrap();
+    cluster.voters[leader].kill().unwrap();
     cluster.workers[1].kill().unwrap();
     cluster.workers[1].start().unwrap();
     cluster.workers[1].wait_ready().unwrap();

@@ -3,7 +3,9 @@
 //! A column that one version of PostgreSQL has and the next has renamed is here under both names,
 //! since a client that is older than the server asks for the old one.
 
-use weir_plan::{Catalog, Identity, RoleId};
+use std::collections::BTreeMap;
+
+use weir_plan::{Catalog, Identity, Privilege, Role, RoleId};
 use weir_types::{Type, Value};
 
 use super::Source::{self, Empty};
@@ -22,7 +24,7 @@ pub(super) static TABLES: &[Declaration] = &[
         reltoastrelid:oid=0 relhasindex:bool relisshared:bool=f relpersistence:char=p relkind:char relnatts:int2
         relchecks:int2 relhasrules:bool=f relhastriggers:bool relhassubclass:bool=f relrowsecurity:bool=f
         relforcerowsecurity:bool=f relispopulated:bool=t relreplident:char=d relispartition:bool=f
-        relacl:text[]=NULL reloptions:text[] relpartbound:text=NULL", Source::Catalog(classes)),
+        relacl:text[] reloptions:text[] relpartbound:text=NULL", Source::Catalog(classes)),
     Declaration(1249, "pg_attribute", "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2
         attnum:int2 attndims:int4 atttypmod:int4 attstorage:char attcompression:char= attnotnull:bool
         atthasdef:bool attidentity:char attgenerated:char= attisdropped:bool=f attislocal:bool=t
@@ -120,7 +122,7 @@ fn numbers(columns: &[usize]) -> Vec<Value> {
 fn classes(catalog: &Catalog) -> Vec<Vec<Value>> {
     let parents = catalog.foreign_keys().filter_map(|(_, key)| catalog.index(key.references));
     let parents: Vec<_> = parents.map(|index| index.table).collect();
-    let mut rows = Vec::new();
+    let (mut rows, mut access) = (Vec::new(), access_lists(catalog));
     for relation in relations(catalog) {
         let (mut indexed, mut checks, mut triggers, mut options) = (false, 0, false, None);
         let method = match relation.kind {
@@ -143,9 +145,35 @@ fn classes(catalog: &Catalog) -> Vec<Vec<Value>> {
         let width = relation.columns().last().map_or(0, |(number, _)| number);
         let (oid, name, schema, kind) =
             (relation.oid, relation.name, relation.schema.oid(), relation.letter());
-        rows.push(row![oid, name, schema, method, indexed, kind, width, checks, triggers, options]);
+        let mut row = row![oid, name, schema, method, indexed, kind, width, checks, triggers];
+        row.extend(row![access.remove(&oid), options]);
+        rows.push(row);
     }
     rows
+}
+
+/// For each object on which something is granted, items such as `web=ar/weir`.
+fn access_lists(catalog: &Catalog) -> BTreeMap<u32, Vec<Value>> {
+    let mut lists = BTreeMap::<_, Vec<Value>>::new();
+    for role in catalog.roles().iter() {
+        let mut letters = BTreeMap::<u32, String>::new();
+        for (object, privilege) in &role.grants {
+            letters.entry(object.oid()).or_default().push(match privilege {
+                Privilege::Select => 'r',
+                Privilege::Insert => 'a',
+                Privilege::Update => 'w',
+                Privilege::Delete => 'd',
+                Privilege::Truncate => 'D',
+                Privilege::Usage => 'U',
+            });
+        }
+        let grantee = if role.id == RoleId::PUBLIC { "" } else { &role.name };
+        for (oid, letters) in letters {
+            let item = format!("{grantee}={letters}/{}", Role::ROOT_NAME);
+            lists.entry(oid).or_default().push(item.into());
+        }
+    }
+    lists
 }
 
 fn storage(ty: &Type) -> &'static str {
