@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 
 use crate::client::Run;
 use crate::connection::{Connect, Failure, Outcome};
@@ -77,9 +77,14 @@ impl Views {
 }
 
 /// Takes one view through its life, with changes to a table in between.
-pub async fn migrate<C: Connect>(run: &Run<C>, pause: Duration, stop: &impl Fn() -> bool) {
+pub async fn migrate<C: Connect>(
+    run: &Run<C>,
+    drawn: &[Shape],
+    pause: Duration,
+    stop: &impl Fn() -> bool,
+) {
     let mut rng = run.fork_rng();
-    let shape = *Shape::ALL.choose(&mut rng).expect("there are shapes");
+    let shape = *Shape::ALL.iter().chain(drawn).choose(&mut rng).expect("there are shapes");
     let number = {
         let views = &mut run.views.borrow_mut().0;
         let number = views.last_key_value().map_or(0, |(number, _)| number + 1);

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
+use crate::recipes::Recipe;
+
 /// How many accounts a round has.
 pub const ACCOUNTS: i64 = 4;
 /// What each account starts with.
@@ -36,10 +38,12 @@ pub enum Shape {
     Top,
     /// The top two accounts of a group's newest round: one small result for the whole cluster.
     Podium,
+    /// One of the further queries that the run has drawn.
+    Drawn(&'static Recipe),
 }
 
 impl Shape {
-    /// The shapes that can be asked of any round.
+    /// The shapes that can be asked of any round, in any run.
     pub const ALL: [Shape; 8] = {
         use Shape::*;
         [Accounts, Posts, Votes, Tally, Bylines, Karma, Totals, Top]
@@ -60,22 +64,45 @@ pub enum Source {
     Migrated(u64),
 }
 
-/// A read of one round: all of its rows, or those with the given ids.
+/// Which of a round's rows are read.
+#[derive(Clone, Debug)]
+pub enum Part {
+    All,
+    Ids(Vec<i64>),
+    /// In the order of the columns or its reverse, some of the rows with an id of at least `from`.
+    Page {
+        from: Option<i64>,
+        descending: bool,
+        offset: usize,
+        limit: usize,
+    },
+}
+
+/// A read of one round.
 #[derive(Clone, Debug)]
 pub struct Query {
     pub shape: Shape,
     pub source: Source,
-    pub ids: Option<Vec<i64>>,
+    pub part: Part,
 }
 
 impl Query {
     pub fn all(shape: Shape, source: Source) -> Query {
-        Query { shape, source, ids: None }
+        Query { shape, source, part: Part::All }
     }
 
-    /// Whether the query asks for this row of its shape.
-    pub fn selects(&self, row: &[i64]) -> bool {
-        self.ids.as_ref().is_none_or(|ids| ids.contains(&row[0]))
+    /// Those that it asks for, of the sorted rows of its shape.
+    pub fn select<'a>(&'a self, mut rows: &'a [[i64; 3]]) -> impl Iterator<Item = &'a [i64; 3]> {
+        if let Part::Page { from, descending, offset, limit } = self.part {
+            rows = &rows[rows.partition_point(|row| Some(row[0]) < from)..];
+            let all = rows.len();
+            let (start, end) = (offset.min(all), (offset + limit).min(all));
+            rows = if descending { &rows[all - end..all - start] } else { &rows[start..end] };
+        }
+        rows.iter().filter(|row| match &self.part {
+            Part::Ids(ids) => ids.contains(&row[0]),
+            Part::All | Part::Page { .. } => true,
+        })
     }
 }
 
@@ -164,9 +191,9 @@ impl Reply {
 /// The rows of one round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct State {
-    accounts: BTreeMap<i64, i64>,
-    posts: BTreeMap<i64, Post>,
-    votes: BTreeSet<(i64, i64)>,
+    pub accounts: BTreeMap<i64, i64>,
+    pub posts: BTreeMap<i64, Post>,
+    pub votes: BTreeSet<(i64, i64)>,
 }
 
 impl State {
@@ -174,8 +201,7 @@ impl State {
     pub fn run(&mut self, round: i64, statement: &Statement) -> Reply {
         match *statement {
             Statement::Select(ref query) => {
-                let rows = self.rows(query.shape).into_iter().filter(|row| query.selects(row));
-                Reply::Rows(rows.map(Vec::from).collect())
+                Reply::Rows(query.select(&self.rows(query.shape)).map(Vec::from).collect())
             }
             Statement::Open => {
                 let before = self.accounts.len();
@@ -275,6 +301,7 @@ impl State {
                 .map(|(id, balance)| [id, balance, 0])
                 .sorted()
                 .collect(),
+            Shape::Drawn(recipe) => (recipe.rows)(self).into_iter().sorted().collect(),
         }
     }
 }

@@ -90,7 +90,7 @@ impl Report {
         }
         let did = self.counts;
         let enough = did.rounds >= rounds
-            && did.reads >= 40 * rounds
+            && did.reads >= 52 * rounds
             && did.writes >= 10 * rounds
             && did.transactions >= 2 * rounds
             && did.migrations > 0;

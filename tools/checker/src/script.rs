@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::model::{ACCOUNTS, Post, Query, Rows, Shape, Source, Statement, id};
+use crate::model::{ACCOUNTS, Part, Post, Query, Rows, Shape, Source, Statement, id};
 
 const POSTS: i64 = 6;
 
@@ -50,14 +50,36 @@ impl Script {
         *choices.choose(&mut self.rng).expect("there is a choice")
     }
 
+    fn source(&mut self) -> Source {
+        self.pick(&[Source::Keyed, Source::Keyed, Source::Whole, Source::OneOff])
+    }
+
+    fn some_ids(&mut self) -> Part {
+        let count = self.pick(&[1, 1, 3, 5]);
+        Part::Ids(self.ids(count, POSTS))
+    }
+
+    fn page(&mut self) -> Part {
+        let from = self.rng.random::<bool>().then(|| self.id(ACCOUNTS));
+        Part::Page { from, descending: self.rng.random(), offset: self.pick(&[0, 1]), limit: 2 }
+    }
+
+    /// A read of one of the `drawn` shapes, or a page of any.
+    pub fn further_query(&mut self, drawn: &[Shape]) -> Query {
+        let (shape, part) = match self.rng.random_range(0..10) {
+            0 => (self.pick(&Shape::ALL), self.page()),
+            1 => (self.pick(drawn), self.page()),
+            2..=4 => (self.pick(drawn), self.some_ids()),
+            _ => (self.pick(drawn), Part::All),
+        };
+        Query { shape, source: self.source(), part }
+    }
+
     pub fn query(&mut self) -> Query {
-        let source = self.pick(&[Source::Keyed, Source::Keyed, Source::Whole, Source::OneOff]);
+        let source = self.source();
         match self.rng.random_range(0..10) {
             0 => Query::all(Shape::Podium, Source::Group(self.group)),
-            1..=4 => {
-                let count = self.pick(&[1, 1, 3, 5]);
-                Query { shape: self.pick(Shape::BY_ID), source, ids: Some(self.ids(count, POSTS)) }
-            }
+            1..=4 => Query { shape: self.pick(Shape::BY_ID), source, part: self.some_ids() },
             _ => Query::all(self.pick(&Shape::ALL), source),
         }
     }
@@ -79,8 +101,8 @@ impl Script {
     }
 
     /// Several reads that must agree on one prefix.
-    pub fn read_only(&mut self) -> Transaction {
-        let reads = (0..3).map(|_| self.query()).collect();
+    pub fn read_only(&mut self, drawn: &[Shape]) -> Transaction {
+        let reads = vec![self.query(), self.query(), self.further_query(drawn), self.query()];
         Transaction { reads, then: Box::new(|_| Vec::new()), commits: true }
     }
 
@@ -89,8 +111,11 @@ impl Script {
         let (from, to) = self.two_accounts();
         if self.rng.random_ratio(1, 3) {
             // A transfer computed by the client, which a lost update would unbalance.
-            let both =
-                Query { shape: Shape::Accounts, source: Source::OneOff, ids: Some(vec![from, to]) };
+            let both = Query {
+                shape: Shape::Accounts,
+                source: Source::OneOff,
+                part: Part::Ids(vec![from, to]),
+            };
             let then = move |rows: &Rows| {
                 let amount = rows.iter().find(|row| row[0] == from).map_or(0, |row| row[1] / 3);
                 let set = |row: &Vec<i64>| {

@@ -151,7 +151,7 @@ impl<'a> Search<'a> {
                 let (Statement::Select(query), Some(Reply::Rows(got))) = step else { return false };
                 let rows =
                     shapes.entry(query.shape).or_insert_with(|| order.state.rows(query.shape));
-                got.iter().eq(rows.iter().filter(|row| query.selects(*row)))
+                got.iter().eq(query.select(rows))
             };
             if self.is_ready(order, index) && self.events[index].steps.iter().all(fits) {
                 order.placed.insert(index);

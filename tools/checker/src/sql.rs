@@ -2,27 +2,32 @@
 
 use itertools::Itertools;
 
-use crate::model::{ACCOUNTS, OPENING_BALANCE, Query, Shape, Source, Statement, id};
+use crate::model::{ACCOUNTS, OPENING_BALANCE, Part, Query, Shape, Source, Statement, id};
 
 /// The tables, by the shape that shows each.
 pub const TABLES: [Shape; 3] = [Shape::Accounts, Shape::Posts, Shape::Votes];
 
-/// The statements that create the schema. Each may be run again.
-pub fn schema(groups: usize) -> Vec<String> {
+pub fn tables() -> Vec<String> {
     let tables = [
         "accounts (id bigint PRIMARY KEY, round bigint NOT NULL, \
          balance bigint NOT NULL CHECK (balance >= 0))",
         "posts (id bigint PRIMARY KEY, round bigint NOT NULL, author bigint NOT NULL, \
-         slug bigint NOT NULL UNIQUE, score bigint NOT NULL)",
+         slug bigint NOT NULL UNIQUE, score bigint NOT NULL, \
+         posted timestamptz NOT NULL DEFAULT now())",
         "votes (post bigint, voter bigint, round bigint NOT NULL, PRIMARY KEY (post, voter))",
     ];
-    let mut schema = tables.map(|table| format!("CREATE TABLE IF NOT EXISTS {table}")).to_vec();
+    tables.map(|table| format!("CREATE TABLE IF NOT EXISTS {table}")).to_vec()
+}
+
+/// The statements that create the schema. Each may be run again.
+pub fn schema(groups: usize, drawn: &[Shape]) -> Vec<String> {
+    let mut schema = tables();
     let create = "CREATE MATERIALIZED VIEW IF NOT EXISTS";
-    for shape in Shape::ALL {
+    for &shape in Shape::ALL.iter().chain(drawn) {
         let (name, query) = (name(shape), definition(shape));
         schema.push(format!("{create} keyed_{name} WITH (key = 'round') AS {query}"));
         schema.push(format!("{create} whole_{name} AS {query}"));
-        if Shape::BY_ID.contains(&shape) {
+        if Shape::BY_ID.contains(&shape) || drawn.contains(&shape) {
             schema.push(format!("CREATE INDEX IF NOT EXISTS {name}_by_id ON keyed_{name} (id)"));
         }
     }
@@ -37,7 +42,10 @@ pub fn schema(groups: usize) -> Vec<String> {
 }
 
 pub fn name(shape: Shape) -> String {
-    format!("{shape:?}").to_lowercase()
+    match shape {
+        Shape::Drawn(recipe) => recipe.name.to_owned(),
+        _ => format!("{shape:?}").to_lowercase(),
+    }
 }
 
 pub fn definition(shape: Shape) -> &'static str {
@@ -68,6 +76,7 @@ pub fn definition(shape: Shape) -> &'static str {
             "SELECT * FROM (SELECT round, id, score AS a, row_number() OVER \
              (PARTITION BY round ORDER BY score DESC, id) AS b FROM posts) ranked WHERE b <= 2"
         }
+        Shape::Drawn(recipe) => recipe.sql,
     }
 }
 
@@ -145,11 +154,21 @@ impl Sql {
             Source::Group(group) => format!("FROM podium_{group}"),
             Source::Migrated(number) => format!(", edition FROM migrated_{number}"),
         };
-        match &query.ids {
-            None => Sql::new(format!("SELECT id, a, b {from} WHERE round = $1"), &[round]),
-            Some(ids) => {
+        match query.part {
+            Part::All => Sql::new(format!("SELECT id, a, b {from} WHERE round = $1"), &[round]),
+            Part::Ids(ref ids) => {
                 let list = (1..=ids.len()).map(|n| format!("${n}")).join(", ");
                 Sql::new(format!("SELECT id, a, b {from} WHERE id IN ({list})"), ids)
+            }
+            Part::Page { from: first, descending, offset, limit } => {
+                let bound = if first.is_some() { "AND id >= $2" } else { "" };
+                let order = if descending { "id DESC, a DESC, b DESC" } else { "id, a, b" };
+                let page = format!("ORDER BY {order} LIMIT {limit} OFFSET {offset}");
+                let parameters = [round].into_iter().chain(first).collect_vec();
+                Sql::new(
+                    format!("SELECT id, a, b {from} WHERE round = $1 {bound} {page}"),
+                    &parameters,
+                )
             }
         }
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, join3};
 use itertools::Itertools;
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -21,7 +22,7 @@ use crate::migrations::migrate;
 use crate::model::{Query, Reply, Shape, Source, Statement};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
-use crate::{search, sql};
+use crate::{recipes, search, sql};
 
 // These keep a round small enough to search. Each writer leaves at most two writes in doubt.
 const WRITERS: usize = 3;
@@ -49,12 +50,14 @@ pub struct Config {
     pub kept_rounds: usize,
     /// How many batches of ballast there are. Each is 100 KB, and one is rewritten every few pauses.
     pub ballast: usize,
+    /// How many further queries are drawn, beside the eight that every run has. At least one.
+    pub recipes: usize,
     /// How long a cluster without faults may take to serve.
     pub patience: Duration,
 }
 
 impl Config {
-    /// A light load: about 100 writes and 400 reads a second.
+    /// A light load: about 100 writes and 500 reads a second.
     pub fn new(seed: u64) -> Config {
         Config {
             seed,
@@ -64,6 +67,7 @@ impl Config {
             timeout: Duration::from_secs(5),
             kept_rounds: 32,
             ballast: 0,
+            recipes: 4,
             patience: Duration::from_secs(120),
         }
     }
@@ -74,6 +78,7 @@ impl Config {
 pub struct Workload<C> {
     run: Run<C>,
     config: Config,
+    drawn: Vec<Shape>,
     groups: Vec<Group>,
     next_round: Cell<Instant>,
     ballast: Ballast,
@@ -98,9 +103,11 @@ impl<C: Connect> Workload<C> {
             views: RefCell::default(),
             sessions: Cell::new(0),
         };
+        let shapes = recipes::all().map(Shape::Drawn);
+        let drawn = shapes.choose_multiple(&mut run.fork_rng(), config.recipes);
         let groups = (0..config.groups).map(|_| Group::default()).collect();
         let (next_round, ballast) = (Cell::new(run.started), Ballast::new(config.ballast));
-        Workload { run, config, groups, next_round, ballast, in_doubt: RefCell::default() }
+        Workload { run, config, drawn, groups, next_round, ballast, in_doubt: RefCell::default() }
     }
 
     /// What has been found so far.
@@ -110,7 +117,8 @@ impl<C: Connect> Workload<C> {
 
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
-        for text in sql::schema(self.config.groups).into_iter().chain(self.ballast.schema()) {
+        let schema = sql::schema(self.config.groups, &self.drawn);
+        for text in schema.into_iter().chain(self.ballast.schema()) {
             self.insist(&text).await?;
         }
         let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
@@ -124,7 +132,7 @@ impl<C: Connect> Workload<C> {
         let groups = (0..self.groups.len()).map(|group| self.play_rounds(group, &stop));
         let migrations = async {
             while !stop() {
-                migrate(&self.run, self.config.pause * 30, &stop).await;
+                migrate(&self.run, &self.drawn, self.config.pause * 30, &stop).await;
             }
         };
         let churn = async {
@@ -207,7 +215,7 @@ impl<C: Connect> Workload<C> {
 
     async fn survey(&self, client: &mut Client<'_, C>, round: i64) {
         let started = Instant::now();
-        while !client.pipeline(round, every_query()).await && !self.has_failed() {
+        while !client.pipeline(round, self.every_query()).await && !self.has_failed() {
             if started.elapsed() > self.config.patience {
                 let detail = format!("a worker does not answer for round {round}");
                 return self.run.violated(Kind::NoConvergence, detail);
@@ -255,9 +263,9 @@ impl<C: Connect> Workload<C> {
     /// Reads an old round once more, deletes it, and reads that too.
     async fn retire(&self, client: &mut Client<'_, C>, mut history: History) {
         let purge = sql::TABLES.map(Statement::Purge).to_vec();
-        client.pipeline(history.round, every_query()).await;
+        client.pipeline(history.round, self.every_query()).await;
         let purged = client.pipeline(history.round, purge).await;
-        client.pipeline(history.round, every_query()).await;
+        client.pipeline(history.round, self.every_query()).await;
         history.events.append(&mut client.events);
         self.check(&history);
         if !purged || history.is_in_doubt() {
@@ -276,7 +284,7 @@ impl<C: Connect> Workload<C> {
             if client.is_in_doubt() {
                 return;
             }
-            let statements = match script.rng.random_range(0..10) {
+            let mut statements = match script.rng.random_range(0..10) {
                 0..=2 => {
                     client.transact(round, script.transaction()).await;
                     continue;
@@ -286,6 +294,7 @@ impl<C: Connect> Workload<C> {
                 6 => vec![self.select(&mut script), script.write(), self.select(&mut script)],
                 _ => vec![script.write(), self.select(&mut script)],
             };
+            statements.extend(self.further_select(&mut script));
             client.pipeline(round, statements).await;
         }
     }
@@ -295,13 +304,14 @@ impl<C: Connect> Workload<C> {
             sleep(self.config.pause.mul_f64(script.rng.random())).await;
             let depth = match script.rng.random_range(0..10) {
                 0 => {
-                    client.transact(script.round, script.read_only()).await;
+                    client.transact(script.round, script.read_only(&self.drawn)).await;
                     continue;
                 }
                 1 | 2 => 4,
                 _ => 1,
             };
-            let statements = (0..depth).map(|_| self.select(&mut script)).collect();
+            let mut statements = (0..depth).map(|_| self.select(&mut script)).collect_vec();
+            statements.extend(self.further_select(&mut script));
             client.pipeline(script.round, statements).await;
         }
     }
@@ -311,10 +321,15 @@ impl<C: Connect> Workload<C> {
         let migrated = migrated.filter(|_| script.rng.random_ratio(1, 6));
         Statement::Select(migrated.unwrap_or_else(|| script.query()))
     }
-}
 
-fn every_query() -> Vec<Statement> {
-    let sources = [Source::Keyed, Source::Whole, Source::OneOff];
-    let queries = Shape::ALL.into_iter().cartesian_product(sources);
-    queries.map(|(shape, source)| Statement::Select(Query::all(shape, source))).collect()
+    /// Every other turn ends in one of these, so the drawn shapes take no reads from the others.
+    fn further_select(&self, script: &mut Script) -> Option<Statement> {
+        script.rng.random::<bool>().then(|| Statement::Select(script.further_query(&self.drawn)))
+    }
+
+    fn every_query(&self) -> Vec<Statement> {
+        let sources = [Source::Keyed, Source::Whole, Source::OneOff];
+        let queries = Shape::ALL.iter().chain(&self.drawn).copied().cartesian_product(sources);
+        queries.map(|(shape, source)| Statement::Select(Query::all(shape, source))).collect()
+    }
 }

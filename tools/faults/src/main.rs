@@ -7,6 +7,7 @@ mod schedule;
 mod stage;
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -36,12 +37,15 @@ struct Load {
     /// How long the load runs
     #[arg(long, default_value_t = 300)]
     seconds: u64,
-    /// Rounds a second. Each is about 100 writes and 250 reads, and brings 48 connections
+    /// Rounds a second. Each is about 100 writes and 330 reads, and brings 48 connections
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// MB of wide rows that are rewritten all the while
     #[arg(long, default_value_t = 10)]
     ballast: usize,
+    /// How many further queries are drawn, beside the eight that every run has
+    #[arg(long, default_value = "12")]
+    recipes: NonZero<usize>,
 }
 
 #[derive(Args)]
@@ -105,6 +109,7 @@ impl Load {
             timeout: Duration::from_secs(15),
             kept_rounds: 8,
             ballast: self.ballast * 10,
+            recipes: self.recipes.get(),
             ..Config::new(seed)
         })
     }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::history::Consistency::{Bounded, Session as Own, Strict};
 use crate::history::Session;
-use crate::model::{Post, Query, Shape, Source};
+use crate::model::{Part, Post, Query, Shape, Source};
 
 type Step = (Statement, Option<Reply>);
 
@@ -55,7 +55,7 @@ fn set(account: i64, balance: i64) -> Step {
 }
 
 fn sees(shape: Shape, ids: Option<Vec<i64>>, rows: &[[i64; 3]]) -> Step {
-    let query = Query { shape, source: Source::Keyed, ids };
+    let query = Query { shape, source: Source::Keyed, part: ids.map_or(Part::All, Part::Ids) };
     (Statement::Select(query), Some(Reply::Rows(rows.iter().map(Vec::from).collect())))
 }
 
