@@ -15,7 +15,7 @@ use crate::holdings::Holding;
 use crate::keys;
 
 /// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.
@@ -50,6 +50,8 @@ impl Record {
 #[derive(Clone, Default)]
 pub struct Records {
     pub position: Position,
+    /// The log's clock there.
+    pub time: i64,
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
     pub debts: Arc<Debts>,
@@ -69,8 +71,10 @@ impl Records {
         let mut state: ClusterState = Record::OtherState.read(snapshot)?;
         state.catalog = Record::Catalog.read(snapshot)?;
         state.placement = Record::Placement.read(snapshot)?;
+        let (position, time) = Record::Position.read(snapshot)?;
         Ok(Some(Self {
-            position: Record::Position.read(snapshot)?,
+            position,
+            time,
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
             debts: Record::Debts.read(snapshot)?,
@@ -80,7 +84,7 @@ impl Records {
     /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.
     pub fn update(
         written: &mut Option<Self>,
-        position: Position,
+        (position, time): (Position, i64),
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
         debts: &Arc<Debts>,
@@ -91,8 +95,8 @@ impl Records {
         if first {
             Record::Format.write(&FORMAT, batch);
         }
-        Record::Position.write(&position, batch);
-        old.position = position;
+        Record::Position.write(&(position, time), batch);
+        (old.position, old.time) = (position, time);
         if first || old.holdings != *holdings {
             Record::Holdings.write(holdings, batch);
             old.holdings.clone_from(holdings);

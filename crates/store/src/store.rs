@@ -40,11 +40,11 @@ impl Store {
         Ok(Self { engine, records })
     }
 
-    /// The position that the disk has reached, and the cluster's state there. The stream must be
-    /// started from it.
-    pub fn recovered(&self) -> Option<(Position, ClusterState)> {
+    /// The position that the disk has reached, and the log's clock and the cluster's state there.
+    /// The stream must be started from it.
+    pub fn recovered(&self) -> Option<(Position, i64, ClusterState)> {
         let records = self.records.as_ref()?;
-        Some((records.position, ClusterState::clone(&records.state)))
+        Some((records.position, records.time, ClusterState::clone(&records.state)))
     }
 
     /// Follows `stream`, which has just been started, and serves peers for the life of the node.
@@ -137,8 +137,10 @@ impl Replica {
                 Err(gap) => {
                     let restart = gap.restart;
                     tracing::info!(to = %restart.position, "the log no longer reaches back to this store");
-                    self.write(move |writer| writer.skip_to(restart.position, &restart.state))
-                        .await;
+                    self.write(move |writer| {
+                        writer.skip_to(restart.position, restart.entry.time, &restart.state)
+                    })
+                    .await;
                     continue;
                 }
             };

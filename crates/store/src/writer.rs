@@ -35,6 +35,8 @@ pub struct Writer {
     history: Arc<History>,
     address: Address,
     position: Position,
+    /// The log's clock there.
+    time: i64,
     state: Arc<ClusterState>,
     schema: Arc<Schema>,
     holdings: Holdings,
@@ -55,12 +57,14 @@ impl Writer {
         address: Address,
         written: Option<Records>,
     ) -> Self {
-        let Records { position, state, holdings, debts } = written.clone().unwrap_or_default();
+        let Records { position, time, state, holdings, debts } =
+            written.clone().unwrap_or_default();
         let writer = Self {
             engine,
             history,
             address,
             position,
+            time,
             schema: Arc::new(Schema::of(&state.catalog)),
             state,
             holdings: Holdings::recovered(holdings),
@@ -102,7 +106,7 @@ impl Writer {
     /// Applies the entry at the next position. `state` is the state after it.
     pub fn apply(&mut self, position: Position, entry: &Entry, state: &Arc<ClusterState>) {
         assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
-        self.position = position;
+        (self.position, self.time) = (position, entry.time);
         let old = std::mem::replace(&mut self.state, state.clone());
         if self.condition == Condition::Stale {
             return self.history.extend(position);
@@ -131,12 +135,12 @@ impl Writer {
     }
 
     /// Goes on from a later position, without the entries in between.
-    pub fn skip_to(&mut self, position: Position, state: &Arc<ClusterState>) {
+    pub fn skip_to(&mut self, position: Position, time: i64, state: &Arc<ClusterState>) {
         assert!(position > self.position, "a gap leads forward");
         (self.condition, self.unsound_since) = (Condition::Stale, position);
         self.position = self.position.next();
         self.publish();
-        (self.position, self.state) = (position, state.clone());
+        (self.position, self.time, self.state) = (position, time, state.clone());
         self.history.extend(position);
     }
 
@@ -298,7 +302,7 @@ impl Writer {
         if self.condition != Condition::Stale {
             Records::update(
                 &mut self.written,
-                self.position,
+                (self.position, self.time),
                 &self.state,
                 self.holdings.all(),
                 self.intake.debts(),

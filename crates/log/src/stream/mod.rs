@@ -91,7 +91,7 @@ struct News {
 }
 
 impl Stream {
-    /// Follows the log after the position in `from`, or from its beginning.
+    /// Follows the log from its beginning, or after a position, given with its time and its state.
     ///
     /// The stream stops a window's length from there until its [`follower`](Self::follower) is
     /// taken, and either used or dropped.
@@ -99,16 +99,16 @@ impl Stream {
         host: Host,
         endpoint: Endpoint,
         config: StreamConfig,
-        from: Option<(Position, ClusterState)>,
+        from: Option<(Position, i64, ClusterState)>,
     ) -> Self {
-        let (position, state) = from.unwrap_or_default();
+        let (position, time, state) = from.unwrap_or_default();
         let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
         let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
         let own = Report { address, zone, incarnation, stopping: false, drained: false, progress };
         let shared = Arc::new(Shared {
-            window: Arc::new(Window::new(position, Arc::new(state), config.window_bytes)),
+            window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
             has_follower: AtomicBool::new(false),
             proofs: Proofs::default(),
             route,

@@ -21,7 +21,7 @@ const STEP_OVERHEAD_BYTES: usize = 512;
 pub struct Step {
     /// Where it is.
     pub position: Position,
-    /// What happened there. It is empty in the step that a stream starts or restarts from.
+    /// What happened there. It has only its time in the step that a stream starts or restarts from.
     pub entry: Entry,
     /// The state after the entry.
     pub state: Arc<ClusterState>,
@@ -91,8 +91,8 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(position: Position, state: Arc<ClusterState>, max_bytes: usize) -> Self {
-        let steps = watch::Sender::new(Steps::starting_at(position, 0, state));
+    pub fn new(position: Position, time: i64, state: Arc<ClusterState>, max_bytes: usize) -> Self {
+        let steps = watch::Sender::new(Steps::starting_at(position, time, state));
         Self { steps, followed: watch::Sender::new(position), max_bytes }
     }
 

@@ -46,7 +46,7 @@ fn workers_come_to_one_position_without_the_voters() {
     cluster.voters().iter().for_each(|voter| cluster.crash(voter));
     cluster.run_for(5 * SECOND);
     let record = cluster.record();
-    let positions: Vec<_> = record.saved.values().map(|(position, _)| *position).collect();
+    let positions: Vec<_> = record.saved.values().map(|(position, ..)| *position).collect();
     assert_eq!(positions, [record.received(); 4]);
 }
 

@@ -20,7 +20,7 @@ pub struct Record {
     /// When a position was first acknowledged or received anywhere. Both ascend.
     seen: Vec<(Duration, Position)>,
     /// What each worker would find on its disk.
-    pub saved: BTreeMap<String, (Position, ClusterState)>,
+    pub saved: BTreeMap<String, (Position, i64, ClusterState)>,
     pub writers: BTreeSet<String>,
     /// A worker whose troubles are not counted.
     pub excused: Option<String>,

@@ -63,8 +63,11 @@ impl Worker {
         }
     }
 
-    fn save(&self, Step { position, state, .. }: &Step) {
-        self.record.borrow_mut().saved.insert(self.name.clone(), (*position, (**state).clone()));
+    fn save(&self, Step { position, entry, state }: &Step) {
+        self.record
+            .borrow_mut()
+            .saved
+            .insert(self.name.clone(), (*position, entry.time, (**state).clone()));
         let placement = &state.placement;
         let me = placement.worker_at(&self.address);
         let serving: Vec<_> = me.into_iter().flat_map(|me| placement.shards_of(me)).collect();
@@ -100,7 +103,7 @@ impl Worker {
         let began = now();
         self.stream.everywhere(position).await;
         assert!(now() - began < Duration::from_millis(500), "it waited out the staleness bound");
-        assert!(self.record.borrow().saved.values().all(|(saved, _)| *saved >= position));
+        assert!(self.record.borrow().saved.values().all(|(saved, ..)| *saved >= position));
     }
 
     async fn increment(&self, mut submission: Submission) {

@@ -225,3 +225,16 @@ fn replicas_equal_the_model_after_random_faults() {
         random_faults(seed);
     }
 }
+
+/// A view's window of time is placed by this clock, even before any entry has come.
+#[test]
+fn a_restarted_stream_knows_the_time_at_its_position() {
+    let mut world = World::new(5, 11);
+    let earlier = world.on(1, async |node| node.stream.head());
+    assert!(earlier.entry.time > 0);
+    world.until_truncated(earlier.position);
+    world.hold(1, true);
+    world.restart(1);
+    let recovered = world.on(1, async |node| node.stream.head());
+    assert!(recovered.position >= earlier.position && recovered.entry.time >= earlier.entry.time);
+}
