@@ -6,7 +6,8 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::AbortHandle;
 use tokio_postgres::types::Type;
@@ -139,6 +140,16 @@ impl Connection {
                 }
             }
             Ok(rows)
+        })
+        .await
+    }
+
+    /// Sends a `COPY ... FROM STDIN` and its lines.
+    pub async fn copy(&self, text: &str, lines: String) -> Outcome {
+        self.bounded(async {
+            let mut sink = pin!(self.client.copy_in(text).await?);
+            sink.feed(Bytes::from(lines)).await?;
+            Ok(vec![vec![sink.finish().await? as i64]])
         })
         .await
     }

@@ -19,6 +19,7 @@ mod report;
 mod script;
 mod search;
 mod sql;
+mod tickets;
 mod workload;
 
 pub use crate::connection::Connect;

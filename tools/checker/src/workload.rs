@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -22,6 +22,7 @@ use crate::migrations::migrate;
 use crate::model::{Query, Reply, Shape, Source, Statement};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
+use crate::tickets::Tickets;
 use crate::{recipes, search, sql};
 
 // These keep a round small enough to search. Each writer leaves at most two writes in doubt.
@@ -29,6 +30,9 @@ const WRITERS: usize = 3;
 const READERS: usize = 3;
 const TURNS_PER_WRITER: usize = 25;
 const TURNS_PER_READER: usize = 120;
+
+/// How many clients issue tickets.
+const CLERKS: usize = 3;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -118,7 +122,7 @@ impl<C: Connect> Workload<C> {
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
         let schema = sql::schema(self.config.groups, &self.drawn);
-        for text in schema.into_iter().chain(self.ballast.schema()) {
+        for text in schema.into_iter().chain(self.ballast.schema()).chain(Tickets::schema()) {
             self.insist(&text).await?;
         }
         let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
@@ -141,7 +145,20 @@ impl<C: Connect> Workload<C> {
                 sleep(self.config.pause * 2).await;
             }
         };
-        join3(join_all(groups), migrations, churn).await;
+        let tickets = Tickets::default();
+        let clerks = (0..CLERKS).map(|_| async {
+            while !stop() {
+                tickets.serve(&self.run, self.config.timeout).await;
+                self.keep_time(self.config.pause * 8).await;
+            }
+        });
+        join4(join_all(groups), migrations, churn, join_all(clerks)).await;
+    }
+
+    /// Sleeps until the next multiple of `beat`, so that those who do wake together, and race.
+    async fn keep_time(&self, beat: Duration) {
+        let beats = self.run.now().div_duration_f64(beat) as u32;
+        sleep_until(self.run.started + beat * (beats + 1)).await;
     }
 
     /// Demands that every worker give the right answer to every query, for every round kept.

@@ -1,0 +1,138 @@
+//! Tickets beside the rounds, for what the model leaves out: a sequence, a foreign key and `COPY`.
+//!
+//! Clerks issue batches of numbered tickets for the open queue, while it is replaced by another and
+//! deleted with its tickets. No number may be given twice, no batch be split or lost, and no ticket
+//! outlive its queue.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::client::Run;
+use crate::connection::{Connect, Failure, Outcome};
+use crate::model::{Reply, Rows};
+use crate::report::Kind;
+
+const BATCH_ROWS: usize = 3;
+/// A ticket without a queue has the queue 0.
+const LISTING: &str = "SELECT t.number, t.batch, coalesce(q.id, 0) AS queue \
+                       FROM tickets t LEFT JOIN queues q ON q.id = t.queue";
+
+#[derive(Default)]
+pub struct Tickets {
+    /// The last number given to a batch or a queue.
+    last: Cell<i64>,
+    /// The newest queue that is known to have been made. Older ones may be deleted at any time.
+    open: Cell<Option<i64>>,
+    /// The batch of each ticket ever seen.
+    batches: RefCell<BTreeMap<i64, i64>>,
+}
+
+impl Tickets {
+    /// The statements that create them. Each may be run again.
+    pub fn schema() -> [String; 3] {
+        [
+            "CREATE TABLE IF NOT EXISTS queues (id bigint PRIMARY KEY)".to_owned(),
+            "CREATE TABLE IF NOT EXISTS tickets (number bigserial PRIMARY KEY, batch bigint, \
+             queue bigint NOT NULL REFERENCES queues ON DELETE CASCADE)"
+                .to_owned(),
+            format!("CREATE MATERIALIZED VIEW IF NOT EXISTS listing AS {LISTING}"),
+        ]
+    }
+
+    /// Issues a batch or replaces the queue. Several clerks may do so at once.
+    pub async fn serve<C: Connect>(&self, run: &Run<C>, timeout: Duration) {
+        let outcome = match self.open.get().filter(|_| run.fork_rng().random_ratio(2, 3)) {
+            Some(queue) => self.issue(run, timeout, queue).await,
+            None => self.replace_queue(run, timeout).await,
+        };
+        if !matches!(outcome, Ok(Reply::Rows(_)) | Err(Failure::Unknown | Failure::Refused)) {
+            run.violated(Kind::UnexpectedError, format!("{outcome:?} for tickets"));
+        }
+    }
+
+    fn next(&self) -> i64 {
+        self.last.update(|last| last + 1);
+        self.last.get()
+    }
+
+    async fn replace_queue<C: Connect>(&self, run: &Run<C>, timeout: Duration) -> Outcome {
+        let connection = run.connect(None, timeout).await.ok_or(Failure::Refused)?;
+        let queue = self.next();
+        let reply = connection.command(&format!("INSERT INTO queues VALUES ({queue})")).await?;
+        if reply != Reply::count(1) {
+            return Ok(reply);
+        }
+        self.open.update(|open| open.max(Some(queue)));
+        connection.command(&format!("DELETE FROM queues WHERE id < {queue}")).await
+    }
+
+    async fn issue<C: Connect>(&self, run: &Run<C>, timeout: Duration, queue: i64) -> Outcome {
+        let connection = run.connect(None, timeout).await.ok_or(Failure::Refused)?;
+        let (mut rng, batch) = (run.fork_rng(), self.next());
+        let is_open = || self.open.get() == Some(queue);
+        let outcome = if rng.random() {
+            let lines = format!("{batch}\t{queue}\n").repeat(BATCH_ROWS);
+            connection.copy("COPY tickets (batch, queue) FROM STDIN", lines).await
+        } else {
+            let rows = vec![format!("({batch}, {queue})"); BATCH_ROWS].join(", ");
+            connection.command(&format!("INSERT INTO tickets (batch, queue) VALUES {rows}")).await
+        };
+        match outcome {
+            Ok(Reply::Rows(_)) => {}
+            Err(Failure::Other(error)) if error.starts_with("23503") && !is_open() => {
+                return Err(Failure::Refused);
+            }
+            other => return other,
+        }
+        connection.command("SET weir.consistency = 'strict'").await?;
+        let select = *["SELECT * FROM listing", LISTING].choose(&mut rng).expect("there are two");
+        let reply = connection.command(select).await?;
+        if let Reply::Rows(rows) = &reply
+            && let Err(fault) = self.judge(rows, is_open().then_some(batch))
+        {
+            run.violated(Kind::WrongAnswer, format!("{fault}: {rows:?} for {select}"));
+        }
+        Ok(reply)
+    }
+
+    /// Judges an answer to [`LISTING`], which must have the batch that is `due`.
+    fn judge(&self, rows: &Rows, due: Option<i64>) -> Result<(), &'static str> {
+        let mut batches = self.batches.borrow_mut();
+        let sizes = rows.iter().counts_by(|row| row[1]);
+        if rows.iter().any(|row| *batches.entry(row[0]).or_insert(row[1]) != row[1]) {
+            Err("a number was given twice")
+        } else if rows.iter().any(|row| row[2] == 0) {
+            Err("a ticket has outlived its queue")
+        } else if sizes.values().any(|size| *size != BATCH_ROWS) {
+            Err("a batch is not there exactly once")
+        } else if due.is_some_and(|batch| !sizes.contains_key(&batch)) {
+            Err("a batch was lost")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_whole_and_has_a_queue_and_numbers_of_its_own() {
+        let tickets = Tickets::default();
+        let passes = |numbers: &[i64], batch, queue, due| {
+            let rows = numbers.iter().map(|number| vec![*number, batch, queue]).collect();
+            tickets.judge(&rows, due).is_ok()
+        };
+        assert!(passes(&[1, 2, 3], 7, 1, Some(7)) && passes(&[], 7, 1, None));
+        assert!(!passes(&[], 7, 1, Some(7)));
+        assert!(!passes(&[1, 2], 7, 1, None));
+        assert!(!passes(&[1, 2, 3], 7, 0, None));
+        assert!(!passes(&[3, 4, 5], 8, 1, None));
+    }
+}
