@@ -169,7 +169,12 @@ fn a_foreign_certificate_is_refused_and_so_is_none() {
     assert_says(&mut status(&[&theirs.path("operator")]), "did not accept our certificate");
     let output = ours.psql(cluster.workers[0].sql(), &theirs.operator(), "SELECT 1").output();
     assert!(!output.unwrap().status.success());
-    assert!(cluster.workers[0].log().contains("a caller has a foreign certificate"));
+    // The caller hears of it before the node has logged it.
+    wait_for("the node's word", || {
+        anyhow::ensure!(cluster.workers[0].log().contains("a caller has a foreign certificate"));
+        Ok(())
+    })
+    .unwrap();
 }
 
 #[tokio::test]
@@ -192,6 +197,7 @@ async fn clients_need_tls_and_the_right_password() {
     let right = "password='correct horse'";
     assert_eq!(printed(&mut web(right, "SELECT name, user FROM names")), "ada|web\n");
     assert_says(&mut web(right, "TABLE users"), "permission denied for table users");
+    assert_says(&mut web(right, "TABLE weir_hot_keys"), "permission denied");
     assert_says(&mut web("password=wrong", "SELECT 1"), "password authentication failed");
     assert_eq!(code(certs.connect(second, "nobody", "correct horse").await), "28P01");
     assert_eq!(code(connect(second, "web", "correct horse").await), "28000");
@@ -209,7 +215,10 @@ async fn clients_need_tls_and_the_right_password() {
     for refused in ["", "weir:wrong", "web:correct horse"] {
         assert_eq!(certs.https(port, "/metrics", refused).await, "401");
     }
-    assert_eq!(certs.https(port, "/metrics", "weir:battery staple").await, "200");
+    for path in ["/", "/api/overview", "/metrics", "/metrics/cluster"] {
+        assert_eq!(certs.https(port, path, "").await, "401");
+        assert_eq!(certs.https(port, path, "weir:battery staple").await, "200");
+    }
     let port = cluster.voters[0].http();
     let operator = weir_net::Tls::load(&certs.path("operator")).unwrap();
     let socket = Box::new(TcpStream::connect(port).await.unwrap());
