@@ -47,7 +47,7 @@ pub(super) fn columns(width: usize) -> Vec<Expr> {
     (0..width).map(Expr::Column).collect()
 }
 
-fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Operator> {
+pub(super) fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Operator> {
     let after = |first: &Option<Expr>, columns: &[Expr]| {
         let second = filter.as_ref().map(|filter| filter.substitute(columns));
         let filter = match (first.clone(), second) {

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use weir_expr::Expr;
-use weir_plan::{Catalog, Flow, Join, JoinKind, KeyPart, Leaf, Operator, Reduce, Selection};
+use weir_plan::{
+    Catalog, Flow, Join, JoinKind, KeyPart, Leaf, LeafKey, Operator, Reduce, Selection,
+};
 
 use super::build;
 
@@ -16,6 +18,7 @@ const MAX_TESTS: usize = 64;
 
 /// `root`, or the same function as a map of what some view in `catalog` keeps already.
 pub(super) fn reuse(root: Arc<Operator>, catalog: &Catalog) -> Arc<Operator> {
+    let root = filter_after_join(&root, catalog).unwrap_or(root);
     let flows = catalog.views().flat_map(|view| &view.readers).map(|reader| &reader.flow);
     let roots =
         flows.filter_map(|flow| if let Flow::Keyed(root) = flow { Some(root) } else { None });
@@ -32,6 +35,26 @@ pub(super) fn reuse(root: Arc<Operator>, catalog: &Catalog) -> Arc<Operator> {
         Some(Arc::new(Operator::Map { input: input.clone(), filter, project }))
     };
     kept.into_iter().find_map(derive).unwrap_or(root)
+}
+
+/// `root` with the test of its last join made afterwards, so that views with other tests have an
+/// equal join. Only if each row has one partner at most, or the join could yield far more rows.
+fn filter_after_join(root: &Arc<Operator>, catalog: &Catalog) -> Option<Arc<Operator>> {
+    let Operator::Join(join) = &**below_map(root) else { return None };
+    let Operator::Leaf(Leaf { table, by: LeafKey::Columns(key), .. }) = &*join.right else {
+        return None;
+    };
+    let primary = &catalog.primary_key(catalog.table(*table)?).columns;
+    if join.kind != JoinKind::Inner || !primary.iter().all(|column| key.contains(column)) {
+        return None;
+    }
+    let test = join.residual.clone().filter(|test| !test.can_fail())?;
+    let pairs = Arc::new(Operator::Join(Join { residual: None, ..join.clone() }));
+    let rows = build::map(pairs, Some(test), build::columns(join.left_width + join.right_width));
+    Some(match &**root {
+        Operator::Map { filter, project, .. } => build::map(rows, filter.clone(), project.clone()),
+        _ => rows,
+    })
 }
 
 /// A filter of all the `tests`, in which one that can fail sees only rows that the others before it,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_plan::{Flow, Target};
+use weir_plan::{Flow, Operator, Target};
 use weir_types::{Key, Row, ShardId, Value};
 
 use crate::site::{BY_AUTHOR, NO_ROWS, STORY_VOTES, Site, WITH_KARMA, key, migrate, row};
@@ -153,4 +153,44 @@ fn an_answer_dates_from_the_last_change_that_altered_it() {
 
     let answer = site.graph.read(view, &Key::of([Value::Int(7)])).unwrap();
     assert_eq!((answer.since, answer.upto), (altered, altered.next()));
+}
+
+#[test]
+fn siblings_fill_each_other_whichever_comes_first() {
+    let joined = "FROM stories s JOIN users u ON u.id = s.author";
+    let compared = |test| format!("SELECT s.id, s.score, u.karma {joined} WHERE {test}");
+    let counted = |test| {
+        format!("SELECT story_id AS id, count(*) FROM votes GROUP BY 1 HAVING count(*) {test}")
+    };
+    let outer = |test| {
+        format!("SELECT s.id, u.karma FROM stories s LEFT JOIN users u ON u.id = s.author {test}")
+    };
+    let pairs = [
+        [(compared("s.score < u.karma"), 1), (compared("s.score > u.karma"), 0)],
+        [(counted("> 1"), 1), (counted("< 2"), 0)],
+        [(outer("WHERE u.karma IS NULL"), 0), (outer("WHERE u.karma IS NULL OR u.karma > 1"), 1)],
+        [(format!("{WITH_KARMA} ORDER BY karma"), 1), (format!("SELECT -karma, s.id {joined}"), 1)],
+    ];
+    for [(first, first_rows), (second, second_rows)] in
+        pairs.into_iter().flat_map(|[a, b]| [[a.clone(), b.clone()], [b, a]])
+    {
+        let mut site = Site::new();
+        let views = [&first, &second].map(|query| site.view("id", query));
+        site.put("users", [[7, 70]]);
+        site.put("stories", [[1, 7, 0]]);
+        site.put("votes", [[1, 1], [2, 1]]);
+        assert_eq!(site.read(views[0], &[1]).len(), first_rows, "{first}");
+        site.graph.pin(views[1], &key(&[1]));
+        assert!(site.serve().is_empty(), "{second}");
+        assert_eq!(site.hit(views[1], &[1]).len(), second_rows, "{second}");
+
+        let flows = site.store.catalog.views().map(|view| &view.readers[0].flow);
+        let below_map = |flow: &Flow| match flow {
+            Flow::Keyed(root) if let Operator::Map { input, .. } = &**root => input.clone(),
+            Flow::Keyed(root) => root.clone(),
+            Flow::Whole { .. } => panic!("the view is whole"),
+        };
+        let kept: Vec<_> = flows.map(below_map).collect();
+        assert_eq!(kept[0], kept[1], "{second}");
+    }
 }
