@@ -53,7 +53,7 @@ impl Connection {
         let key = CancelKey { process: (random >> 33) as i32, secret: random as i32 };
         let mut connection = Connection {
             wire,
-            session: Session::new(worker.clone()),
+            session: Session::new(worker.clone(), key.process),
             portals: Portals::default(),
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),

@@ -164,14 +164,15 @@ pub struct ErrorFields {
 }
 
 impl Error {
-    /// An error with only a code and a message.
+    /// An error with a code and a message. A refusal always has a hint, if only where to look.
     #[cold]
     pub fn new(code: SqlState, message: impl Into<String>) -> Self {
         Self(Box::new(ErrorFields {
             code,
             message: message.into(),
             detail: None,
-            hint: None,
+            hint: (code == SqlState::FEATURE_NOT_SUPPORTED)
+                .then(|| "Weir's docs/sql.md lists what is supported.".to_owned()),
             position: None,
             table: None,
             column: None,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_sql::Isolation;
+use weir_sql::{Isolation, unknown_setting};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
 
@@ -129,19 +129,12 @@ pub(crate) fn names() -> impl Iterator<Item = &'static str> {
     DEFINITIONS.iter().map(|definition| definition.name)
 }
 
-pub(crate) fn unrecognized(name: &str) -> Error {
-    Error::new(
-        SqlState::UNDEFINED_OBJECT,
-        format!("unrecognized configuration parameter \"{name}\""),
-    )
-}
-
 /// Checks a value for the setting `name`, and spells it as `SHOW` will.
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let domain = match definition(name) {
         Some(definition) => definition.domain,
         None if name.contains('.') && !name.starts_with("weir.") => Domain::Text,
-        None => return Err(unrecognized(name)),
+        None => return Err(unknown_setting(name)),
     };
     let default = definition(name).map_or("", |definition| definition.default);
     let invalid = || {
@@ -272,7 +265,7 @@ impl Settings {
             }
             Some(value) => Some(canonical(name, value)?),
             None if self.current.get(name).is_none() && !name.contains('.') => {
-                return Err(unrecognized(name));
+                return Err(unknown_setting(name));
             }
             None => self.initial.assigned.get(name).cloned(),
         };
@@ -344,6 +337,8 @@ mod tests {
             ("weir.consistency", "STRICT", Ok("strict")),
             ("weir.consistency", "eventual", Err("22023")),
             ("weir.typo", "1", Err("42704")),
+            ("work_mem", "4MB", Err("0A000")),
+            ("work_memory", "4MB", Err("42704")),
             ("app.tenant", "7", Ok("7")),
             ("server_version", "9", Err("55P02")),
         ];

@@ -149,6 +149,7 @@ impl Prepared {
     /// The error for a statement whose description the catalog has made untrue.
     pub fn outdated() -> Error {
         Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            .with_hint("Prepare the statement again.")
     }
 
     /// Takes a newer binding, provided that clients could not tell.

@@ -321,6 +321,11 @@ impl Resolver {
         Ok((self.call(function, args), ty))
     }
 
+    /// Refuses a function or an aggregate that only PostgreSQL has, however it is called.
+    pub fn refuse_if_absent(name: &str) -> Result<()> {
+        if overload::is_absent(name) { Err(Miss::None.of_function(name, &[])) } else { Ok(()) }
+    }
+
     /// Whether a name is that of an aggregate function.
     pub fn is_aggregate(name: &str) -> bool {
         AGGREGATES.iter().any(|(signature, _)| signature.name == name)

@@ -3,7 +3,9 @@
 //! These follow the steps in the "Type Conversion" chapter of PostgreSQL's manual, since a
 //! different choice would be a different result type, and drivers depend on those.
 
-use weir_types::{Error, SqlState, Type};
+use std::sync::LazyLock;
+
+use weir_types::{Error, HashSet, SqlState, Type};
 
 use crate::cast::number_rank;
 use crate::function::{Signature, Slot};
@@ -69,10 +71,15 @@ pub(super) fn common_type<'a>(
 }
 
 /// Whether PostgreSQL has a function or operator of this name and we have none, so that a user is
-/// told "not supported" rather than sent looking for a typing mistake.
-fn is_absent(name: &str) -> bool {
-    include_str!("absent.txt").split_whitespace().any(|absent| absent == name)
+/// told "not supported" rather than sent looking for a typing mistake. The names are those of
+/// its `pg_proc` and `pg_operator`, without the functions behind operators, indexes and type I/O.
+pub(super) fn is_absent(name: &str) -> bool {
+    static ABSENT: LazyLock<HashSet<&str>> =
+        LazyLock::new(|| include_str!("absent.txt").split_whitespace().collect());
+    ABSENT.contains(name)
 }
+
+const WHERE_LISTED: &str = "Weir's docs/functions.md lists its functions and operators.";
 
 /// Why no overload was chosen.
 pub(super) enum Miss {
@@ -83,7 +90,7 @@ pub(super) enum Miss {
 impl Miss {
     pub fn of_function(self, name: &str, types: &[Type]) -> Error {
         if is_absent(name) {
-            return Error::unsupported(format_args!("the function {name}"));
+            return Error::unsupported(format_args!("the function {name}")).with_hint(WHERE_LISTED);
         }
         let types: Vec<_> = types.iter().map(Type::to_string).collect();
         let call = format!("function {name}({})", types.join(", "));
@@ -92,7 +99,8 @@ impl Miss {
 
     pub fn of_operator(self, symbol: &str, types: &[Type]) -> Error {
         if is_absent(symbol) {
-            return Error::unsupported(format_args!("the operator {symbol}"));
+            return Error::unsupported(format_args!("the operator {symbol}"))
+                .with_hint(WHERE_LISTED);
         }
         let mut words: Vec<_> = types.iter().map(Type::to_string).collect();
         words.insert(words.len().saturating_sub(1), symbol.to_owned());
@@ -196,4 +204,23 @@ pub(super) fn choose<'a, T>(
 fn keep_best<T, S: Ord>(candidates: &mut Vec<(&Signature, T)>, score: impl Fn(&Signature) -> S) {
     let best = candidates.iter().map(|(signature, _)| score(signature)).max();
     candidates.retain(|(signature, _)| Some(score(signature)) == best);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Resolver;
+
+    /// The list is consulted first, so a name left in it would hide a new function.
+    #[test]
+    fn nothing_that_we_have_is_listed_as_absent() {
+        let is_ours = |name: &&str| {
+            Function::named(name).next().is_some()
+                || Function::named(&format!("rows of {name}")).next().is_some()
+                || Resolver::is_aggregate(name)
+                || Type::from_name(name).is_some()
+        };
+        let names = include_str!("absent.txt").split_whitespace();
+        assert_eq!(Vec::from_iter(names.filter(is_ours)), [""; 0]);
+    }
 }

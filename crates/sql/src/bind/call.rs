@@ -12,6 +12,7 @@ use weir_types::{Error, Result, SequenceId, Type, Value};
 
 use super::deferred::{Kind, WindowFunction};
 use super::introspect::{internal, search};
+use super::session::unknown_setting;
 use super::{Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::Symbol;
@@ -47,7 +48,7 @@ impl Binder<'_> {
         if numbering(name).is_some() {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
-        refuse(is_missing_aggregate(name), &format!("the aggregate {name}"))?;
+        Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
         let mut args = self.exprs(&call.args)?;
         // Only its subscripts set an `int2vector` apart from an array.
@@ -256,6 +257,7 @@ impl Binder<'_> {
             }
             // Every worker takes writes.
             ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
+            ("pg_backend_pid", []) => (Expr::literal(self.session()?.process_id()), Type::Int4),
             ("current_database", []) => (Expr::literal("weir"), Type::Name),
             ("current_schema", []) => (Expr::literal("public"), Type::Name),
             ("current_schemas", [Some(Value::Bool(implicit))]) => {
@@ -267,7 +269,7 @@ impl Binder<'_> {
             {
                 let value = self.setting(&setting.to_lowercase())?;
                 if value.is_none() && lenient != [Some(&Value::Bool(true))] {
-                    bail!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{setting}\"");
+                    return Err(unknown_setting(setting));
                 }
                 (Expr::literal(value), Type::Text)
             }
@@ -344,13 +346,6 @@ fn numbering(name: &str) -> Option<Numbering> {
         "dense_rank" => Some(Numbering::DenseRank),
         _ => None,
     }
-}
-
-/// Whether PostgreSQL has an aggregate of this name, though Weir has not.
-fn is_missing_aggregate(name: &str) -> bool {
-    ["stddev", "var_", "variance", "covar_", "corr", "regr_"].iter().any(|p| name.starts_with(p))
-        || name.ends_with("_agg")
-        || matches!(name, "bit_and" | "bit_or" | "bit_xor" | "any_value")
 }
 
 fn reject_aggregate_syntax(name: &str, call: &FuncCall) -> Result<()> {

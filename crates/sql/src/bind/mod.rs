@@ -34,6 +34,7 @@ use self::deferred::Deferred;
 pub(crate) use self::from::relation_name;
 use self::query::Cte;
 use self::scope::Scope;
+pub use self::session::unknown_setting;
 pub(crate) use self::types::{time_precision, type_name};
 use crate::ast::{self, bail, cast};
 use crate::ddl::Ddl;
@@ -44,6 +45,11 @@ use crate::{Bound, Needs, Parsed, Statement};
 pub trait Environment {
     /// The value of a setting, as `SHOW` gives it. `session_authorization` is the user's name.
     fn setting(&self, name: &str) -> Option<String>;
+
+    /// The number that the client was told on connecting.
+    fn process_id(&self) -> i32 {
+        0
+    }
 
     /// The session's time zone.
     fn zone(&self) -> Zone {

@@ -6,7 +6,7 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 use weir_plan::OutputColumn;
-use weir_types::{Result, Type};
+use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use crate::ast::{self, bail, cast, refuse};
@@ -64,6 +64,17 @@ impl Binder<'_> {
         let arguments = self.part(&arguments, text)?;
         Ok(Some(Statement::Perform { effect, arguments, column: OutputColumn { name, ty } }))
     }
+}
+
+/// The error for a setting that Weir has not: a refusal, if it is in PostgreSQL's `pg_settings`.
+pub fn unknown_setting(name: &str) -> Error {
+    let mut known = include_str!("postgres_settings.txt").split_whitespace();
+    if known.any(|known| known.eq_ignore_ascii_case(name)) {
+        return Error::unsupported(format!("the setting {name}"))
+            .with_hint("SHOW ALL lists the settings that Weir has.");
+    }
+    let message = format!("unrecognized configuration parameter \"{name}\"");
+    Error::new(SqlState::UNDEFINED_OBJECT, message)
 }
 
 fn node(contents: NodeEnum) -> Node {

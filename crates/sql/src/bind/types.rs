@@ -5,10 +5,8 @@ use weir_types::{Error, Precision, Result, Type};
 
 use crate::ast::{self, bail, refuse};
 
-/// Types that PostgreSQL has and Weir has not, as opposed to misspellings.
-const MISSING: &str = "bit box cidr circle daterange inet int4range int8range jsonpath line lseg \
-    macaddr macaddr8 money numrange path pg_lsn point polygon record regconfig regproc \
-    regprocedure regrole tid timetz tsquery tsrange tstzrange tsvector unknown varbit void xid xml";
+/// The names in PostgreSQL's `pg_type`, which tell a type that Weir lacks from a misspelling.
+const POSTGRES_TYPES: &str = include_str!("postgres_types.txt");
 
 const MAX_LENGTH: i32 = 10 << 20;
 
@@ -18,10 +16,12 @@ pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
     refuse(name.pct_type, "%TYPE")?;
     refuse(name.array_bounds.len() > 1, "an array of more than one dimension")?;
     let word = ast::builtin_name(&name.names)?;
-    if MISSING.split_whitespace().any(|missing| missing == word) {
-        return Err(Error::unsupported(format!("the type {word}")));
-    }
-    let Some(base) = Type::from_name(word) else {
+    let Some(base) = Type::from_name(word).filter(|ty| *ty != Type::Unknown) else {
+        let element = word.strip_prefix('_').unwrap_or(word);
+        if POSTGRES_TYPES.split_whitespace().any(|known| known == element) {
+            return Err(Error::unsupported(format!("the type {word}"))
+                .with_hint("Weir's docs/functions.md lists its types. Text or jsonb may serve."));
+        }
         bail!(UNDEFINED_OBJECT, "type \"{word}\" does not exist");
     };
     let modifiers = name.typmods.iter().map(|node| ast::constant_text(node)?.parse().ok());

@@ -27,6 +27,7 @@ pub(super) struct VisibleSettings {
     max_staleness: Duration,
     give_up_after: Duration,
     max_backfill_rate: u32,
+    process_id: i32,
 }
 
 impl Environment for VisibleSettings {
@@ -39,6 +40,10 @@ impl Environment for VisibleSettings {
             MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
             name => self.values.get(name)?.to_owned(),
         })
+    }
+
+    fn process_id(&self) -> i32 {
+        self.process_id
     }
 
     fn zone(&self) -> Zone {
@@ -102,6 +107,7 @@ impl Session {
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
+            process_id: self.process_id,
             values,
         }
     }
@@ -176,7 +182,7 @@ impl Session {
     pub(super) fn show(&self, name: Option<&str>) -> Result<Rows> {
         let visible = self.visible_settings();
         let value = |name| {
-            visible.setting(name).map(Value::text).ok_or_else(|| settings::unrecognized(name))
+            visible.setting(name).map(Value::text).ok_or_else(|| weir_sql::unknown_setting(name))
         };
         let rows: Vec<Row> = match name {
             Some(name) => vec![[value(name)?].into()],

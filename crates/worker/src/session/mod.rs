@@ -81,6 +81,7 @@ pub enum TransactionStatus {
 /// One client's connection to a worker.
 pub struct Session {
     worker: Worker,
+    process_id: i32,
     role: RoleId,
     settings: Settings,
     reported: Reported,
@@ -106,10 +107,11 @@ pub struct Session {
 }
 
 impl Session {
-    /// A session with the default settings, which has seen nothing.
-    pub fn new(worker: Worker) -> Session {
+    /// A session with the default settings, which has seen nothing. Its client knows it as `process_id`.
+    pub fn new(worker: Worker, process_id: i32) -> Session {
         Session {
             worker,
+            process_id,
             role: RoleId::PUBLIC,
             settings: Settings::default(),
             reported: Reported::default(),
