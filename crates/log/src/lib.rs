@@ -13,6 +13,7 @@ mod conflict;
 mod disk;
 mod encoded;
 mod freshness;
+mod pace;
 mod protocol;
 mod stream;
 mod voter;

@@ -106,6 +106,8 @@ pub struct Beat {
     pub report: Report,
     /// The head of its stream.
     pub received: Position,
+    /// The share of the time that its threads have lately had work.
+    pub busy: f32,
 }
 
 #[derive(Serialize, Deserialize)]

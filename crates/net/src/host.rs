@@ -1,6 +1,7 @@
 //! The machine under a node. Everything that would stop a simulator seed from replaying comes from here.
 
-use std::{io, sync::Arc, time::SystemTime};
+use std::time::{Duration, SystemTime};
+use std::{io, sync::Arc};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -39,6 +40,10 @@ pub trait Machine: Send + Sync {
     fn has_threads(&self) -> bool;
     /// Without threads: lets other tasks run, as they would during a hop to or from one.
     async fn mimic_thread(&self) {}
+    /// How long the threads that run tasks have had work, on average. Simulated work takes no time.
+    fn busy_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// One life of one node on its machine. Clones share everything.
@@ -96,6 +101,11 @@ impl Host {
     /// Microseconds since 1970. No promise may depend on this clock being right.
     pub fn wall_clock_micros(&self) -> i64 {
         self.0.machine.wall_clock_micros()
+    }
+
+    /// How long the threads that run this node's tasks have had work, on average.
+    pub fn busy_time(&self) -> Duration {
+        self.0.machine.busy_time()
     }
 
     /// A random number.
@@ -165,6 +175,12 @@ impl Machine for RealMachine {
 
     fn has_threads(&self) -> bool {
         true
+    }
+
+    fn busy_time(&self) -> Duration {
+        let runtime = tokio::runtime::Handle::current().metrics();
+        let each = (0..runtime.num_workers()).map(|n| runtime.worker_total_busy_duration(n));
+        each.sum::<Duration>() / runtime.num_workers() as u32
     }
 }
 

@@ -22,6 +22,7 @@ use weir_types::{Error, Position, Result, SqlState};
 
 use crate::encoded::process;
 use crate::freshness::Proofs;
+use crate::pace::Meter;
 use crate::protocol::{
     Beat, Confirm, Envelope, Fetch, HOLD, MAX_SUBMISSION_BYTES, Refusal, Submit, Ticket, Verdict,
 };
@@ -86,6 +87,7 @@ struct Shared {
 /// The reports that the next request will carry up.
 struct News {
     own: Report,
+    meter: Meter,
     last_sent: Option<Instant>,
     from_below: BTreeMap<Address, Beat>,
 }
@@ -107,6 +109,7 @@ impl Stream {
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
         let own = Report { address, zone, incarnation, stopping: false, drained: false, progress };
+        let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
             has_follower: AtomicBool::new(false),
@@ -114,7 +117,7 @@ impl Stream {
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
-            news: Mutex::new(News { own, last_sent: None, from_below: BTreeMap::new() }),
+            news: Mutex::new(News { own, meter, last_sent: None, from_below: BTreeMap::new() }),
             submissions,
             origin: host.random(),
             sequence: AtomicU64::new(0),

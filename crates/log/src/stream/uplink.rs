@@ -116,7 +116,8 @@ impl Shared {
         let mut beats: Vec<Beat> = std::mem::take(&mut news.from_below).into_values().collect();
         if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
             news.last_sent = Some(Instant::now());
-            beats.push(Beat { report: Report::clone(&news.own), received });
+            let busy = news.meter.read(self.host.busy_time());
+            beats.push(Beat { report: Report::clone(&news.own), received, busy });
         }
         beats
     }

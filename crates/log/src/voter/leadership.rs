@@ -16,6 +16,7 @@ use super::admission::Admission;
 use super::sequencer::{Queues, Sequencer};
 use super::types::LeaderId;
 use crate::freshness::{Proof, Proofs};
+use crate::pace;
 use crate::protocol::{Confirm, Confirmed, Envelope, Submit, Ticket, Verdict};
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,12 +35,14 @@ struct Heard {
     at: Instant,
     received: Position,
     applied: Position,
+    busy: f32,
 }
 
 /// What the controller asks of the sequencer.
 #[derive(Clone, Copy, Default)]
 pub struct Policy {
-    pub workers: u32,
+    /// The least time between two entries of writes.
+    pub interval: Duration,
     pub slow_writers: bool,
     pub floor: Position,
 }
@@ -97,7 +100,7 @@ impl Leadership {
     pub async fn confirm(&self, request: Confirm) -> Confirmed {
         for beat in request.beats {
             let (received, applied) = (beat.received, beat.report.progress.applied);
-            let heard = Heard { at: Instant::now(), received, applied };
+            let heard = Heard { at: Instant::now(), received, applied, busy: beat.busy };
             self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }
@@ -175,14 +178,21 @@ impl Leadership {
         }
     }
 
+    fn mean_busy(&self) -> f32 {
+        let heard = self.heard.lock();
+        let reporting = || heard.values().filter(|heard| heard.at.elapsed() < REPORTING);
+        reporting().map(|heard| heard.busy).sum::<f32>() / reporting().count().max(1) as f32
+    }
+
     /// Renews the policy, and gives what the controller wants appended.
     fn tick(&self) -> Option<Submission> {
         let applied = Some(self.member.ledger.applied()).filter(|a| a.id.leader_id == self.id)?;
         let (state, now) = (&applied.state, self.elected.elapsed());
+        let busy = self.mean_busy();
         let mut controller = self.controller.lock();
         let command = controller.tick(state, applied.position(), now);
         let policy = Policy {
-            workers: state.placement.up_workers().len() as u32,
+            interval: pace::interval(state.placement.up_workers().len() as u32, busy),
             slow_writers: controller.should_slow_writers(),
             floor: controller.truncation_limit(state, now),
         };

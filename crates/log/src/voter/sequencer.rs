@@ -18,6 +18,7 @@ use super::leadership::Leadership;
 use super::types::LogId;
 use crate::conflict::{Checker, Proposal};
 use crate::encoded::{Encoded, process};
+use crate::pace::MIN_INTERVAL;
 use crate::protocol::{Refusal, Ticket, Verdict};
 
 const ENTRIES_IN_FLIGHT: usize = 8;
@@ -27,11 +28,6 @@ const PACE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Keeps time moving for views, and shows the workers that the stream is alive.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Every entry costs every worker a message, so a larger cluster gets fewer, fuller ones.
-const INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
-const MIN_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The submissions that wait for the sequencer.
 pub struct Queues {
@@ -68,7 +64,7 @@ impl<'a> Sequencer<'a> {
     pub async fn run(mut self, queues: &mut Queues) -> Option<()> {
         loop {
             let policy = self.leadership.policy();
-            let interval = (INTERVAL_PER_WORKER * policy.workers).clamp(MIN_INTERVAL, MAX_INTERVAL);
+            let interval = policy.interval.max(MIN_INTERVAL);
             let next_due = self.last_proposed + interval;
             // A timer cannot wait less than the least interval, which would slow a lone client.
             let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
