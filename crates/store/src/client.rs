@@ -30,6 +30,14 @@ const MAX_SCANS_TRACKED: usize = 1024;
 #[derive(Clone)]
 pub struct Shards(Arc<Shared>);
 
+/// Why a lookup has to wait.
+pub enum Deferred {
+    /// It reads many rows. Here are the first, for [`Shards::finish_lookup`].
+    Large(Page),
+    /// Its shard is not here at that position, or the disk is slow.
+    NotAtHand,
+}
+
 pub struct Shared {
     pub endpoint: Endpoint,
     pub stream: Stream,
@@ -72,6 +80,21 @@ impl Shards {
         &self.0.backfills
     }
 
+    /// The whole answer to a lookup, true at exactly `at`, if it is a few rows on this worker.
+    pub fn try_lookup(&self, at: Position, lookup: &Lookup) -> Result<Found, Deferred> {
+        let local = &self.0.local;
+        let version = local.history.at(at).map_err(|_| Deferred::NotAtHand)?;
+        let question = [(lookup.clone(), None)];
+        match local.answer_inline(&version, Priority::Miss, &question).pop() {
+            Some(Ok(Page { found, resume: None })) => {
+                self.0.shards_asked.inc();
+                Ok(found)
+            }
+            Some(Ok(first)) => Err(Deferred::Large(first)),
+            Some(Err(_)) | None => Err(Deferred::NotAtHand),
+        }
+    }
+
     /// The whole answer to each lookup, in order, true at exactly `at`. For answers known to be small.
     ///
     /// Fails with `57P03` if no replica of some shard answers, and with `72000` if none has `at`
@@ -97,6 +120,20 @@ impl Shards {
         let questions = lookups.into_iter().map(|lookup| (lookup, None)).collect();
         let pages = self.0.fetch(at, questions, priority, Extent::Whole(&mut charge)).await?;
         Ok(pages.into_iter().map(|page| page.found).collect())
+    }
+
+    /// Like [`lookup_within`](Self::lookup_within), for one lookup whose `first` page has been read.
+    pub async fn finish_lookup(
+        &self,
+        at: Position,
+        (lookup, first): (Lookup, Page),
+        priority: Priority,
+        mut charge: impl FnMut(usize) -> Result<()> + Send,
+    ) -> Result<Found> {
+        self.0.shards_asked.inc();
+        let fetch =
+            Fetch::new(&self.0, at, priority, Extent::Whole(&mut charge), vec![(lookup, None)]);
+        Ok(fetch.run(vec![Ok(first)]).await?.swap_remove(0).found)
     }
 
     /// One page of a lookup's answer. It may be empty although more follow. A position stays

@@ -81,6 +81,10 @@ impl Versions {
         if position > self.applied {
             return Err(Absent::Behind);
         }
+        // Nearly every read is of one of the last few, and a search of them all would miss the cache.
+        if let Some(span) = self.recent.iter().rev().take(8).find(|span| span.from <= position) {
+            return Ok(&span.version);
+        }
         match self.recent.partition_point(|span| span.from <= position) {
             0 => self.kept.get(&position).map(|(version, _)| version).ok_or(Absent::Forgotten),
             after => Ok(&self.recent[after - 1].version),

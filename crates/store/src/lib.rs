@@ -27,7 +27,7 @@ mod writer;
 
 pub use admission::Priority;
 pub use backfill::Backfills;
-pub use client::Shards;
+pub use client::{Deferred, Shards};
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;
 pub use scratch::{Pairs, Scratch};

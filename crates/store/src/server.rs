@@ -30,8 +30,10 @@ const QUEUED: Budget = Budget::new(16 << 10, 512 << 10);
 /// These pages hold up a follower while they are written.
 const BACKGROUND: Budget = Budget::new(2048, 256 << 10);
 
-/// An inline read that takes longer has waited for the disk.
+/// An inline read that takes longer has waited for the disk, or else for a busy processor. Sending
+/// reads to other threads would only make that busier, so it takes two in close succession.
 const SLOW_READ: Duration = Duration::from_millis(10);
+const SUCCESSION: Duration = Duration::from_millis(50);
 const SLOW_DISK_MEMORY: Duration = Duration::from_millis(500);
 
 pub struct Server {
@@ -39,6 +41,7 @@ pub struct Server {
     pub history: Arc<History>,
     admission: Admission,
     no_inline_until: Mutex<Instant>,
+    last_slow_read: Mutex<Option<Instant>>,
     /// The last sign of corruption, until the writer hears of it.
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
@@ -53,6 +56,7 @@ impl Server {
             history,
             admission: Admission::new(threads + 1),
             no_inline_until: Mutex::new(Instant::now()),
+            last_slow_read: Mutex::default(),
             corruption: Mutex::default(),
             lookups: host
                 .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
@@ -91,7 +95,9 @@ impl Server {
         }
         let answers = self.read(version, questions, INLINE);
         let end = Instant::now();
-        if end - start > SLOW_READ {
+        if end - start > SLOW_READ
+            && self.last_slow_read.lock().replace(end).is_some_and(|last| start < last + SUCCESSION)
+        {
             *self.no_inline_until.lock() = end + SLOW_DISK_MEMORY;
         }
         answers

@@ -57,16 +57,30 @@ pub enum ReadError {
     Lagging,
     /// The reader is no longer in the catalog. Bind the statement again.
     Gone,
+    /// The view has more misses than can be filled.
+    Shed,
     /// There is no answer to be had for now.
     Unavailable(Error),
 }
 
 impl ReadError {
     fn unavailable(why: &str) -> Self {
-        let error =
-            Error::new(SqlState::CANNOT_CONNECT_NOW, format!("cannot read the view now: {why}"));
-        Self::Unavailable(error.with_hint("Retry, on another worker if you can."))
+        Self::Unavailable(refusal(why))
     }
+
+    /// What to tell the client, unless the answer may be computed from a snapshot instead.
+    pub fn refusal(self) -> Option<Error> {
+        match self {
+            Self::Lagging | Self::Gone => None,
+            Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
+            Self::Unavailable(error) => Some(error),
+        }
+    }
+}
+
+fn refusal(why: &str) -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, format!("cannot read the view now: {why}"))
+        .with_hint("Retry, on another worker if you can.")
 }
 
 /// The views of one worker. Clones share everything.
@@ -88,11 +102,8 @@ impl Views {
     ) -> Views {
         let metrics = Arc::new(Metrics::register(&host));
         let context = Context { host, endpoint, stream, shards, metrics, config };
-        Views {
-            keyed: Keyed::start(context.clone()),
-            whole: Whole::start(context.clone()),
-            context,
-        }
+        let whole = Whole::start(context.clone());
+        Views { keyed: Keyed::start(context.clone(), whole.clone()), whole, context }
     }
 
     /// The answer for `key`, if this worker has it at hand.

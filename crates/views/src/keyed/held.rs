@@ -11,10 +11,11 @@ use weir_log::Step;
 use weir_plan::{Catalog, Flow};
 use weir_types::{HashMap, Key, ReaderId};
 
+use super::lines::{Lines, Part, Verdict};
 use crate::{Answer, ReadError, combine};
 
-/// Beyond this many waiting reads, more are shed.
-const MAX_WAITERS: usize = 16_384;
+/// Beyond this many waiting reads, of all views, more are shed.
+const MAX_WAITERS: usize = 32_768;
 
 pub type Outcome = Result<Answer, ReadError>;
 
@@ -29,11 +30,20 @@ pub struct Held {
     next_waiter: u64,
     /// Each waiter, under the one key that it needs next.
     blocked: HashMap<(OutputId, Key), Vec<u64>>,
+    /// Misses that have yet to become waiters.
+    lines: Lines<Miss>,
+}
+
+struct Miss {
+    output: OutputId,
+    keys: Vec<Key>,
+    reply: oneshot::Sender<Outcome>,
 }
 
 struct Waiter {
     output: OutputId,
     keys: Vec<Key>,
+    part: Part,
     /// Which of the keys it is listed under.
     needs: usize,
     arrived: Instant,
@@ -60,6 +70,7 @@ impl Held {
             waiters: BTreeMap::new(),
             next_waiter: 0,
             blocked: HashMap::default(),
+            lines: Lines::default(),
         };
         held.adopt(&step.state.catalog);
         held
@@ -96,6 +107,9 @@ impl Held {
             for (_, waiter) in self.waiters.extract_if(.., |_, waiter| waiter.output == output) {
                 let _ = waiter.reply.send(Err(ReadError::Gone));
             }
+            for miss in self.lines.remove(output) {
+                let _ = miss.reply.send(Err(ReadError::Gone));
+            }
             self.graph.remove(output);
         }
         self.catalog = catalog.clone();
@@ -125,26 +139,58 @@ impl Held {
         self.outputs.get(&reader).is_some_and(|&output| self.graph.is_complete(output, key))
     }
 
-    /// Answers a read, or starts the fills that it needs.
+    /// Answers a read, or starts the fills that it needs, or puts it in its view's line.
     pub fn begin(&mut self, reader: ReaderId, keys: &[Key]) -> Result<Begun, ReadError> {
         self.recover();
         let output = *self.outputs.get(&reader).ok_or(ReadError::Gone)?;
         let needs = match self.answer(output, keys, 0) {
             Ok(answer) => return Ok(Begun::Hit(answer)),
-            Err(_) if self.waiters.len() >= MAX_WAITERS => {
-                return Err(ReadError::unavailable("too many reads are waiting for the store"));
-            }
+            Err(_) if self.waiters.len() >= MAX_WAITERS => return Err(ReadError::Shed),
             Err(needs) => needs,
         };
-        keys.iter().for_each(|key| self.graph.pin(output, key));
         let (reply, outcome) = oneshot::channel();
-        self.next_waiter += 1;
-        self.block(
-            self.next_waiter,
-            Waiter { output, keys: keys.to_vec(), needs, arrived: Instant::now(), reply },
-        );
+        let miss = Miss { output, keys: keys.to_vec(), reply };
+        let part = self.part(&miss);
+        match self.lines.judge(output, part) {
+            Verdict::Start => self.start(miss, part, needs),
+            Verdict::Wait => self.lines.join(output, miss),
+            Verdict::Shed => return Err(ReadError::Shed),
+        }
         self.recover();
         Ok(Begun::Miss(outcome))
+    }
+
+    /// Starts the misses in line whose turn has come. Says whether there were any.
+    pub fn admit(&mut self) -> bool {
+        let mut any = false;
+        while let Some(miss) = self.lines.next() {
+            any = true;
+            match self.answer(miss.output, &miss.keys, 0) {
+                Ok(answer) => drop(miss.reply.send(Ok(answer))),
+                Err(_) if miss.reply.is_closed() => {}
+                Err(needs) => {
+                    let part = self.part(&miss);
+                    self.start(miss, part, needs);
+                    self.recover();
+                }
+            }
+        }
+        any
+    }
+
+    fn part(&self, miss: &Miss) -> Part {
+        match &miss.keys[..] {
+            [key] if self.blocked.contains_key(&(miss.output, key.clone())) => Part::Follows,
+            _ => Part::Leads,
+        }
+    }
+
+    fn start(&mut self, Miss { output, keys, reply }: Miss, part: Part, needs: usize) {
+        keys.iter().for_each(|key| self.graph.pin(output, key));
+        self.lines.start(output, part);
+        self.next_waiter += 1;
+        let waiter = Waiter { output, keys, part, needs, arrived: Instant::now(), reply };
+        self.block(self.next_waiter, waiter);
     }
 
     /// If some key was too large for the graph, starts again with no key held. There is no telling
@@ -156,6 +202,8 @@ impl Held {
             for waiter in std::mem::take(&mut self.waiters).into_values() {
                 let _ = waiter.reply.send(Err(ReadError::Lagging));
             }
+            // Those in line start again.
+            self.lines = Lines::default();
             self.outputs.clear();
             self.adopt(&self.catalog.clone());
         }
@@ -224,6 +272,7 @@ impl Held {
 
     fn finish(&mut self, waiter: Waiter, outcome: Outcome) {
         waiter.keys.iter().for_each(|key| self.graph.unpin(waiter.output, key));
+        self.lines.finish(waiter.output, waiter.part);
         let _ = waiter.reply.send(outcome);
     }
 }

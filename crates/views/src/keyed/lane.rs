@@ -14,6 +14,7 @@ use weir_dataflow::Holding;
 use weir_store::Priority;
 use weir_types::{Cache, Key, Position, ReaderId, SqlState};
 
+use super::gate::Gate;
 use super::held::{Begun, Held, Outcome};
 use crate::upqueries::{Replies, Upqueries};
 use crate::{Answer, ReadError, context::Context, metrics::Share};
@@ -29,19 +30,20 @@ const FLOOR_DEADLINE: Duration = Duration::from_secs(5);
 
 pub struct Lane {
     context: Context,
+    gate: Arc<Gate>,
     held: Mutex<Held>,
     position: watch::Sender<Position>,
     missed: Notify,
 }
 
 impl Lane {
-    pub fn start(context: Context, budget_bytes: usize) -> Arc<Self> {
+    pub fn start(context: Context, gate: Arc<Gate>, budget_bytes: usize) -> Arc<Self> {
         let head = context.stream.head();
         let (held, position) = (
             Mutex::new(Held::new(&head, context.config.fuse_bytes)),
             watch::Sender::new(head.position),
         );
-        let lane = Arc::new(Self { context, held, position, missed: Notify::new() });
+        let lane = Arc::new(Self { context, gate, held, position, missed: Notify::new() });
         tokio::spawn(Feeder::new(lane.clone(), budget_bytes).run());
         lane
     }
@@ -75,7 +77,10 @@ impl Lane {
                     }
                 }
                 Err(ReadError::Gone) if floor < bound_at => floor = bound_at,
-                Err(error) => return Err(error),
+                Err(error) => {
+                    metrics.shed.inc_by(u64::from(error == ReadError::Shed));
+                    return Err(error);
+                }
             }
         }
     }
@@ -109,6 +114,7 @@ impl Lane {
         if *self.position.borrow() >= floor {
             return Ok(());
         }
+        self.gate.open(floor);
         match timeout(FLOOR_DEADLINE, self.position.subscribe().wait_for(|&at| at >= floor)).await {
             Ok(_) => Ok(()),
             Err(_) => Err(ReadError::unavailable("this worker is behind the log")),
@@ -156,7 +162,7 @@ impl Feeder {
             let position = *lane.position.borrow();
             tokio::select! {
                 biased;
-                steps = stream.after(position), if !paused => match steps {
+                steps = lane.gate.after(position), if !paused => match steps {
                     Ok(steps) => {
                         for step in steps {
                             let mut held = lane.held.lock();
@@ -185,8 +191,10 @@ impl Feeder {
         }
     }
 
-    fn deliver(&self, replies: Replies) {
-        let mut held = self.lane.held.lock();
+    fn deliver(&mut self, replies: Replies) {
+        let (lane, priority) = (self.lane.clone(), replies.priority.min(Priority::Cold));
+        let mut held = lane.held.lock();
+        self.ask(&mut held, Priority::Miss);
         match replies.deliver(&mut held.graph) {
             Ok(()) => held.answer_waiters(),
             // A one-off query streams the rows that a fill would have had to hold.
@@ -195,31 +203,45 @@ impl Feeder {
             }
             Err(error) => held.give_up(PATIENCE, || ReadError::unavailable(&error.message)),
         }
+        self.ask(&mut held, priority);
+    }
+
+    /// Sends the upqueries that the graph has come up with since the last call.
+    fn ask(&mut self, held: &mut Held, priority: Priority) {
+        let upqueries = held.graph.take_upqueries();
+        if !upqueries.is_empty() {
+            self.lane.context.metrics.upqueries.inc_by(upqueries.len() as u64);
+            self.upqueries.send(upqueries, priority);
+        }
     }
 
     /// Answers, evicts and sends upqueries. Returns how long the oldest read has waited.
     fn tend(&mut self) -> Option<Duration> {
-        let mut held = self.lane.held.lock();
+        let lane = self.lane.clone();
+        let mut held = lane.held.lock();
         held.answer_waiters();
-        if self.upqueries.longest_wait() < PATIENCE / 4 {
+        if !self.upqueries.is_backlogged(PATIENCE / 4) {
             held.give_up(PATIENCE, || ReadError::Lagging);
         }
         held.give_up(DEADLINE, || ReadError::unavailable("the store is taking too long"));
 
+        self.ask(&mut held, Priority::Miss);
+        while held.admit() {
+            self.ask(&mut held, Priority::Cold);
+            held.answer_waiters();
+        }
+
         let evictions = held.graph.stats().evictions;
         held.graph.evict_to(self.budget_bytes.min(self.cache.room()));
-        let (upqueries, stats, longest_wait) =
-            (held.graph.take_upqueries(), held.graph.stats(), held.longest_wait());
+        let (stats, longest_wait) = (held.graph.stats(), held.longest_wait());
         drop(held);
 
         let metrics = &self.lane.context.metrics;
         metrics.evictions.inc_by(stats.evictions - evictions);
-        metrics.upqueries.inc_by(upqueries.len() as u64);
         self.cache.report(stats.bytes);
         self.bytes.set(stats.bytes);
         self.keys.set(stats.held_keys);
         self.operators.set(stats.operators);
-        self.upqueries.send(upqueries, Priority::Miss);
         longest_wait
     }
 

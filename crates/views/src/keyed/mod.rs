@@ -3,54 +3,43 @@
 //! A key is held at its home, so that the workers' memory is pooled, and also at any gateway where
 //! it is hot. A home is only a convenience: when it is slow or gone, the gateway fills the key itself.
 
+mod gate;
 mod heat;
 mod held;
+mod homes;
 mod lane;
+mod lines;
 mod warm;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
-use weir_net::{Address, Request};
 use weir_types::{Key, Position, ReaderId};
 
-use self::{heat::Heat, lane::Lane};
+use self::homes::{Forward, Homes};
+use self::{gate::Gate, heat::Heat, lane::Lane};
 use crate::paging::{Paging, trim};
-use crate::{Answer, ReadError, combine, context::Context};
+use crate::{Answer, ReadError, combine, context::Context, whole::Whole};
 
-/// How long to wait for a key's home before filling the key here as well.
-const HOME_PATIENCE: Duration = Duration::from_millis(25);
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// With more keys than this, their homes are unlikely to agree on a position.
 const MAX_SCATTERED_KEYS: usize = 128;
 
-/// Asks a key's home for it.
-#[derive(Serialize, Deserialize)]
-struct Forward {
-    reader: ReaderId,
-    key: Key,
-    paging: Option<Paging>,
-    floor: Position,
-}
-
-impl Request for Forward {
-    const METHOD: &'static str = "views.forward";
-    type Reply = Result<Answer, ReadError>;
-}
-
 pub struct Keyed {
     context: Context,
+    gate: Arc<Gate>,
     lanes: Vec<Arc<Lane>>,
+    homes: Homes,
     heat: Heat,
 }
 
 impl Keyed {
-    pub fn start(context: Context) -> Arc<Self> {
-        let config = &context.config;
-        let start = |_| Lane::start(context.clone(), config.view_memory / config.lanes);
-        let lanes = (0..config.lanes).map(start).collect();
-        let keyed = Arc::new(Self { context, lanes, heat: Heat::default() });
+    pub fn start(context: Context, whole: Arc<Whole>) -> Arc<Self> {
+        let gate = Gate::start(context.stream.clone(), whole);
+        let budget_bytes = context.config.view_memory / context.config.lanes;
+        let start = |_| Lane::start(context.clone(), gate.clone(), budget_bytes);
+        let (lanes, homes) =
+            ((0..context.config.lanes).map(start).collect(), Homes::new(context.clone()));
+        let keyed = Arc::new(Self { context, gate, lanes, homes, heat: Heat::default() });
         let home = keyed.clone();
         keyed.context.endpoint.serve(move |Forward { reader, key, paging, floor }| {
             let lane = home.lane(&key).clone();
@@ -114,29 +103,14 @@ impl Keyed {
     ) -> Result<Answer, ReadError> {
         let lane = self.lane(&key);
         let home = self
-            .other_home(&key)
+            .homes
+            .of(&key)
             .filter(|_| !lane.holds(reader, &key) && !self.heat.touch(reader, &key));
         let Some(home) = home else { return lane.read(reader, vec![key], floor).await };
-
-        self.context.metrics.forwards.inc();
-        let forward = Forward { reader, key: key.clone(), paging, floor };
-        let mut there = std::pin::pin!(self.context.endpoint.call(&home, forward, FORWARD_TIMEOUT));
-        let here = lane.read(reader, vec![key], floor);
-        match tokio::time::timeout(HOME_PATIENCE, &mut there).await {
-            Ok(Ok(Ok(answer))) => Ok(answer),
-            Ok(_) => here.await,
-            Err(_) => tokio::select! {
-                biased;
-                Ok(Ok(answer)) = there => Ok(answer),
-                outcome = here => outcome,
-            },
-        }
-    }
-
-    /// The home of `key`, unless that is this worker.
-    fn other_home(&self, key: &Key) -> Option<Address> {
-        let placement = self.context.placement();
-        let home = placement.home(key).filter(|&home| !self.context.is_me(&placement, home))?;
-        Some(placement.address(home).clone())
+        // An answer that ended before this worker's position would be overtaken by its own.
+        let forward =
+            Forward { reader, key: key.clone(), paging, floor: floor.max(self.gate.position()) };
+        let here = async { Box::pin(lane.read(reader, vec![key], floor)).await };
+        self.homes.ask(home, forward, here).await
     }
 }

@@ -163,6 +163,11 @@ impl Whole {
         self.shelf.reached(reader).ok_or(Condition::Building)
     }
 
+    /// Waits until every view that is built can be read at `position`.
+    pub async fn reach(&self, position: Position) {
+        self.shelf.reach(position).await;
+    }
+
     pub async fn built(&self, reader: ReaderId) {
         while self.exists(reader) && !self.shelf.knows(reader) {
             let _ = tokio::time::timeout(HEDGE * 10, self.shelf.changed()).await;

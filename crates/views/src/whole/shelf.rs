@@ -143,6 +143,12 @@ impl Shelf {
         Some(self.editions.read().get(&reader)?.as_ref()?.upto)
     }
 
+    /// Waits until every view that has an edition has one that reaches `position`.
+    pub async fn reach(&self, position: Position) {
+        let all = || self.editions.read().values().flatten().all(|ours| ours.upto >= position);
+        self.until(|| all().then_some(())).await
+    }
+
     /// Whether the view has had any edition.
     pub fn knows(&self, reader: ReaderId) -> bool {
         matches!(self.editions.read().get(&reader), Some(Some(_)))

@@ -13,7 +13,7 @@ use weir_log::Step;
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Position, Result, Row, Value};
-use weir_views::{Answer, ReadError};
+use weir_views::Answer;
 
 use super::{Company, Session};
 use crate::access::{KeyList, ViewRead};
@@ -207,8 +207,7 @@ impl Session {
         match result {
             Ok(answer) => Ok(Some(answer)),
             // A view that has gone since was still there at the step that the caller holds.
-            Err(ReadError::Lagging | ReadError::Gone) => Ok(None),
-            Err(ReadError::Unavailable(error)) => Err(error),
+            Err(error) => error.refusal().map_or(Ok(None), Err),
         }
     }
 

@@ -1,0 +1,81 @@
+//! How far the lanes may follow the stream: as far as the whole views have come.
+//!
+//! Reading a key that has just changed, or just been filled, raises a session's floor to its lane's
+//! position. Were the lanes ahead, that session's next read of a whole view would wait for the
+//! exchange, and its pipeline with it. So they run a little behind, all at one position. The gate
+//! opens regardless for a read whose floor lies beyond it, and when a whole view is slow.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::sync::watch;
+use tokio::time::sleep;
+use weir_log::{Gap, Step, Stream};
+use weir_types::Position;
+
+use crate::whole::Whole;
+
+/// The longest that the gate waits for the whole views.
+const PATIENCE: Duration = Duration::from_millis(15);
+/// This many changes are let through at once, before they can push each other out of the stream's
+/// window.
+const BULK: usize = 1000;
+
+pub struct Gate {
+    stream: Stream,
+    open_to: watch::Sender<Position>,
+}
+
+impl Gate {
+    pub fn start(stream: Stream, whole: Arc<Whole>) -> Arc<Self> {
+        let open_to = watch::Sender::new(stream.head().position);
+        let gate = Arc::new(Self { stream, open_to });
+        tokio::spawn(gate.clone().follow(whole));
+        gate
+    }
+
+    async fn follow(self: Arc<Self>, whole: Arc<Whole>) {
+        loop {
+            let from = self.position();
+            let head = self.stream.wait_for(from.next()).await.position;
+            self.open(tokio::select! {
+                biased;
+                () = whole.reach(head) => head,
+                () = self.bulk_after(from) => self.stream.head().position,
+                () = sleep(PATIENCE) => head,
+            });
+        }
+    }
+
+    async fn bulk_after(&self, mut position: Position) {
+        let mut changes = 0;
+        while changes < BULK {
+            let Ok(steps) = self.stream.after(position).await else { return };
+            for step in steps {
+                changes += step.entry.changes.len();
+                position = step.position;
+            }
+        }
+    }
+
+    /// Where the lanes are, or are about to be.
+    pub fn position(&self) -> Position {
+        *self.open_to.borrow()
+    }
+
+    /// Lets the lanes go on to `position`, if they may not already.
+    pub fn open(&self, position: Position) {
+        self.open_to.send_if_modified(|open_to| {
+            let is_further = position > *open_to;
+            *open_to = position.max(*open_to);
+            is_further
+        });
+    }
+
+    /// The steps after `position` that have been let through, at least one. Safe to cancel.
+    pub async fn after(&self, position: Position) -> Result<Vec<Arc<Step>>, Gap> {
+        let _ = self.open_to.subscribe().wait_for(|&open_to| open_to > position).await;
+        let (mut steps, open_to) = (self.stream.after(position).await?, self.position());
+        steps.retain(|step| step.position <= open_to);
+        Ok(steps)
+    }
+}

@@ -1,0 +1,102 @@
+//! Storm control: each view's misses wait in a line of their own.
+//!
+//! A view has only so many fills in progress. While it stays under that it is *established*, and its
+//! misses start at once. Beyond it the view is *cold*: its misses wait their turn, holding no state,
+//! and rank below those of the others. When its line is both long and slow, more are refused at once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_dataflow::OutputId;
+
+/// How many fills one view may have in progress in one lane.
+const MAX_FILLS: usize = 64;
+/// A line is long beyond what one connection can have read ahead.
+const LONG: usize = 256;
+const SLOW: Duration = Duration::from_millis(100);
+/// How many reads of one view may wait in all, in its line or for its fills.
+const MAX_READS: usize = 16_384;
+
+/// What is to become of a miss.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Start,
+    Wait,
+    Shed,
+}
+
+/// What a read that has started counts for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// It started a fill.
+    Leads,
+    /// It waits for a fill that another started.
+    Follows,
+}
+
+/// The lines of one lane, of reads `T`.
+pub struct Lines<T>(BTreeMap<OutputId, Line<T>>);
+
+struct Line<T> {
+    fills: usize,
+    started: usize,
+    waiting: VecDeque<(Instant, T)>,
+}
+
+impl<T> Default for Lines<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T> Lines<T> {
+    pub fn judge(&self, view: OutputId, part: Part) -> Verdict {
+        let Some(Line { fills, started, waiting }) = self.0.get(&view) else {
+            return Verdict::Start;
+        };
+        if started + waiting.len() >= MAX_READS {
+            Verdict::Shed
+        } else if part == Part::Follows || (waiting.is_empty() && *fills < MAX_FILLS) {
+            Verdict::Start
+        } else if waiting.len() >= LONG && waiting[0].0.elapsed() > SLOW {
+            Verdict::Shed
+        } else {
+            Verdict::Wait
+        }
+    }
+
+    pub fn join(&mut self, view: OutputId, read: T) {
+        self.line(view).waiting.push_back((Instant::now(), read));
+    }
+
+    /// A read whose turn has come.
+    pub fn next(&mut self) -> Option<T> {
+        let mut with_room = self.0.values_mut().filter(|line| line.fills < MAX_FILLS);
+        with_room.find_map(|line| line.waiting.pop_front()).map(|(_, read)| read)
+    }
+
+    pub fn start(&mut self, view: OutputId, part: Part) {
+        let line = self.line(view);
+        line.started += 1;
+        line.fills += usize::from(part == Part::Leads);
+    }
+
+    pub fn finish(&mut self, view: OutputId, part: Part) {
+        let line = self.line(view);
+        line.started -= 1;
+        line.fills -= usize::from(part == Part::Leads);
+        if line.started == 0 && line.waiting.is_empty() {
+            self.0.remove(&view);
+        }
+    }
+
+    /// Forgets a view, and gives the reads in its line.
+    pub fn remove(&mut self, view: OutputId) -> impl Iterator<Item = T> + use<T> {
+        self.0.remove(&view).into_iter().flat_map(|line| line.waiting).map(|(_, read)| read)
+    }
+
+    fn line(&mut self, view: OutputId) -> &mut Line<T> {
+        self.0.entry(view).or_insert(Line { fills: 0, started: 0, waiting: VecDeque::new() })
+    }
+}
