@@ -137,6 +137,9 @@ fn options(memory_bytes: u64) -> Options {
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
+    if weir_types::trying("clock-cache") {
+        table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
+    }
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);

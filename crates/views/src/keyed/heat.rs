@@ -39,7 +39,8 @@ impl Heat {
             *count = count.saturating_add(1);
             *count
         });
-        counts.iter().all(|&count| count >= HOT)
+        let hot = if weir_types::trying("forward-more") { 10 } else { HOT };
+        weir_types::trying("hold-all") || counts.iter().all(|&count| count >= hot)
     }
 }
 
