@@ -24,7 +24,6 @@ const MEMORY: Duration = Duration::from_millis(300);
 /// The least time between two entries, for so many workers that are so busy on average.
 pub fn interval(workers: u32, busy: f32) -> Duration {
     let pressure = ((busy - AT_EASE) / (PRESSED - AT_EASE)).clamp(0.0, 1.0);
-    let pressure = if weir_types::trying("no-pace") { 0.0 } else { pressure };
     let wanted = BUSY_INTERVAL.mul_f32(pressure).max(INTERVAL_PER_WORKER * workers);
     wanted.clamp(MIN_INTERVAL, MAX_INTERVAL)
 }

@@ -172,7 +172,7 @@ impl Replica {
     async fn keep_durable(self: Arc<Self>, server: Arc<Server>) {
         let durable: Gauge =
             self.host.metric("store_durable_position", "The last position flushed");
-        let mut due = Instant::now() + FLUSH_INTERVAL;
+        let mut due = self.next_flush();
         loop {
             sleep(UPKEEP_INTERVAL).await;
             if let Some(error) = server.take_corruption() {
@@ -185,7 +185,7 @@ impl Replica {
             if Instant::now() < due && !self.writer.lock().await.holdings().has_unsaved() {
                 continue;
             }
-            due = Instant::now() + FLUSH_INTERVAL;
+            due = self.next_flush();
             let Some(position) = self.write(Writer::begin_flush).await else { continue };
             let engine = self.engine.clone();
             match self.host.blocking(move || engine.flush()).await {
@@ -207,6 +207,11 @@ impl Replica {
             let engine = self.engine.clone();
             self.host.blocking(move || engine.reclaim()).await;
         }
+    }
+
+    /// At a random time, or else every replica would compact at once.
+    fn next_flush(&self) -> Instant {
+        Instant::now() + FLUSH_INTERVAL * (50 + self.host.random() % 100) as u32 / 100
     }
 
     async fn expire_history(self: Arc<Self>) {

@@ -6,6 +6,7 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_store::Shards;
+use weir_types::Key;
 
 use crate::{Config, metrics::Metrics};
 
@@ -28,6 +29,12 @@ impl Context {
     /// Whether `worker` is this one.
     pub fn is_me(&self, placement: &Placement, worker: WorkerId) -> bool {
         placement.address(worker) == self.endpoint.address()
+    }
+
+    /// Whether this worker is a live replica of the shard of `key`.
+    pub fn has_shard_of(&self, placement: &Placement, key: &Key) -> bool {
+        let mut replicas = placement.live_replicas(key.shard(placement.shard_count()));
+        replicas.any(|worker| self.is_me(placement, worker))
     }
 
     /// Runs `work`, away from the threads that serve reads if it is `heavy`.

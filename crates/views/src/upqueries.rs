@@ -2,7 +2,7 @@
 //!
 //! Those that this worker's own store can answer in a few rows are answered on the graph's task, so a
 //! miss that takes several rounds of them passes through no queue. They share the thread with reads,
-//! so they are served a turn at a time, and cold ones only when no others are waiting.
+//! so they are served a turn at a time, and cold ones mostly when no others are waiting.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,8 +22,11 @@ use crate::context::Context;
 const BATCH: usize = 64;
 /// How many are answered here at a time. Their replies go through the graph together.
 const LOCAL_BATCH: usize = 16;
-/// How long they are answered before other tasks get the thread. A batch of cold ones ends a turn.
-const TURN: Duration = Duration::from_micros(500);
+/// A turn lasts half as long as the other tasks took since the last, within these bounds.
+const SHORTEST_TURN: Duration = Duration::from_micros(500);
+const LONGEST_TURN: Duration = Duration::from_millis(5);
+/// One batch in this many is of cold ones, however many others wait, so that none starves.
+const FAIR_BATCH: u64 = 4;
 /// When more than this many wait here, some key is fanning out, and the rest of them rank as cold.
 const MAX_URGENT: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -36,6 +39,7 @@ pub struct Upqueries {
     cold: VecDeque<Upquery>,
     /// `None` between turns.
     turn_ends: Option<Instant>,
+    local_batches: u64,
     in_flight: JoinSet<(u64, Replies)>,
     sent: BTreeMap<u64, Instant>,
     next_batch: u64,
@@ -57,6 +61,7 @@ impl Upqueries {
             urgent: VecDeque::new(),
             cold: VecDeque::new(),
             turn_ends: None,
+            local_batches: 0,
             in_flight: JoinSet::new(),
             sent: BTreeMap::new(),
             next_batch: 0,
@@ -78,12 +83,12 @@ impl Upqueries {
 
     /// Answers a batch from this worker's store, and dispatches those that it cannot answer at once.
     fn answer_here(&mut self) -> Option<Replies> {
-        let (queue, priority) = if self.urgent.is_empty() {
-            self.turn_ends = Some(Instant::now());
-            (&mut self.cold, Priority::Cold)
-        } else {
-            self.turn_ends.get_or_insert_with(|| Instant::now() + TURN);
-            (&mut self.urgent, Priority::Miss)
+        self.turn_ends.get_or_insert_with(|| Instant::now() + SHORTEST_TURN);
+        self.local_batches += 1;
+        let is_owed = self.local_batches.is_multiple_of(FAIR_BATCH) && !self.cold.is_empty();
+        let (queue, priority) = match self.urgent.is_empty() || is_owed {
+            true => (&mut self.cold, Priority::Cold),
+            false => (&mut self.urgent, Priority::Miss),
         };
         let (mut ids, mut found, mut large, mut others) = (vec![], vec![], vec![], vec![]);
         for upquery in queue.drain(..queue.len().min(LOCAL_BATCH)) {
@@ -116,10 +121,8 @@ impl Upqueries {
                 self.spawn(vec![upquery], None, Priority::Scan);
                 continue;
             };
-            let shard = key.shard(placement.shard_count());
-            let is_local =
-                placement.live_replicas(shard).any(|worker| self.context.is_me(&placement, worker));
-            let place = placement.shard_home(shard).filter(|_| !is_local);
+            let home = placement.shard_home(key.shard(placement.shard_count()));
+            let place = home.filter(|_| !self.context.has_shard_of(&placement, key));
             let batch = batches.entry((upquery.at, place)).or_default();
             batch.push(upquery);
             if batch.len() == BATCH {
@@ -164,7 +167,10 @@ impl Upqueries {
         let mut joined = self.in_flight.try_join_next();
         while joined.is_none() && !(self.urgent.is_empty() && self.cold.is_empty()) {
             if self.turn_ends.take_if(|ends| Instant::now() >= *ends).is_some() {
+                let yielded = Instant::now();
                 yield_now().await;
+                let turn = (yielded.elapsed() / 2).clamp(SHORTEST_TURN, LONGEST_TURN);
+                self.turn_ends = Some(Instant::now() + turn);
                 joined = self.in_flight.try_join_next();
             } else if let Some(replies) = self.answer_here() {
                 return replies;

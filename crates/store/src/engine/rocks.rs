@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
+use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB,
     DBCompressionType, ErrorKind, LogLevel, Options, Range, ReadOptions, SliceTransform,
@@ -136,10 +137,7 @@ fn options(memory_bytes: u64) -> Options {
 
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(cache_bytes as usize));
-    if weir_types::trying("clock-cache") {
-        table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
-    }
+    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
@@ -165,6 +163,7 @@ fn options(memory_bytes: u64) -> Options {
     options.set_compaction_readahead_size(256 << 10);
     options.set_bytes_per_sync(MIB);
     options.set_max_background_jobs(if memory_bytes >= 1024 * MIB { 4 } else { 2 });
+    options.add_event_listener(Courtesy);
     options.set_max_open_files(512);
     options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);
@@ -172,6 +171,22 @@ fn options(memory_bytes: u64) -> Options {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options
+}
+
+/// Makes compactions give way to the threads that serve clients.
+///
+/// RocksDB's own setting is the lowest priority of all, at which a node that stays busy would never
+/// compact. This one leaves a compaction about a seventh of a core that it has to share.
+struct Courtesy;
+
+impl EventListener for Courtesy {
+    fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+        const NICENESS: i32 = 8;
+        // Only on Linux is that a matter of the calling thread alone.
+        if cfg!(target_os = "linux") {
+            let _ = rustix::process::setpriority_process(None, NICENESS);
+        }
+    }
 }
 
 impl Engine for RocksEngine {

@@ -39,7 +39,6 @@ impl Gate {
             let head = self.stream.wait_for(from.next()).await.position;
             self.open(tokio::select! {
                 biased;
-                () = async {}, if weir_types::trying("no-gate") => head,
                 () = whole.reach(head) => head,
                 () = self.bulk_after(from) => self.stream.head().position,
                 () = sleep(PATIENCE) => head,

@@ -10,7 +10,7 @@ const COUNTERS: usize = 1 << 18;
 /// Few enough, for that many counters, that collisions rarely make a cold key look hot.
 const TOUCHES_PER_HALVING: usize = COUNTERS / 8;
 /// A fill costs about as much as this many forwards.
-const HOT: u8 = 3;
+const HOT: u8 = 8;
 
 pub struct Heat(Mutex<Sketch>);
 
@@ -39,8 +39,7 @@ impl Heat {
             *count = count.saturating_add(1);
             *count
         });
-        let hot = if weir_types::trying("forward-more") { 10 } else { HOT };
-        weir_types::trying("hold-all") || counts.iter().all(|&count| count >= hot)
+        counts.iter().all(|&count| count >= HOT)
     }
 }
 
@@ -59,7 +58,7 @@ mod tests {
     fn a_repeated_key_turns_hot_and_a_scan_does_not() {
         let heat = Heat::default();
         let touch = |n| heat.touch(ReaderId(1), &Key::of([Value::Int(n)]));
-        assert_eq!([touch(-1), touch(-1), touch(-1)], [false, false, true]);
+        assert_eq!((1..).find(|_| touch(-1)), Some(HOT));
         let mistaken = (0..1_000_000).filter(|&n| touch(n)).count();
         assert!(mistaken < 10_000, "{mistaken} keys of a scan looked hot");
         assert!(!touch(-1), "the key has cooled");

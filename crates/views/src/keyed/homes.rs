@@ -60,10 +60,13 @@ impl Homes {
         Self { context, contacts: Mutex::default() }
     }
 
-    /// The home of `key`, unless that is this worker or is being avoided.
+    /// The home of `key`, unless this worker has the key's shard too, or is avoiding that one.
     pub fn of(&self, key: &Key) -> Option<Home> {
         let placement = self.context.placement();
-        let worker = placement.home(key).filter(|&home| !self.context.is_me(&placement, home))?;
+        if self.context.has_shard_of(&placement, key) {
+            return None;
+        }
+        let worker = placement.home(key)?;
         match self.contacts.lock().get(&worker) {
             Some(Contact::Failed(at)) if at.elapsed() < AVOIDANCE => None,
             _ => Some(Home { worker, address: placement.address(worker).clone() }),

@@ -1,7 +1,8 @@
 //! Keyed views: where a key is held, and how a read gets there.
 //!
-//! A key is held at its home, so that the workers' memory is pooled, and also at any gateway where
-//! it is hot. A home is only a convenience: when it is slow or gone, the gateway fills the key itself.
+//! A gateway that has a key's shard fills and holds the key itself. Any other sends the read to the
+//! key's home, so that the workers' memory is pooled, and holds the key too only if it is hot there. A
+//! home is only a convenience: when it is silent or gone, the gateway fills the key itself.
 
 mod gate;
 mod heat;
