@@ -1,6 +1,6 @@
 //! Views hold only some of their keys, and the work for a miss or a write is as small as promised.
 
-use postgres::Client;
+use postgres::{Client, NoTls};
 use weir_harness::{Cluster, Options};
 
 const TABLES: &str = "
@@ -99,4 +99,36 @@ fn a_miss_asks_one_shard_and_a_vote_on_a_held_story_reads_no_other_votes() {
     assert_eq!(read(&mut client, 1).1, 5001);
     let [upqueries, _, rows_read] = since(before);
     assert_eq!((upqueries, rows_read), (0, 0));
+}
+
+#[test]
+fn ten_thousand_reads_of_a_cold_key_cause_one_fill_per_worker_at_most() {
+    const CONNECTIONS: usize = 50;
+    const DEPTH: usize = 200;
+    let (cluster, mut client) = start(Options { workers: 4, ..options() });
+    // Enough votes that the fill lasts while the reads arrive.
+    add_story(&mut client, 1, "popular", 30_000);
+    let before = total(&cluster, "weir_upqueries_total");
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let mut readers = Vec::new();
+        for worker in cluster.workers.iter().cycle().take(CONNECTIONS) {
+            let url = format!("postgresql://weir@{}/weir", worker.sql());
+            let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+            tokio::spawn(connection);
+            // The session's floor is then past the votes.
+            client.batch_execute("DELETE FROM stories WHERE id = 0").await.unwrap();
+            let read = client.prepare("SELECT votes FROM story_votes WHERE id = 1").await.unwrap();
+            readers.push((client, read));
+        }
+        let reads = readers
+            .iter()
+            .flat_map(|(client, read)| (0..DEPTH).map(move |_| client.query_one(read, &[])));
+        let rows = futures::future::try_join_all(reads).await.unwrap();
+        assert!(rows.iter().all(|row| row.get::<_, i64>(0) == 30_000));
+    });
+    // A fill is one lookup for the story and one for its votes.
+    let fills = (total(&cluster, "weir_upqueries_total") - before) / 2;
+    assert!((1..=cluster.workers.len() as u64).contains(&fills), "{fills} fills");
 }

@@ -31,7 +31,7 @@ pub struct Held {
     /// Each waiter, under the one key that it needs next.
     blocked: HashMap<(OutputId, Key), Vec<u64>>,
     /// Misses that have yet to become waiters.
-    lines: Lines<Miss>,
+    lines: Lines<OutputId, Miss>,
 }
 
 struct Miss {

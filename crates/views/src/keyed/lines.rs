@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_dataflow::OutputId;
 
 /// How many fills one view may have in progress in one lane.
 const MAX_FILLS: usize = 64;
@@ -35,8 +34,8 @@ pub enum Part {
     Follows,
 }
 
-/// The lines of one lane, of reads `T`.
-pub struct Lines<T>(BTreeMap<OutputId, Line<T>>);
+/// The lines of one lane: for each view `V`, of reads `T`.
+pub struct Lines<V, T>(BTreeMap<V, Line<T>>);
 
 struct Line<T> {
     fills: usize,
@@ -44,14 +43,14 @@ struct Line<T> {
     waiting: VecDeque<(Instant, T)>,
 }
 
-impl<T> Default for Lines<T> {
+impl<V, T> Default for Lines<V, T> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<T> Lines<T> {
-    pub fn judge(&self, view: OutputId, part: Part) -> Verdict {
+impl<V: Ord + Copy, T> Lines<V, T> {
+    pub fn judge(&self, view: V, part: Part) -> Verdict {
         let Some(Line { fills, started, waiting }) = self.0.get(&view) else {
             return Verdict::Start;
         };
@@ -66,7 +65,7 @@ impl<T> Lines<T> {
         }
     }
 
-    pub fn join(&mut self, view: OutputId, read: T) {
+    pub fn join(&mut self, view: V, read: T) {
         self.line(view).waiting.push_back((Instant::now(), read));
     }
 
@@ -76,13 +75,13 @@ impl<T> Lines<T> {
         with_room.find_map(|line| line.waiting.pop_front()).map(|(_, read)| read)
     }
 
-    pub fn start(&mut self, view: OutputId, part: Part) {
+    pub fn start(&mut self, view: V, part: Part) {
         let line = self.line(view);
         line.started += 1;
         line.fills += usize::from(part == Part::Leads);
     }
 
-    pub fn finish(&mut self, view: OutputId, part: Part) {
+    pub fn finish(&mut self, view: V, part: Part) {
         let line = self.line(view);
         line.started -= 1;
         line.fills -= usize::from(part == Part::Leads);
@@ -92,11 +91,61 @@ impl<T> Lines<T> {
     }
 
     /// Forgets a view, and gives the reads in its line.
-    pub fn remove(&mut self, view: OutputId) -> impl Iterator<Item = T> + use<T> {
+    pub fn remove(&mut self, view: V) -> impl Iterator<Item = T> + use<V, T> {
         self.0.remove(&view).into_iter().flat_map(|line| line.waiting).map(|(_, read)| read)
     }
 
-    fn line(&mut self, view: OutputId) -> &mut Line<T> {
+    fn line(&mut self, view: V) -> &mut Line<T> {
         self.0.entry(view).or_insert(Line { fills: 0, started: 0, waiting: VecDeque::new() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STORM: u8 = 1;
+    const CALM: u8 = 2;
+
+    fn storm(waiting: usize) -> Lines<u8, usize> {
+        let mut lines = Lines::default();
+        for _ in 0..MAX_FILLS {
+            assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Start);
+            lines.start(STORM, Part::Leads);
+        }
+        for read in 0..waiting {
+            assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Wait);
+            lines.join(STORM, read);
+        }
+        lines
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_storm_waits_its_turn_and_holds_up_no_other_view() {
+        let mut lines = storm(2);
+        assert_eq!(lines.judge(CALM, Part::Leads), Verdict::Start);
+        assert_eq!(lines.judge(STORM, Part::Follows), Verdict::Start);
+        assert_eq!(lines.next(), None);
+        lines.finish(STORM, Part::Leads);
+        assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Wait, "nobody jumps the line");
+        assert_eq!(lines.next(), Some(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_line_that_is_both_long_and_slow_sheds() {
+        let (short, long) = (storm(LONG - 1), storm(2 * LONG));
+        tokio::time::advance(SLOW * 2).await;
+        assert_eq!(short.judge(STORM, Part::Leads), Verdict::Wait);
+        assert_eq!(long.judge(STORM, Part::Leads), Verdict::Shed);
+        assert_eq!(long.judge(CALM, Part::Leads), Verdict::Start);
+    }
+
+    #[test]
+    fn the_readers_of_one_key_take_no_turns_but_are_bounded() {
+        let mut lines = Lines::<u8, ()>::default();
+        (1..MAX_READS).for_each(|_| lines.start(STORM, Part::Follows));
+        assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Start);
+        lines.start(STORM, Part::Leads);
+        assert_eq!(lines.judge(STORM, Part::Follows), Verdict::Shed);
     }
 }
