@@ -6,7 +6,7 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_store::Shards;
-use weir_types::Key;
+use weir_types::ShardId;
 
 use crate::{Config, metrics::Metrics};
 
@@ -31,10 +31,9 @@ impl Context {
         placement.address(worker) == self.endpoint.address()
     }
 
-    /// Whether this worker is a live replica of the shard of `key`.
-    pub fn has_shard_of(&self, placement: &Placement, key: &Key) -> bool {
-        let mut replicas = placement.live_replicas(key.shard(placement.shard_count()));
-        replicas.any(|worker| self.is_me(placement, worker))
+    /// Whether this worker is a live replica of `shard`.
+    pub fn has(&self, placement: &Placement, shard: ShardId) -> bool {
+        placement.live_replicas(shard).any(|worker| self.is_me(placement, worker))
     }
 
     /// Runs `work`, away from the threads that serve reads if it is `heavy`.

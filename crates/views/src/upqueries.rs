@@ -70,13 +70,13 @@ impl Upqueries {
 
     /// Takes upqueries from a graph. They set off when [`next`](Self::next) is awaited.
     pub fn send(&mut self, upqueries: Vec<Upquery>, priority: Priority) {
-        if priority > Priority::Cold {
-            return self.dispatch(upqueries, priority);
-        }
         for upquery in upqueries {
-            match priority < Priority::Cold && self.urgent.len() < MAX_URGENT {
-                true => self.urgent.push_back(upquery),
-                false => self.cold.push_back(upquery),
+            if let Target::Shard(_) = upquery.lookup.target {
+                self.spawn(vec![upquery], None, Priority::Scan);
+            } else if priority < Priority::Cold && self.urgent.len() < MAX_URGENT {
+                self.urgent.push_back(upquery);
+            } else {
+                self.cold.push_back(upquery);
             }
         }
     }
@@ -117,12 +117,9 @@ impl Upqueries {
         let placement = self.context.placement();
         let mut batches = BTreeMap::<_, Vec<Upquery>>::new();
         for upquery in upqueries {
-            let Target::Key(key) = &upquery.lookup.target else {
-                self.spawn(vec![upquery], None, Priority::Scan);
-                continue;
-            };
-            let home = placement.shard_home(key.shard(placement.shard_count()));
-            let place = home.filter(|_| !self.context.has_shard_of(&placement, key));
+            let shard = upquery.lookup.target.shard(placement.shard_count());
+            let place =
+                placement.shard_home(shard).filter(|_| !self.context.has(&placement, shard));
             let batch = batches.entry((upquery.at, place)).or_default();
             batch.push(upquery);
             if batch.len() == BATCH {

@@ -210,7 +210,8 @@ impl Summary {
     /// Adds up what the graph has completed. To be called after each of its moves and replies.
     pub fn settle(&mut self, graph: &mut Graph) {
         let mut deltas = BTreeMap::<ShardId, Delta>::new();
-        if self.arriving.iter().all(|key| graph.is_complete(self.output, key)) {
+        // The last to be asked for is the likeliest to be missing, and ends the search.
+        if self.arriving.iter().rev().all(|key| graph.is_complete(self.output, key)) {
             for key in std::mem::take(&mut self.arriving) {
                 let rows = graph.take_delta(self.output, &key);
                 let partners = self.partners(&key, graph);

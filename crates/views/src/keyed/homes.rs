@@ -63,7 +63,7 @@ impl Homes {
     /// The home of `key`, unless this worker has the key's shard too, or is avoiding that one.
     pub fn of(&self, key: &Key) -> Option<Home> {
         let placement = self.context.placement();
-        if self.context.has_shard_of(&placement, key) {
+        if self.context.has(&placement, key.shard(placement.shard_count())) {
             return None;
         }
         let worker = placement.home(key)?;

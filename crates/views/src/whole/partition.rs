@@ -33,6 +33,8 @@ const STANDSTILL: Duration = Duration::from_secs(5);
 const MAX_CHANGES_IN_A_RUN: usize = 2000;
 /// Rows that are too many to handle on a thread that serves reads.
 pub const HEAVY_ROWS: usize = 2000;
+/// A scanned row starts a fill, which is about as much work as taking in this many rows.
+const ROWS_PER_FILL: usize = 16;
 
 pub struct Feed {
     pub id: FeedId,
@@ -210,7 +212,8 @@ impl Keeper {
         let page =
             self.context.shards.page_after(at, scan.lookup, scan.after.as_ref(), Priority::Scan);
         let Ok(page) = page.await else { return Ok(false) };
-        self.work(1, |shares| shares.scanned(page)).await?;
+        let rows = 1 + page.found.rows.len() * ROWS_PER_FILL;
+        self.work(rows, |shares| shares.scanned(page)).await?;
         self.get_ready().await.map(|()| true)
     }
 

@@ -143,9 +143,11 @@ impl Shelf {
         Some(self.editions.read().get(&reader)?.as_ref()?.upto)
     }
 
-    /// Waits until every view that has an edition has one that reaches `position`.
+    /// Waits until every view that is being kept has an edition that reaches `position`.
     pub async fn reach(&self, position: Position) {
-        let all = || self.editions.read().values().flatten().all(|ours| ours.upto >= position);
+        let reaches =
+            |ours: &Edition| ours.upto >= position || matches!(ours.rows, Rows::Oversized { .. });
+        let all = || self.editions.read().values().flatten().all(reaches);
         self.until(|| all().then_some(())).await
     }
 
