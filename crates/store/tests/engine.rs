@@ -1,9 +1,9 @@
 //! The contract of [`Engine`], checked against a model on both engines.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use proptest::prelude::*;
 use weir_store::engine::{Batch, Snapshot, Write};
@@ -113,15 +113,27 @@ fn files(directory: &Path) -> Vec<PathBuf> {
 
 /// What a killed process would leave: closing the engine would flush it.
 fn copy_of_files(root: &Path) -> tempfile::TempDir {
-    let copy = tempfile::tempdir().unwrap();
-    for generation in files(root) {
-        let target = copy.path().join(generation.file_name().unwrap());
-        fs::create_dir(&target).unwrap();
-        for file in files(&generation) {
-            fs::copy(&file, target.join(file.file_name().unwrap())).unwrap();
+    (0..100).find_map(|_| try_to_copy(root).ok()).expect("the files never stood still")
+}
+
+/// Fails if the engine made or deleted a file meanwhile, since no crash could leave such a mixture.
+fn try_to_copy(root: &Path) -> io::Result<tempfile::TempDir> {
+    let list = || -> io::Result<BTreeSet<PathBuf>> {
+        let mut all = BTreeSet::new();
+        for generation in files(root) {
+            for entry in fs::read_dir(generation)? {
+                all.insert(entry?.path());
+            }
         }
+        Ok(all)
+    };
+    let (copy, listed) = (tempfile::tempdir()?, list()?);
+    for file in &listed {
+        let target = copy.path().join(file.strip_prefix(root).unwrap());
+        fs::create_dir_all(target.parent().unwrap())?;
+        fs::copy(file, target)?;
     }
-    copy
+    if list()? == listed { Ok(copy) } else { Err(io::ErrorKind::Interrupted.into()) }
 }
 
 proptest! {
