@@ -55,6 +55,11 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for.
 
+## Speed
+
+- [baseline](baseline.md): the first whole version beside PostgreSQL.
+- [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control.
+
 ## Testing
 
 - [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
