@@ -37,4 +37,13 @@ It is safe because a position can be chosen for each read after the fact: the gr
 ## What it does not solve
 
 A key that has just changed or just been filled has a recent `since`, so a read of a whole view right
-after it waits for the exchange. Option 2 would remove that wait too, and can be added on top.
+after it would wait for the exchange. That was later met without any history, by
+[running the keyed views just behind the whole ones](raising-the-held-rate.md).
+
+## A wrong guess
+
+`since` looked like a harmless hint, and it is a promise. A merger that stepped from one position to a
+later one, and saw no difference, kept its old `since`. But a row had changed in between and changed back,
+so a session whose floor lay there was given an answer from its future, and then another from its past.
+Seed 138 of [the simulator](the-simulator.md) found it. An answer now claims no position that its graph
+passed over.
