@@ -25,6 +25,7 @@ mod partition;
 mod roles;
 mod shares;
 mod shelf;
+mod turns;
 
 use std::{sync::Arc, time::Duration};
 

@@ -20,6 +20,7 @@ use weir_types::{Position, ReaderId, ShardId, SqlState};
 use super::bulletin::{Bag, Bulletin, Exact, FeedId, Snapshot};
 use super::courier::Courier;
 use super::footprint::{Footprint, Oversized};
+use super::turns::{Progress, Turn, Turns};
 use super::{shares::Shares, shelf::Shelf};
 use crate::context::Context;
 use crate::upqueries::{Replies, Upqueries};
@@ -87,15 +88,19 @@ impl Feed {
         })
     }
 
-    /// Keeps the feed's shards up to date from `step` on. Returns if it cannot go on.
+    /// Builds the feed's shards in its turn, and keeps them up to date. Returns if it cannot go on.
     pub async fn run(
         self: Arc<Self>,
         context: Context,
         courier: Arc<Courier>,
         shelf: Arc<Shelf>,
-        step: Arc<Step>,
+        turns: Turns,
         flow: Vec<Arc<Operator>>,
     ) {
+        let progress =
+            || Progress { view: shelf.reached(self.reader), log: context.stream.head().position };
+        let turn = turns.wait(progress).await;
+        let step = context.stream.head();
         let mut keeper = Keeper {
             shares: Arc::new(Mutex::new(Shares::new(&context, &step, &flow, self.shards()))),
             upqueries: Upqueries::new(context.clone()),
@@ -103,6 +108,7 @@ impl Feed {
             feed: self.clone(),
             context,
             courier,
+            turn,
         };
         drop(step);
         if let Err(End::Oversized) = keeper.run().await {
@@ -154,6 +160,7 @@ struct Keeper {
     shares: Arc<Mutex<Shares>>,
     upqueries: Upqueries,
     footprint: Footprint,
+    turn: Option<Turn>,
 }
 
 impl Keeper {
@@ -193,6 +200,7 @@ impl Keeper {
     fn report(&mut self) -> Result<(), End> {
         self.ask();
         let mut shares = self.shares.lock();
+        self.turn.take_if(|turn| !shares.is_building() || turn.is_over());
         if let Some(bulletin) = self.feed.tell(&self.context, &mut shares) {
             self.courier.post(vec![bulletin]);
         }

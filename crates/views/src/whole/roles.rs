@@ -15,7 +15,7 @@ use weir_types::{ReaderId, ShardId};
 
 use super::bulletin::{FeedId, Resend};
 use super::merger::{Merger, ReadMerged};
-use super::{COPIES, courier::Courier, mergers, partition::Feed, shelf::Shelf};
+use super::{COPIES, courier::Courier, mergers, partition::Feed, shelf::Shelf, turns::Turns};
 use crate::{context::Context, paging::trim};
 
 /// A shard that has gone to another worker is kept this long, while that one builds its copy.
@@ -27,6 +27,7 @@ pub struct Roles {
     context: Context,
     shelf: Arc<Shelf>,
     courier: Arc<Courier>,
+    turns: Turns,
     views: Mutex<BTreeMap<ReaderId, Parts>>,
 }
 
@@ -49,7 +50,8 @@ impl Drop for Task {
 impl Roles {
     pub fn start(context: Context, shelf: Arc<Shelf>) {
         let courier = Courier::start(context.clone());
-        let roles = Arc::new(Self { context, shelf, courier, views: Mutex::default() });
+        let turns = Turns::new(context.config.lanes);
+        let roles = Arc::new(Self { context, shelf, courier, turns, views: Mutex::default() });
         let server = roles.clone();
         roles.context.endpoint.serve(move |Resend(feed)| {
             let (feed, host) = (server.feed(feed), server.context.host.clone());
@@ -98,7 +100,7 @@ impl Roles {
         }
     }
 
-    fn review(&self, head: &Arc<Step>, last_assigned: &mut BTreeMap<ShardId, Instant>) {
+    fn review(&self, head: &Step, last_assigned: &mut BTreeMap<ShardId, Instant>) {
         let (state, context) = (&head.state, &self.context);
         let placement = &state.placement;
         let is_mine = |&shard: &ShardId| {
@@ -131,7 +133,7 @@ impl Roles {
                     context.clone(),
                     self.courier.clone(),
                     self.shelf.clone(),
-                    head.clone(),
+                    self.turns.clone(),
                     partitions.clone(),
                 );
                 parts.feeds.push((feed, Task(tokio::spawn(run))));
