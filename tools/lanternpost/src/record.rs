@@ -131,6 +131,14 @@ impl Flaws {
     }
 }
 
+/// The counts and the first example, on one line, so that a verdict can be quoted alone.
+impl std::fmt::Display for Flaws {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} wrong, {} stale, {} errors", self.wrong, self.stale, self.errors)?;
+        self.examples.first().map_or(Ok(()), |example| write!(f, " (first: {example:.200})"))
+    }
+}
+
 /// The requests that were due in a tenth of a second, in two groups.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tick {

@@ -94,7 +94,7 @@ impl Report {
             |broken: bool, what: &str| breaches.extend(broken.then(|| what.to_owned()));
         breach(self.rate.is_none(), "a closed loop hides queueing");
         breach(self.parts.len() as u64 != self.of_parts, "some parts are missing");
-        breach(!self.record.flaws.is_empty(), "wrong or stale answers, or errors");
+        breach(!self.record.flaws.is_empty(), &self.record.flaws.to_string());
         breach(self.total().answers == 0, "no read was answered");
         breach(!within_bounds(&self.total()), "latency over the whole trial");
         let crash_window = self.crash.as_ref().map(|crash| crash.from_s as usize / WINDOW_S);

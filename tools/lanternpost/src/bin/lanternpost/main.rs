@@ -12,7 +12,7 @@ mod storm;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
 use lanternpost::{Report, Site, Target};
@@ -116,7 +116,8 @@ fn conclude(reports: &[Report], json: Option<&Path>) -> Result<()> {
         let reports: serde_json::Value = reports.iter().map(Report::to_json).collect();
         std::fs::write(path, reports.to_string())?;
     }
-    let flawless = reports.iter().all(|report| report.record.flaws.is_empty());
-    ensure!(flawless, "there were wrong or stale answers, or errors");
-    Ok(())
+    match reports.iter().map(|report| &report.record.flaws).find(|flaws| !flaws.is_empty()) {
+        Some(flaws) => bail!("a trial had {flaws}"),
+        None => Ok(()),
+    }
 }
