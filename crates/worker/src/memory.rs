@@ -26,7 +26,8 @@ pub(crate) struct Shares {
     pub statements: Budget,
     /// For the store's replies to upqueries.
     pub replies: Budget,
-    /// For what whole views cannot evict.
+    /// For what whole views cannot evict. A view that outgrows it is computed on every read, which
+    /// costs far more than the keys that it would displace, and a crash adds to each survivor's part.
     pub whole_views: Budget,
     /// For large messages from clients.
     pub messages: Turnstile,
@@ -46,7 +47,7 @@ impl Shares {
             script_bytes,
             statements: pool.budget(pool_bytes / 2),
             replies: pool.budget(pool_bytes / 2),
-            whole_views: pool.budget(pool_bytes / 3),
+            whole_views: pool.budget(pool_bytes / 2),
             messages: Turnstile::new(&pool, pool_bytes / 4),
             trees: Turnstile::new(&pool, pool_bytes / 4),
             second_try: Mutex::default(),
