@@ -131,6 +131,11 @@ impl Budget {
         self.0.limit
     }
 
+    /// The bytes that its leases have.
+    pub fn leased(&self) -> usize {
+        self.0.limit - self.0.free.load(Relaxed)
+    }
+
     /// The bytes that could be leased at this moment.
     pub fn available(&self) -> usize {
         let Allowance { memory, free, .. } = &*self.0;

@@ -53,8 +53,10 @@ pub struct Config {
 /// Why a read has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadError {
-    /// The view is not keeping up, or is too large to hold. Compute the answer once from a snapshot instead.
+    /// The view is not keeping up. Compute the answer once from a snapshot instead.
     Lagging,
+    /// The view, or some key that was being filled, is too large to hold. Do likewise.
+    TooLarge,
     /// The reader is no longer in the catalog. Bind the statement again.
     Gone,
     /// The view has more misses than can be filled.
@@ -71,7 +73,7 @@ impl ReadError {
     /// What to tell the client, unless the answer may be computed from a snapshot instead.
     pub fn refusal(self) -> Option<Error> {
         match self {
-            Self::Lagging | Self::Gone => None,
+            Self::Lagging | Self::TooLarge | Self::Gone => None,
             Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
             Self::Unavailable(error) => Some(error),
         }

@@ -200,7 +200,7 @@ impl Held {
             tracing::warn!("a key of some view makes too many rows to hold; evicting every key");
             self.blocked.clear();
             for waiter in std::mem::take(&mut self.waiters).into_values() {
-                let _ = waiter.reply.send(Err(ReadError::Lagging));
+                let _ = waiter.reply.send(Err(ReadError::TooLarge));
             }
             // Those in line start again.
             self.lines = Lines::default();
@@ -265,7 +265,7 @@ impl Held {
     pub fn abandon_fills(&mut self) {
         self.blocked.clear();
         for waiter in std::mem::take(&mut self.waiters).into_values() {
-            self.finish(waiter, Err(ReadError::Lagging));
+            self.finish(waiter, Err(ReadError::TooLarge));
         }
         self.graph.evict_incomplete();
     }

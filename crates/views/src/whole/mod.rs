@@ -88,9 +88,10 @@ impl Whole {
     ) -> Result<Answer, ReadError> {
         let arrived = Instant::now();
         while self.exists(reader) {
-            if self.shelf.is_oversized(reader)
-                || arrived.elapsed() > PATIENCE && self.may_recompute()
-            {
+            if self.shelf.is_oversized(reader) {
+                return Err(ReadError::TooLarge);
+            }
+            if arrived.elapsed() > PATIENCE && self.may_recompute() {
                 return Err(ReadError::Lagging);
             }
             if arrived.elapsed() > DEADLINE {

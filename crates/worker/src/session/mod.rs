@@ -8,6 +8,7 @@ mod ahead;
 mod configure;
 mod control;
 mod cursor;
+mod detour;
 mod effect;
 mod identity;
 mod load;

@@ -13,9 +13,9 @@ use weir_log::Step;
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Position, Result, Row, Value};
-use weir_views::Answer;
+use weir_views::{Answer, ReadError};
 
-use super::{Company, Session};
+use super::{Company, Session, detour::excused};
 use crate::access::{KeyList, ViewRead};
 use crate::outcome::Rows;
 use crate::settings::Consistency;
@@ -158,21 +158,29 @@ impl Session {
             let binding = self.rebind(statement, &step.state.catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
+            let mut detour = None;
             if let Some(read) = &binding.view_read
                 && let Some(keys) = read.keys.list(&context)?
-                && let Some(answer) = self.read_view(read, &keys, params, floor).await?
             {
-                let position = floor.max(answer.since);
-                self.worker.reach(position).await?;
-                if self.accept(&binding, position) {
-                    return self.finish(read, answer.rows?, keys.len(), &context);
+                match self.read_view(read, &keys, params, floor).await? {
+                    Ok(answer) => {
+                        let position = floor.max(answer.since);
+                        self.worker.reach(position).await?;
+                        if self.accept(&binding, position) {
+                            return self.finish(read, answer.rows?, keys.len(), &context);
+                        }
+                        continue;
+                    }
+                    Err(why) => detour = Some(why),
                 }
-            } else {
-                self.floor = self.floor.max(step.position);
-                self.worker.metrics().one_off_reads.inc();
-                let workspace = self.workspace(step, Purpose::Reading);
-                return workspace.query(&binding, &context).map(Rows::streamed);
             }
+            self.floor = self.floor.max(step.position);
+            self.worker.metrics().one_off_reads.inc();
+            let rows = self.workspace(step, Purpose::Reading).query(&binding, &context)?;
+            return Ok(Rows::streamed(match detour {
+                Some(why) => excused(rows, &why, self.worker.budget().clone()),
+                None => rows,
+            }));
         }
     }
 
@@ -187,14 +195,14 @@ impl Session {
         self.worker.await_proof(max_staleness).await
     }
 
-    /// The rows of some keys, or `None` if the view cannot give them and they must be computed.
+    /// The rows of some keys, or why the view cannot give them and they must be computed.
     pub(super) async fn read_view(
         &mut self,
         read: &ViewRead,
         keys: &KeyList,
         params: &[Value],
         floor: Position,
-    ) -> Result<Option<Answer>> {
+    ) -> Result<Result<Answer, ReadError>> {
         let views = self.worker.views();
         self.sampler.note(views.meter(), read.reader, keys);
         let result = match self.ahead.take(views, read, keys, params, floor).await {
@@ -205,9 +213,9 @@ impl Session {
             None => views.read(read.reader, keys.to_vec(), read.paging(params), floor).await,
         };
         match result {
-            Ok(answer) => Ok(Some(answer)),
+            Ok(answer) => Ok(Ok(answer)),
             // A view that has gone since was still there at the step that the caller holds.
-            Err(error) => error.refusal().map_or(Ok(None), Err),
+            Err(error) => error.clone().refusal().map_or(Ok(Err(error)), Err),
         }
     }
 

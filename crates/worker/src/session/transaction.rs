@@ -278,7 +278,7 @@ impl Session {
             && data.view_reads.len() < MAX_VIEW_READS
             && let Some(read) = &binding.view_read
             && let Some(keys) = read.keys.list(&context)?
-            && let Some(answer) = self.read_view(read, &keys, params, snapshot).await?
+            && let Ok(answer) = self.read_view(read, &keys, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
             self.data().view_reads.push((binding.clone(), params.into()));
