@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 
 const BRIDGE: &str = "weir";
-const BRIDGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 77, 0, 1);
+const BRIDGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 211, 0, 1);
 
 fn run(mut shell: Command, script: &str) -> Result<()> {
     let output = shell.args(["-ec", script]).output().with_context(|| script.to_owned())?;
