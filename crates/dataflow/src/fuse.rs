@@ -38,6 +38,12 @@ impl Fuse {
         self.allows((rows as usize).saturating_mul(each))
     }
 
+    /// Whether so many more pairs of rows may be tried. They take no memory, but they do take time.
+    pub fn allows_tries(&self, pairs: u64) -> bool {
+        const BYTES_PER_TRY: usize = 4;
+        self.allows((pairs as usize).saturating_mul(BYTES_PER_TRY))
+    }
+
     pub fn is_blown(&self) -> bool {
         self.made_bytes.get() > self.rating_bytes
     }

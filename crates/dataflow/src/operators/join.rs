@@ -81,9 +81,13 @@ impl Rule {
         }
         let partners: u64 = right.iter().map(|(_, diff)| diff.unsigned_abs()).sum();
         let more = copies.unsigned_abs().saturating_mul(partners.saturating_sub(1));
-        if !fuse.allows_rows(more, self.0.left_width + self.0.right_width) {
+        // With a further condition, most pairs may be tried and never kept.
+        let width = self.0.left_width + self.0.right_width;
+        let is_picky = self.0.residual.is_some();
+        if !(if is_picky { fuse.allows_tries(more) } else { fuse.allows_rows(more, width) }) {
             return 0;
         }
+        let made_before = out.rows.len();
         let mut matches = 0;
         for (right, diff) in right {
             let joined: Row = left.iter().chain(right.iter()).cloned().collect();
@@ -97,6 +101,10 @@ impl Rule {
                     }
                 }
             }
+        }
+        if is_picky {
+            let kept = out.rows[made_before..].iter().skip(1).map(|(_, diff)| diff.unsigned_abs());
+            fuse.allows_rows(kept.sum(), width);
         }
         matches
     }

@@ -66,7 +66,8 @@ struct Merged {
 }
 
 impl Merged {
-    fn read(&mut self, keys: &[Key]) -> Answer {
+    /// The answer, unless the graph has made too many rows to keep.
+    fn read(&mut self, keys: &[Key]) -> Option<Answer> {
         let before = self.graph.stats().bytes;
         let read = |key| {
             self.graph.pin(self.output, key);
@@ -81,7 +82,7 @@ impl Merged {
             self.graph.evict_to(0);
             self.cached_bytes = 0;
         }
-        answer
+        (!self.graph.has_overflowed()).then_some(answer)
     }
 
     fn advance(&mut self, step: &Step, lines: Vec<(Line, i64)>, steady_since: Position) {
@@ -122,7 +123,7 @@ impl Merger {
     pub async fn read(&self, keys: &[Key], floor: Position) -> Option<Answer> {
         let mut position = self.position.subscribe();
         timeout(READ_PATIENCE, position.wait_for(|&at| at >= Some(floor))).await.ok()?.ok()?;
-        Some(self.merged.lock().read(keys))
+        self.merged.lock().read(keys)
     }
 
     pub async fn run(
@@ -166,12 +167,14 @@ impl Merger {
                     merger.merged.lock().advance(&step, lines, steady_since)
                 })
                 .await;
-            self.position.send_replace(Some(position));
-
             let mut merged = self.merged.lock();
+            if merged.graph.has_overflowed() {
+                return Err(Oversized);
+            }
+            self.position.send_replace(Some(position));
             if self.is_keyed || Instant::now() < measure_at {
                 shelf.announce(self.reader, position);
-            } else if !shelf.publish(self.reader, merged.read(&[Key::EMPTY])) {
+            } else if !shelf.publish(self.reader, merged.read(&[Key::EMPTY]).ok_or(Oversized)?) {
                 measure_at = Instant::now() + REMEASURE_AFTER;
             }
         }

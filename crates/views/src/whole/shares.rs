@@ -109,9 +109,9 @@ impl Shares {
         self.exact_at.is_none() || !self.summaries().all(Summary::is_scanned)
     }
 
-    /// Whether the graph has dropped slices that a summary counted on.
+    /// Whether the graph made too many rows in one step, and has dropped them all.
     pub fn is_broken(&self) -> bool {
-        self.graph.has_overflowed() && self.summaries().next().is_some()
+        self.graph.has_overflowed()
     }
 
     pub fn uses_disk(&self) -> bool {
