@@ -40,7 +40,7 @@ impl Fuse {
 
     /// Whether so many more pairs of rows may be tried. They take no memory, but they do take time.
     pub fn allows_tries(&self, pairs: u64) -> bool {
-        const BYTES_PER_TRY: usize = 4;
+        const BYTES_PER_TRY: usize = 16;
         self.allows((pairs as usize).saturating_mul(BYTES_PER_TRY))
     }
 

@@ -87,24 +87,24 @@ impl Rule {
         if !(if is_picky { fuse.allows_tries(more) } else { fuse.allows_rows(more, width) }) {
             return 0;
         }
-        let made_before = out.rows.len();
-        let mut matches = 0;
+        let (mut matches, mut kept) = (0, 0u64);
         for (right, diff) in right {
             let joined: Row = left.iter().chain(right.iter()).cloned().collect();
             match self.0.residual.as_ref().map(|test| test.eval(&joined, &Context::default())) {
                 Some(Err(error)) => out.errors.push((error, copies * diff)),
-                Some(Ok(verdict)) if !verdict.is_true() => {}
+                Some(Ok(verdict)) if !verdict.is_true() => continue,
                 _ => {
                     matches += diff;
-                    if self.0.kind.keeps_right() {
-                        out.rows.push((joined, copies * diff));
+                    if !self.0.kind.keeps_right() {
+                        continue;
                     }
+                    out.rows.push((joined, copies * diff));
                 }
             }
+            kept += diff.unsigned_abs();
         }
         if is_picky {
-            let kept = out.rows[made_before..].iter().skip(1).map(|(_, diff)| diff.unsigned_abs());
-            fuse.allows_rows(kept.sum(), width);
+            fuse.allows_rows(copies.unsigned_abs().saturating_mul(kept.saturating_sub(1)), width);
         }
         matches
     }
