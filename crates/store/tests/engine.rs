@@ -148,7 +148,7 @@ proptest! {
         prop_assert_eq!(&contents(&engine).unwrap(), &allowed[0]);
     }
 
-    /// With fewer than four flushes nothing is compacted, so the files can be copied.
+    /// With fewer than four flushes little is compacted, so the files soon stand still.
     #[test]
     fn rocksdb_keeps_the_contract(mut actions in prop::collection::vec(action(), 0..100)) {
         let mut flushes = 0;
