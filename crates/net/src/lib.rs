@@ -12,6 +12,7 @@ mod endpoint;
 mod frame;
 mod host;
 mod outbox;
+mod promptness;
 mod server;
 #[cfg(feature = "sim")]
 pub mod sim;
@@ -21,4 +22,5 @@ pub use address::Address;
 pub use endpoint::{CallError, Endpoint, Request};
 pub use frame::MAX_FRAME_BYTES;
 pub use host::{Host, Listener, Machine, Socket};
+pub use promptness::{Promptness, Stopwatch};
 pub use tls::{Tls, Trust};

@@ -216,7 +216,8 @@ impl<'a> Fetch<'a> {
                 (item.lookup.clone(), item.answer.resume.clone())
             };
             let questions = tokens.iter().map(question).collect();
-            let mut reply = ask(self.shared, &lane.address, self.at, self.priority, questions);
+            let mut reply =
+                ask(self.shared, worker, &lane.address, self.at, self.priority, questions);
             let delay = self.shared.routing.lock().hedge_delay(self.priority, tokens.len());
             let batch = Batch { worker, tokens, sent: Instant::now(), hedged: false };
             self.events.push(Box::pin(async move {
@@ -317,6 +318,7 @@ impl<'a> Fetch<'a> {
 
 fn ask(
     shared: &Shared,
+    worker: WorkerId,
     address: &Address,
     at: Position,
     priority: Priority,
@@ -328,7 +330,11 @@ fn ask(
     shared.remote_requests.inc();
     let (endpoint, address) = (shared.endpoint.clone(), address.clone());
     let ask = Ask { at, priority, runs: Run::pack(questions) };
-    async move { endpoint.call(&address, ask, WRITE_PATIENCE).await.ok() }.boxed()
+    let stopwatch = shared.routing.lock().time(worker, priority);
+    Box::pin(async move {
+        let _stopwatch = stopwatch;
+        endpoint.call(&address, ask, WRITE_PATIENCE).await.ok()
+    })
 }
 
 fn unavailable() -> Error {

@@ -1,13 +1,15 @@
 //! Chooses the replica to ask, and how long to wait before asking another as well.
 //!
 //! Every replica gives the same answer, so these are only guesses about speed. The placement takes
-//! over a second to call a worker down; a worker that has just been slow is avoided at once.
+//! over a second to call a worker down; a worker that has just been slow is avoided at once,
+//! and one that is far slower than its peers for as long as it stays so.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Placement, WorkerId};
+use weir_net::{Promptness, Stopwatch};
 use weir_types::ShardId;
 
 use crate::Priority;
@@ -23,6 +25,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Routing {
     suspected_until: BTreeMap<WorkerId, Instant>,
+    promptness: Promptness<WorkerId>,
     /// A moving average of how long requests of each priority take.
     usual: [Duration; Priority::COUNT],
     /// Rotates the choice among equally good replicas.
@@ -51,7 +54,7 @@ impl Routing {
             let worker = replica.worker;
             (
                 !(replica.serving && placement.is_up(worker)),
-                self.suspected_until.contains_key(&worker),
+                self.suspected_until.contains_key(&worker) || self.promptness.shuns(&worker),
                 Some(worker) != me,
                 !is_being_asked(worker),
                 me.map(zone) != Some(zone(worker)),
@@ -74,6 +77,11 @@ impl Routing {
     pub fn answered(&mut self, priority: Priority, took: Duration) {
         let usual = &mut self.usual[priority as usize];
         *usual = (*usual * 15 + took.min(MAX_HEDGE_DELAY)) / 16;
+    }
+
+    /// Times a request to another worker, if it is of a kind that should be answered at once.
+    pub fn time(&self, worker: WorkerId, priority: Priority) -> Option<Stopwatch<WorkerId>> {
+        matches!(priority, Priority::Write | Priority::Miss).then(|| self.promptness.time(worker))
     }
 
     pub fn suspect(&mut self, worker: WorkerId) {

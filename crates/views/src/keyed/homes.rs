@@ -3,6 +3,7 @@
 //! Giving up on a home means filling the key here as well. That is right when the home is dead or
 //! frozen, but under overload it would double the work just when there is least room for it. So a
 //! home is given up when it falls *silent*, not when it is slow, and is then left alone for a while.
+//! One that is far slower than its peers is passed over, for the replica that would succeed it.
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use weir_cluster::WorkerId;
-use weir_net::{Address, Request};
+use weir_net::{Address, Promptness, Request};
 use weir_types::{Key, Position, ReaderId};
 
 use super::held::Outcome;
@@ -48,6 +49,7 @@ enum Contact {
 pub struct Homes {
     context: Context,
     contacts: Mutex<BTreeMap<WorkerId, Contact>>,
+    promptness: Promptness<WorkerId>,
 }
 
 pub struct Home {
@@ -57,7 +59,7 @@ pub struct Home {
 
 impl Homes {
     pub fn new(context: Context) -> Self {
-        Self { context, contacts: Mutex::default() }
+        Self { context, contacts: Mutex::default(), promptness: Promptness::default() }
     }
 
     /// The home of `key`, unless this worker has the key's shard too, or is avoiding that one.
@@ -66,7 +68,7 @@ impl Homes {
         if self.context.has(&placement, key.shard(placement.shard_count())) {
             return None;
         }
-        let worker = placement.home(key)?;
+        let worker = placement.home_among(key, |worker| !self.promptness.shuns(&worker))?;
         match self.contacts.lock().get(&worker) {
             Some(Contact::Failed(at)) if at.elapsed() < AVOIDANCE => None,
             _ => Some(Home { worker, address: placement.address(worker).clone() }),
@@ -100,6 +102,7 @@ impl Homes {
 
     /// The home's answer, or its refusal if trying here would only add to a storm.
     async fn call(&self, home: &Home, forward: Forward) -> Option<Outcome> {
+        let _stopwatch = self.promptness.time(home.worker);
         let reply = self.context.endpoint.call(&home.address, forward, TIMEOUT).await;
         let contact = if reply.is_ok() { Contact::Answered } else { Contact::Failed };
         self.contacts.lock().insert(home.worker, contact(Instant::now()));

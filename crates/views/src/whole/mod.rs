@@ -33,7 +33,7 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Placement;
-use weir_net::Address;
+use weir_net::{Address, Promptness};
 use weir_plan::Flow;
 use weir_types::{Key, Position, ReaderId};
 
@@ -55,6 +55,7 @@ pub struct Whole {
     context: Context,
     shelf: Arc<Shelf>,
     last_recomputed: Mutex<Instant>,
+    promptness: Promptness<Address>,
 }
 
 /// The workers that merge: the top of the tree, which changes only when one of them goes down.
@@ -72,7 +73,12 @@ impl Whole {
     pub fn start(context: Context) -> Arc<Self> {
         let shelf = Shelf::start(context.clone());
         Roles::start(context.clone(), shelf.clone());
-        Arc::new(Self { context, shelf, last_recomputed: Mutex::new(Instant::now()) })
+        Arc::new(Self {
+            context,
+            shelf,
+            last_recomputed: Mutex::new(Instant::now()),
+            promptness: Promptness::default(),
+        })
     }
 
     pub fn try_read(&self, reader: ReaderId, floor: Position) -> Option<Answer> {
@@ -128,6 +134,8 @@ impl Whole {
         if self.context.host.random().is_multiple_of(2) {
             mergers.reverse();
         }
+        mergers.sort_by_cached_key(|merger| self.promptness.shuns(merger));
+        let _stopwatch = mergers.first().map(|first| self.promptness.time(first.clone()));
         self.context.metrics.forwards.inc();
         let asks = (0..).zip(&mergers).map(|(turn, merger)| {
             Box::pin(async move {
