@@ -59,6 +59,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control.
+- [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest.
 - [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn.
 
 ## Testing
