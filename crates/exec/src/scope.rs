@@ -16,6 +16,7 @@ pub(crate) struct Shared {
     pub snapshot: Arc<dyn Snapshot>,
     /// The snapshot's catalog.
     pub stored: Arc<Catalog>,
+    pub budget: Budget,
     pub reads: Mutex<Reads>,
     pub stock: Mutex<Stock>,
 }
@@ -23,7 +24,6 @@ pub(crate) struct Shared {
 #[derive(Clone)]
 pub(crate) struct Scope {
     pub shared: Arc<Shared>,
-    pub budget: Budget,
     /// The snapshot's catalog, with the transaction's own changes.
     pub catalog: Arc<Catalog>,
     pub overlay: Arc<Overlay>,

@@ -50,14 +50,9 @@ impl Transaction {
     pub fn new(snapshot: Arc<dyn Snapshot>, catalog: Arc<Catalog>, budget: Budget) -> Transaction {
         let lease = budget.lease();
         let (reads, stock) = Default::default();
-        let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), reads, stock });
-        let scope = Scope {
-            shared,
-            budget,
-            catalog,
-            overlay: Arc::default(),
-            last_values: LastValues::default(),
-        };
+        let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
+        let scope =
+            Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
         Transaction { scope, undo: Vec::new(), lease }
     }
 
@@ -86,8 +81,7 @@ impl Transaction {
         view: Option<Arc<[Row]>>,
     ) -> Result<RowStream> {
         let step = Planner::new(&self.scope, context, view).root(&query.plan)?;
-        let scope = Scope { budget: self.scope.budget.sheddable(), ..self.scope.clone() };
-        let (order, width) = (query.order.clone(), query.columns.len());
+        let (scope, order, width) = (self.scope.clone(), query.order.clone(), query.columns.len());
         let visible = move |row: Row| if row.len() == width { row } else { row[..width].into() };
         // The steps' streams borrow from the plan, so a future owns both and hands batches over.
         let (mut sender, receiver) = mpsc::channel(0);

@@ -50,8 +50,11 @@ impl Memory {
 
     /// Lets leases of some kind take up to `bytes` between them.
     pub fn budget(&self, bytes: usize) -> Budget {
-        let allowance = Allowance { memory: self.clone(), limit: bytes, free: bytes.into() };
-        Budget(Arc::new(allowance), None)
+        Budget(Arc::new(Allowance {
+            memory: self.clone(),
+            limit: bytes,
+            free: AtomicUsize::new(bytes),
+        }))
     }
 
     /// Adds a cache, for good. `wake` is called, on any thread, when it should look at its room.
@@ -109,10 +112,7 @@ impl Cache {
 
 /// What leases of one kind may take of a [`Memory`]. Clones draw on the same allowance.
 #[derive(Clone)]
-pub struct Budget(Arc<Allowance>, Option<Tab>);
-
-/// What the leases of one sheddable statement have taken.
-type Tab = Arc<AtomicUsize>;
+pub struct Budget(Arc<Allowance>);
 
 struct Allowance {
     memory: Memory,
@@ -126,15 +126,14 @@ impl Budget {
         Memory::new(bytes).budget(bytes)
     }
 
-    /// The same allowance, for one statement that may be shed under overload. If it finds no room
-    /// although it asks for so little that it would fit alone, it gets `57P03` rather than `53200`.
-    pub fn sheddable(&self) -> Budget {
-        Budget(self.0.clone(), Some(Tab::default()))
-    }
-
     /// The most that its leases can ever take.
     pub fn limit(&self) -> usize {
         self.0.limit
+    }
+
+    /// The bytes that its leases have.
+    pub fn leased(&self) -> usize {
+        self.0.limit - self.0.free.load(Relaxed)
     }
 
     /// The bytes that could be leased at this moment.
@@ -151,11 +150,10 @@ impl Budget {
     fn take(&self, bytes: usize) -> Result<()> {
         let Allowance { memory, free, .. } = &*self.0;
         free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
-            .map_err(|_| self.refusal(bytes))?;
-        self.1.as_ref().map(|tab| tab.fetch_add(bytes, Relaxed));
+            .map_err(|_| exhausted())?;
         if memory.0.leased.fetch_add(bytes, Relaxed) + bytes > memory.0.ceiling.load(Relaxed) {
             self.give_back(bytes);
-            return Err(self.refusal(bytes));
+            return Err(exhausted());
         }
         memory.wake_caches_if_crowded();
         Ok(())
@@ -164,19 +162,6 @@ impl Budget {
     fn give_back(&self, bytes: usize) {
         self.0.free.fetch_add(bytes, Relaxed);
         self.0.memory.0.leased.fetch_sub(bytes, Relaxed);
-        self.1.as_ref().map(|tab| tab.fetch_sub(bytes, Relaxed));
-    }
-
-    fn refusal(&self, bytes: usize) -> Error {
-        let sure_to_fit = self.limit().min(self.0.memory.0.capacity / LEASE_FLOOR_SHARE);
-        match &self.1 {
-            Some(tab) if tab.load(Relaxed).saturating_add(bytes) <= sure_to_fit => Error::new(
-                SqlState::CANNOT_CONNECT_NOW,
-                "other statements have this worker's memory",
-            )
-            .with_hint("Retry, on another worker if possible."),
-            _ => exhausted(),
-        }
     }
 }
 
@@ -277,17 +262,6 @@ mod tests {
         assert_eq!(cache.room(), 54 * MIB);
         memory.observe(Headroom { for_caches: -100 * MIB as isize, for_leases: 0 });
         assert_eq!(cache.room(), 8 * MIB);
-    }
-
-    #[test]
-    fn a_small_statement_that_is_crowded_out_is_told_to_retry() {
-        let budget = Memory::new(16 * MIB).budget(8 * MIB);
-        let code = |mut lease: Lease, bytes| lease.resize(bytes).unwrap_err().code;
-        assert_eq!(code(budget.sheddable().lease(), 9 * MIB), SqlState::OUT_OF_MEMORY);
-        let mut others = budget.lease();
-        others.resize(7 * MIB).unwrap();
-        assert_eq!(code(budget.sheddable().lease(), 2 * MIB), SqlState::CANNOT_CONNECT_NOW);
-        assert_eq!(code(budget.lease(), 2 * MIB), SqlState::OUT_OF_MEMORY);
     }
 
     #[test]

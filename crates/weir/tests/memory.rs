@@ -113,21 +113,13 @@ fn reading_every_key_and_scanning_every_row_stay_within_memory_and_spare_the_hot
         assert_eq!(rows.count().unwrap(), STORIES as usize);
     });
     site.assert_within_memory("scanning");
-    const TOO_LARGE: [&str; 2] = [
-        "SELECT * FROM stories ORDER BY title",
-        "SELECT title, count(*) FROM stories GROUP BY title",
-    ];
-    for too_large in TOO_LARGE {
-        let error = site.client.batch_execute(too_large).unwrap_err();
-        assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{too_large}");
-    }
     site.in_parallel(4, |_, client| {
-        for too_large in TOO_LARGE {
-            // One that the others crowd out while it is still small is told to retry.
-            let tries = (0..100).map(|_| client.batch_execute(too_large).unwrap_err());
-            let mut codes = tries.map(|error| error.code().cloned());
-            let code = codes.find(|code| *code != Some(SqlState::CANNOT_CONNECT_NOW));
-            assert_eq!(code.flatten(), Some(SqlState::OUT_OF_MEMORY), "{too_large}");
+        for too_large in [
+            "SELECT * FROM stories ORDER BY title",
+            "SELECT title, count(*) FROM stories GROUP BY title",
+        ] {
+            let error = client.batch_execute(too_large).unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{too_large}");
         }
     });
     site.assert_within_memory("sorting and grouping");

@@ -124,10 +124,7 @@ impl Snapshot for StoreAt {
 
     async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
         let priority = self.priority(lookups.first());
-        let mut lease = match self.purpose {
-            Purpose::Reading => self.worker.budget().sheddable().lease(),
-            Purpose::Writing | Purpose::Loading => self.worker.budget().lease(),
-        };
+        let mut lease = self.worker.budget().lease();
         self.worker
             .shards()
             .lookup_within(self.step.position, lookups, priority, |bytes| lease.grow(bytes))

@@ -72,7 +72,7 @@ pub(super) async fn run<'a>(
     scope: &'a Scope,
     probe: Probe,
 ) -> Result<Batches<'a>> {
-    let lease = scope.budget.lease();
+    let lease = scope.shared.budget.lease();
     let mut all = Groups { groups: Vec::new(), by_key: HashMap::default(), lease };
     match input {
         Step::Scan(scan)

@@ -21,7 +21,7 @@ pub(crate) struct Partners {
 
 impl Partners {
     fn none(scope: &Scope) -> Partners {
-        Partners { rows: HashMap::default(), lease: scope.budget.lease() }
+        Partners { rows: HashMap::default(), lease: scope.shared.budget.lease() }
     }
 
     async fn gather(join: &Join, scope: &Scope, probe: Probe) -> Result<Arc<Partners>> {

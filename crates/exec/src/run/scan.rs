@@ -54,7 +54,7 @@ pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answ
 
 /// Has the statement's budget cover each answer, until the next has come.
 fn leased<'a>(answers: Answers<'a>, scope: &Scope) -> Answers<'a> {
-    let mut lease = scope.budget.lease();
+    let mut lease = scope.shared.budget.lease();
     answers.and_then(move |found| ready(lease.resize(found.heap_size()).map(|()| found))).boxed()
 }
 

@@ -22,7 +22,7 @@ pub(crate) fn sorted<'a>(
     scope: &'a Scope,
 ) -> Batches<'a> {
     deferred(async move {
-        let mut lease = scope.budget.lease();
+        let mut lease = scope.shared.budget.lease();
         let rows = collect(input, &mut lease).await?;
         Ok(batches(lease.guard(sort(rows, order).await.map(Ok))))
     })
@@ -69,7 +69,7 @@ pub(super) async fn run<'a>(
     cut: &'a Cut,
     scope: &'a Scope,
 ) -> Result<Batches<'a>> {
-    let mut lease = scope.budget.lease();
+    let mut lease = scope.shared.budget.lease();
     let mut partitions: BTreeMap<Key, Partition> = BTreeMap::new();
     while let Some(rows) = input.try_next().await? {
         lease.hold(&rows)?;

@@ -77,7 +77,7 @@ impl Drop for Writer<'_> {
 
 impl<'a> Writer<'a> {
     pub fn new(transaction: &'a mut Transaction, context: &'a Context<'a>) -> Writer<'a> {
-        let (lease, start) = (transaction.scope.budget.lease(), transaction.savepoint());
+        let (lease, start) = (transaction.scope.shared.budget.lease(), transaction.savepoint());
         Writer { transaction, context, lease, fetched: HashMap::default(), start: Some(start) }
     }
 

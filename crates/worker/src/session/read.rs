@@ -158,7 +158,7 @@ impl Session {
             let binding = self.rebind(statement, &step.state.catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            let mut is_lagging = false;
+            let mut detour = None;
             if let Some(read) = &binding.view_read
                 && let Some(keys) = read.keys.list(&context)?
             {
@@ -171,13 +171,16 @@ impl Session {
                         }
                         continue;
                     }
-                    Err(why) => is_lagging = why == ReadError::Lagging,
+                    Err(why) => detour = Some(why),
                 }
             }
             self.floor = self.floor.max(step.position);
             self.worker.metrics().one_off_reads.inc();
             let rows = self.workspace(step, Purpose::Reading).query(&binding, &context)?;
-            return Ok(Rows::streamed(if is_lagging { excused(rows) } else { rows }));
+            return Ok(Rows::streamed(match detour {
+                Some(why) => excused(rows, &why, self.worker.budget().clone()),
+                None => rows,
+            }));
         }
     }
 
