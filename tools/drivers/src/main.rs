@@ -15,7 +15,7 @@ use weir_harness::{Cluster, Options, Postgres, connect, wait_for};
 const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
 
 /// Each client's name, and the shell command that runs it in `clients/`.
-const COMMANDS: [(&str, &str); 11] = [
+const COMMANDS: [(&str, &str); 12] = [
     ("psql", "psql -X -a -f psql/session.sql 2>&1"),
     ("psql-describe", "psql -X -a -v ON_ERROR_STOP=1 -f psql/describe.sql"),
     ("psql-zones", "psql -X -a -f psql/zones.sql 2>&1"),
@@ -24,6 +24,7 @@ const COMMANDS: [(&str, &str); 11] = [
     ("psycopg", r#""$INSTALLED/python/bin/python" python/with_psycopg.py"#),
     ("asyncpg", r#""$INSTALLED/python/bin/python" python/with_asyncpg.py"#),
     ("sqlalchemy", r#""$INSTALLED/python/bin/python" python/with_sqlalchemy.py"#),
+    ("example-site", r#""$INSTALLED/python/bin/python" python/with_example.py"#),
     ("pgx", r#""$INSTALLED/pgx""#),
     ("node-postgres", r#"NODE_PATH="$INSTALLED/node/node_modules" node node/main.js"#),
     ("jdbc", r#"java -cp "$INSTALLED/java/*" java/Main.java"#),
