@@ -8,13 +8,13 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Address, CallError, Host, Socket, outbox::Outbox};
+use crate::{Address, CallError, Host, Request, Socket};
+use crate::{endpoint::method_id, outbox::Outbox, traffic::Traffic};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A handshake takes two more round trips, and work of a peer that may be busy.
@@ -63,20 +63,24 @@ impl Caller {
         self.calls.lock().closed
     }
 
-    pub async fn call(&self, method: u32, cluster: u64, request: impl Serialize) -> Outcome {
+    pub async fn call<R: Request>(&self, cluster: u64, request: R, traffic: &Traffic) -> Outcome {
         if self.outbox.is_full() {
             return Err(CallError::Unsent("too much is queued for it".into()));
         }
         let (sender, reply) = oneshot::channel();
         let call = self.calls.lock().open(sender)?;
         let _abandon = Abandon(self, call);
-        let frame = frame::encode(&Header::Request { call, method, cluster }, &request);
+        let frame =
+            frame::encode(&Header::Request { call, method: method_id::<R>(), cluster }, &request);
         drop(request);
         if frame.len() > MAX_FRAME_BYTES {
             return Err(CallError::Unsent("the request is too large".into()));
         }
+        traffic.sent(R::METHOD, frame::body_bytes(&frame));
         self.outbox.push(frame);
-        reply.await.unwrap_or_else(|_| Err(CallError::Lost("the node is stopping".into())))
+        let body = reply.await.map_err(|_| CallError::Lost("the node is stopping".into()))??;
+        traffic.received(R::METHOD, body.len());
+        Ok(body)
     }
 
     /// Connects and carries calls until the connection fails, then fails those still waiting.
@@ -91,7 +95,7 @@ impl Caller {
                         Ok(reason) => CallError::Refused(reason),
                         Err(error) => CallError::Lost(error.to_string()),
                     },
-                    error = self.outbox.drain(writer) => CallError::Lost(error.to_string()),
+                    error = self.outbox.drain(writer, host.traffic()) => CallError::Lost(error.to_string()),
                     () = self.silence() => CallError::Lost("the peer fell silent".into()),
                 }
             }

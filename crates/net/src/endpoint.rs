@@ -76,7 +76,8 @@ impl Endpoint {
     }
 
     fn new(host: Host, address: Address) -> Self {
-        Self(Arc::new(Shared { host, address, server: Arc::default(), callers: Mutex::default() }))
+        let server = Arc::new(Server::new(host.traffic().clone()));
+        Self(Arc::new(Shared { host, address, server, callers: Mutex::default() }))
     }
 
     /// The address by which others know this node.
@@ -112,7 +113,8 @@ impl Endpoint {
     ) -> Result<R::Reply, CallError> {
         let caller = self.caller(peer, R::CONTROL);
         let cluster = self.0.server.cluster.load(Ordering::Relaxed);
-        let reply = tokio::time::timeout(timeout, caller.call(method_id::<R>(), cluster, request));
+        let reply =
+            tokio::time::timeout(timeout, caller.call(cluster, request, self.0.host.traffic()));
         let body = reply.await.map_err(|_| CallError::TimedOut)??;
         postcard::from_bytes(&body)
             .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))

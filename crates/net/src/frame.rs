@@ -54,6 +54,11 @@ pub fn encode(header: &Header, body: &impl Serialize) -> Vec<u8> {
     frame
 }
 
+/// The size of the body of a frame that [`encode`] made.
+pub fn body_bytes(frame: &[u8]) -> usize {
+    postcard::take_from_bytes::<Header>(&frame[PREFIX_BYTES..]).map_or(0, |(_, body)| body.len())
+}
+
 /// Cuts a byte stream into frames. Its buffer grows with what has arrived, never with what a
 /// length field claims.
 #[derive(Default)]

@@ -10,7 +10,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{Address, Tls};
+use crate::{Address, Tls, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -54,6 +54,7 @@ struct Shared {
     machine: Box<dyn Machine>,
     random: Mutex<StdRng>,
     metrics: Mutex<Registry>,
+    traffic: Traffic,
     tls: Option<Tls>,
 }
 
@@ -74,11 +75,12 @@ impl Host {
     }
 
     fn new(machine: impl Machine + 'static, random: StdRng, tls: Option<Tls>) -> Self {
-        let metrics = Mutex::new(Registry::with_prefix("weir"));
+        let mut metrics = Registry::with_prefix("weir");
         Self(Arc::new(Shared {
             machine: Box::new(machine),
             random: Mutex::new(random),
-            metrics,
+            traffic: Traffic::register(&mut metrics),
+            metrics: Mutex::new(metrics),
             tls,
         }))
     }
@@ -86,6 +88,10 @@ impl Host {
     /// Its certificates. If it has any, every port must be guarded.
     pub fn tls(&self) -> Option<&Tls> {
         self.0.tls.as_ref()
+    }
+
+    pub(crate) fn traffic(&self) -> &Traffic {
+        &self.0.traffic
     }
 
     /// Binds a port.

@@ -17,6 +17,7 @@ mod server;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod tls;
+mod traffic;
 
 pub use address::Address;
 pub use endpoint::{CallError, Endpoint, Request};

@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use crate::traffic::Traffic;
+
 /// Beyond this, a caller is turned away and a server stops reading requests.
 const FULL_BYTES: usize = 16 << 20;
 
@@ -40,11 +42,13 @@ impl Outbox {
     }
 
     /// Writes frames until the socket fails.
-    pub async fn drain(&self, mut socket: impl AsyncWrite + Unpin) -> io::Error {
+    pub async fn drain(&self, mut socket: impl AsyncWrite + Unpin, traffic: &Traffic) -> io::Error {
+        let _open = traffic.open();
         loop {
             self.filled.notified().await;
             let batch = std::mem::take(&mut *self.waiting.lock());
             self.emptied.notify_one();
+            traffic.writes.inc();
             // TLS holds back what the network did not take at once.
             let sent = async {
                 socket.write_all(&batch).await?;

@@ -15,7 +15,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Listener, Request, Socket, Tls, endpoint::method_id, outbox::Outbox};
+use crate::{
+    Listener, Request, Socket, Tls, endpoint::method_id, outbox::Outbox, traffic::Traffic,
+};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -27,8 +29,8 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 type Handler =
     Arc<dyn Fn(u64, &[u8]) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
 
-#[derive(Default)]
 pub struct Server {
+    traffic: Traffic,
     handlers: RwLock<BTreeMap<u32, Handler>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
@@ -46,13 +48,24 @@ impl Drop for DropHandlers {
 }
 
 impl Server {
+    pub fn new(traffic: Traffic) -> Self {
+        Self { traffic, handlers: RwLock::default(), cluster: Arc::default() }
+    }
+
     pub fn add<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
+        let traffic = Arc::new(self.traffic.clone());
         let handler: Handler = Arc::new(move |call, body| {
-            let reply = handle(postcard::from_bytes(body)?);
-            Ok(reply.map(move |reply| reply_frame(call, &reply)).boxed())
+            traffic.received(R::METHOD, body.len());
+            let (reply, traffic) = (handle(postcard::from_bytes(body)?), traffic.clone());
+            let answer = move |reply| {
+                let frame = reply_frame(call, &reply);
+                traffic.sent(R::METHOD, frame::body_bytes(&frame));
+                frame
+            };
+            Ok(reply.map(answer).boxed())
         });
         let earlier = self.handlers.write().insert(method_id::<R>(), handler);
         assert!(earlier.is_none(), "{} is served twice", R::METHOD);
@@ -96,7 +109,7 @@ impl Server {
         tokio::select! {
             biased;
             ended = self.receive(reader, &outbox) => ended,
-            error = outbox.drain(writer) => Err(error),
+            error = outbox.drain(writer, &self.traffic) => Err(error),
         }
     }
 
