@@ -85,7 +85,7 @@ impl Crash for Scripted {
     }
 }
 
-fn shell(command: &str) -> Result<()> {
+pub(crate) fn shell(command: &str) -> Result<()> {
     let status = Command::new("sh").args(["-c", command]).status()?;
     ensure!(status.success(), "`{command}` ended with {status}");
     Ok(())

@@ -25,8 +25,6 @@ use crate::wire::Protocol;
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The finest timeout that polling offers. Waiting it out counts toward a request's latency.
 const TICK: Duration = Duration::from_millis(1);
-/// The least time between two polls. Waking for every single reply costs more than all else.
-const ROUND: Duration = Duration::from_micros(200);
 /// A surge has to reach the server to be shed there, so its connections take far more than others.
 const SURGE_DEPTH: usize = 256;
 
@@ -89,9 +87,11 @@ impl<'a> Driver<'a> {
     pub(crate) fn run(mut self, record: &Mutex<Record>) -> Result<()> {
         let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
         let (stage, mut buffer) = (self.stage, vec![0; 64 << 10]);
+        // Waking for every single reply costs more than all else.
+        let least_round = Duration::from_micros(stage.trial.clients.round_us);
         let mut round = Instant::now();
         while !self.is_done(Instant::now()) {
-            std::thread::sleep(ROUND.saturating_sub(round.elapsed()));
+            std::thread::sleep(least_round.saturating_sub(round.elapsed()));
             round = Instant::now();
             match poll.poll(&mut events, Some(TICK)) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
@@ -237,7 +237,8 @@ impl<'a> Driver<'a> {
             } else {
                 record.at(stage.measured(due), true).unsent += 1;
             }
-            *next_due += gap(rate / stage.trial.clients.threads as f64, rng);
+            let senders = stage.trial.clients.threads as u64 * stage.load.part.count;
+            *next_due += gap(rate / senders as f64, rng);
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod audit;
 mod cache;
+mod chart;
 mod check;
 mod crash;
 mod driver;
@@ -16,7 +17,9 @@ mod keys;
 mod ledger;
 mod load;
 mod part;
+mod phases;
 mod pool;
+mod programme;
 mod record;
 mod redis;
 mod report;
@@ -31,11 +34,14 @@ mod views;
 mod wire;
 mod writes;
 
+pub use crate::chart::Chart;
 pub use crate::crash::{Busiest, Crash, Scripted, busiest_worker};
 pub use crate::event::TABLES;
 pub use crate::increments::Increments;
 pub use crate::load::{Load, Mix};
 pub use crate::part::Part;
+pub use crate::phases::Phases;
+pub use crate::programme::Programme;
 pub use crate::record::{Flaws, Latencies, Record, Span, Tick};
 pub use crate::report::{Incident, Report, TABLE_HEADING, table_row};
 pub use crate::scene::{Scene, Surge};

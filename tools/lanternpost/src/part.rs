@@ -24,7 +24,8 @@ impl Part {
         self.index == 0
     }
 
-    pub(crate) fn is_whole(&self) -> bool {
+    /// Whether this is the only part.
+    pub fn is_whole(&self) -> bool {
         self.count == 1
     }
 

@@ -177,6 +177,17 @@ impl Record {
         *grown(&mut self.acknowledgements, time.as_millis() as usize) = true;
     }
 
+    /// Moves all of each second into its first tick, which makes a long record far smaller to send.
+    pub fn coarsen(&mut self) {
+        for second in self.ticks.chunks_mut(TICKS_PER_SECOND) {
+            let (first, later) = second.split_first_mut().expect("no chunk is empty");
+            for tick in later.iter_mut().map(std::mem::take) {
+                first.subject += &tick.subject;
+                first.rest += &tick.rest;
+            }
+        }
+    }
+
     /// The sum of some of the measured seconds.
     pub fn span(&self, seconds: Range<usize>) -> Span {
         self.during(seconds.start as f64..seconds.end as f64, Group::All)

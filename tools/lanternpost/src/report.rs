@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Record, Span};
 
 pub(crate) const WINDOW_S: usize = 10;
+const MOST_WINDOWS_SHOWN: usize = 18;
 const READ_P99_MS: f64 = 10.0;
 const READ_P999_MS: f64 = 100.0;
 const WRITE_P99_MS: f64 = 50.0;
@@ -179,7 +180,8 @@ impl fmt::Display for Report {
         let accounts = HumanCount(self.accounts);
         writeln!(f, "{}: {} views, {accounts} accounts, {pace}", self.system, self.views)?;
         writeln!(f, "{TABLE_HEADING}")?;
-        for (from, span) in self.windows().filter(|_| self.seconds > WINDOW_S) {
+        let few_windows = (WINDOW_S + 1..=MOST_WINDOWS_SHOWN * WINDOW_S).contains(&self.seconds);
+        for (from, span) in self.windows().filter(|_| few_windows) {
             let seconds = WINDOW_S.min(self.seconds - from);
             writeln!(f, "{}", table_row(&format!("{from}-{} s", from + seconds), &span, seconds))?;
         }

@@ -72,11 +72,12 @@ impl Stage<'_> {
 
     /// Mostly a key of the cold view that has not been read yet, until all have been.
     pub(crate) fn draw_cold_read(&self, due: Instant, rng: &mut SmallRng) -> Operation {
-        let site = &self.load.site;
+        let (site, part) = (&self.load.site, self.load.part);
         let key = if rng.random_bool(STORM_HOT_SHARE) {
             Domain::Story.draw(site, self.age(due), rng)
         } else {
-            self.swept.fetch_add(1, Ordering::Relaxed) % site.stories * SHUFFLE % site.stories + 1
+            let nth = self.swept.fetch_add(1, Ordering::Relaxed) * part.count + part.index;
+            nth % site.stories * SHUFFLE % site.stories + 1
         };
         Operation::Read { view: self.views.len() - 1, key }
     }

@@ -13,7 +13,7 @@ use crate::trial::{NOBODY, Stage};
 /// [`crate::Group::Subject`], and come from users who do not wait: none is queued or sent again.
 #[derive(Clone, Copy, Debug)]
 pub struct Surge {
-    /// Reads per second.
+    /// Reads per second, over all parts.
     pub rate: f64,
     /// Whether they sweep the keys of [`crate::View::cold`], rather than follow the usual mix.
     pub cold: bool,
@@ -45,6 +45,17 @@ impl<'a> Scene<'a> {
         let from_s = self.now_s();
         self.stage.sleep_until(Duration::from_secs_f64(from_s + seconds));
         from_s..self.now_s()
+    }
+
+    /// Lets the load run until `time_s`. False if the trial is over by then.
+    pub fn wait_until(&self, time_s: f64) -> bool {
+        self.stage.sleep_until(Duration::from_secs_f64(time_s.min(self.end_s())));
+        self.now_s() < self.end_s()
+    }
+
+    /// When the trial ends at the latest.
+    pub fn end_s(&self) -> f64 {
+        self.stage.trial.seconds as f64
     }
 
     /// Does something, notes it in the report, and says from when until when.

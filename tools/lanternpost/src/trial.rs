@@ -40,6 +40,10 @@ pub struct Clients {
     /// The most requests in flight on one connection.
     #[arg(long, default_value_t = 32)]
     pub depth: usize,
+    /// The least microseconds between two sends on a connection. More makes fewer packets, and the
+    /// wait counts toward latency.
+    #[arg(long, default_value_t = 200)]
+    pub round_us: u64,
 }
 
 /// What a trial does.
@@ -189,7 +193,7 @@ impl<'a> Stage<'a> {
         trial: &'a Trial,
         interrupt: Option<&'a AtomicBool>,
     ) -> Result<Stage<'a>> {
-        let Clients { threads, readers, writers, depth } = trial.clients;
+        let Clients { threads, readers, writers, depth, .. } = trial.clients;
         ensure!(trial.seconds > 0 && trial.rate.is_none_or(|rate| rate >= 1.0), "nothing to do");
         ensure!(threads.min(depth) > 0, "the threads and the depth must be at least 1");
         ensure!(load.mix.reads_per_write > 0.0, "the ratio of reads to writes must be positive");

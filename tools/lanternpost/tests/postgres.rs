@@ -9,7 +9,7 @@ const TRIAL: Trial = Trial {
     seconds: 4,
     migrate: true,
     keyed_only: false,
-    clients: Clients { threads: 1, readers: 4, writers: 4, depth: 4 },
+    clients: Clients { threads: 1, readers: 4, writers: 4, depth: 4, round_us: 200 },
 };
 
 fn loaded() -> (Postgres, Site, Target) {

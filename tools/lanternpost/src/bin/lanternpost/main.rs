@@ -4,6 +4,7 @@ mod bench;
 mod demo;
 mod faults;
 mod migrations;
+mod probe;
 mod rig;
 mod rows;
 mod run;
@@ -39,6 +40,8 @@ enum Command {
     Run(run::Run),
     /// Combines what the parts of a split run wrote with --json.
     Merge(run::Merge),
+    /// Measures the bare round trip between machines, at a given rate of messages.
+    Probe(probe::Probe),
 }
 
 /// Which site.
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Command::Migrations(migrations) => migrations.run(),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
+        Command::Probe(probe) => probe.run(),
     };
     // One line and no backtrace, which would push the summary off the screen.
     let outcome = outcome.inspect_err(|error| eprintln!("Error: {:.600}", format!("{error:#}")));

@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use lanternpost::{
-    Clients, Crash, Hooks, Load, Mix, Part, Report, Scripted, Site, System, Target, Trial,
+    Chart, Clients, Crash, Hooks, Load, Mix, Part, Phases, Programme, Report, Scripted, Site,
+    System, Target, Trial,
 };
 
 use crate::{Shape, conclude, create_site, print_report};
@@ -14,7 +15,7 @@ use crate::{Shape, conclude, create_site, print_report};
 /// Which site, in which system.
 #[derive(clap::Args)]
 pub struct Where {
-    /// The SQL addresses of all the servers.
+    /// The SQL addresses of the servers. A part of a split load may be given only some.
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:5455")]
     sql: Vec<String>,
     /// The workers' HTTP addresses, for the miss ratio.
@@ -79,6 +80,8 @@ pub struct Run {
     /// A shell command that starts it again and waits for the cluster to be healthy.
     #[arg(long, requires = "kill")]
     repair: Option<String>,
+    #[command(flatten)]
+    programme: Programme,
     /// Leaves the whole views, such as the front page, unread.
     #[arg(long)]
     keyed_only: bool,
@@ -95,6 +98,9 @@ pub struct Run {
     /// With --start-at, the seconds between trials, in which the cluster recovers.
     #[arg(long, default_value_t = 30)]
     rest: u64,
+    /// At the end, each view is compared with its query at so many keys.
+    #[arg(long, default_value_t = 50)]
+    verify: usize,
     /// Also writes the reports to this file.
     #[arg(long)]
     json: Option<PathBuf>,
@@ -123,6 +129,13 @@ impl Run {
                 Some(rate) => println!("\nThe highest rate held was {rate} reads/s"),
                 None => println!("\nNo rate was held"),
             }
+        } else if !self.programme.is_empty() {
+            ensure!(
+                self.rate.len() == 1 && scripted.is_none(),
+                "a programme takes one --rate, and no --kill"
+            );
+            self.wait_for_start(0)?;
+            reported(self.programme.play(&mut load, &trial)?);
         } else {
             for nth in 0..self.rate.len().max(1) {
                 trial.rate = self.rate.get(nth).copied();
@@ -132,21 +145,31 @@ impl Run {
                 load.recover(as_crash(&mut scripted))?;
             }
         }
+        if !part.is_whole() {
+            reports.iter_mut().for_each(|report| report.record.coarsen());
+        }
         conclude(&reports, self.json.as_deref())?;
+        if self.verify == 0 {
+            return Ok(());
+        }
         // Other parts may still be writing until the rest is over.
         self.wait_for_start(reports.len() as u64).unwrap_or_default();
-        println!("{} answers equal their recomputation", load.verify(50)?);
+        println!("{} answers equal their recomputation", load.verify(self.verify)?);
         Ok(())
     }
 
     fn wait_for_start(&self, trial: u64) -> Result<()> {
         let Some(first) = self.start_at else { return Ok(()) };
         let start_s = first + trial * (self.warm_up + self.seconds as u64 + self.rest);
-        let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
-        let wait = start.duration_since(SystemTime::now());
-        std::thread::sleep(wait.context("too late for a trial: raise --start-at or --rest")?);
-        Ok(())
+        sleep_until(start_s).context("too late for a trial: raise --start-at or --rest")
     }
+}
+
+/// Sleeps until a time in seconds since 1970, and fails if that has passed.
+pub fn sleep_until(time_s: u64) -> Result<()> {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time_s);
+    std::thread::sleep(time.duration_since(SystemTime::now())?);
+    Ok(())
 }
 
 fn as_crash(scripted: &mut Option<Scripted>) -> Option<&mut dyn Crash> {
@@ -158,6 +181,9 @@ pub struct Merge {
     /// One file from each part.
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Draws the last trial's timeline in this file.
+    #[arg(long)]
+    svg: Option<PathBuf>,
     /// Also writes the combined reports to this file.
     #[arg(long)]
     json: Option<PathBuf>,
@@ -175,7 +201,15 @@ impl Merge {
             ensure!(reports.len() == merged.len(), "the parts ran different numbers of trials");
             merged.iter_mut().zip(reports).try_for_each(|(sum, report)| sum.merge(report))?;
         }
-        merged.iter().for_each(print_report);
+        for report in &merged {
+            print_report(report);
+            if !report.incidents.is_empty() {
+                print!("\n{}", Phases::of(report));
+            }
+        }
+        if let Some((path, report)) = self.svg.as_ref().zip(merged.last()) {
+            std::fs::write(path, Chart(report).to_string())?;
+        }
         conclude(&merged, self.json.as_deref())
     }
 }
