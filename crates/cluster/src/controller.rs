@@ -158,6 +158,7 @@ impl Controller {
         let median = self.marks.back().map_or(Position(0), |mark| mark.median);
         let straggling = median_before(STRAGGLING).unwrap_or_default().min(median);
         let caught_up = median_before(CAUGHT_UP).unwrap_or(median).min(median);
+        let is_fit = |report: &Report| !report.warming && report.progress.applied >= caught_up;
 
         let mut adjustments = Vec::new();
         let mut known = BTreeSet::new();
@@ -168,7 +169,7 @@ impl Controller {
             let away = silent || report.is_some_and(|report| report.stopping);
             if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
-            } else if !member.up && !away && applied.is_some_and(|applied| applied >= caught_up) {
+            } else if !member.up && !away && report.is_some_and(is_fit) {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
                 && (member.draining || lost.contains(&worker))

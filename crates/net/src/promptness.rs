@@ -1,20 +1,21 @@
-//! Learns from a node's own calls which of its peers have lately been far slower than the rest.
+//! Learns from a node's own calls which of its peers are failing, or far slower than the rest.
 //!
-//! This is only advice on whom to ask first, among peers that would give the same answer. Peers are
-//! compared with each other, so an overload that slows them all alike makes no laggard, and at least
-//! half of them are always in favour. A laggard still gets a call now and then, and so can recover.
+//! This is only advice on whom to ask, among peers that would give the same answer. Peers are
+//! compared with each other, so an overload that slows them all alike makes no laggard. A peer that
+//! is shunned clears its name by *probes*: copies of real calls, whose answers nobody waits for.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A laggard takes twice as long as the median peer, and this much more.
+/// A laggard takes twice as long as the median peer, and this much more. It recovers at half of that
+/// excess, so that a few lucky probes do not clear it.
 const MARGIN: Duration = Duration::from_millis(2);
 /// No call counts for longer than this, so that a few heavy ones do not make a laggard.
 const LONGEST: Duration = Duration::from_millis(30);
-/// How often a laggard is tried, and how often the median is worked out.
-const INTERVAL: Duration = Duration::from_millis(100);
+/// How often a shunned peer is probed, and how often the median is worked out.
+const INTERVAL: Duration = Duration::from_millis(50);
 /// A peer that has not been called for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(10);
 
@@ -32,6 +33,10 @@ struct Pace {
     /// A moving average of how long calls take.
     usual: Duration,
     called: Instant,
+    lags: bool,
+    /// It has failed or fallen silent, and has answered nothing since.
+    is_failing: bool,
+    answered: Option<Instant>,
 }
 
 /// Times one call, until it is dropped.
@@ -41,6 +46,8 @@ pub struct Stopwatch<P: Ord> {
     started: Instant,
     /// The call counts for one part in this many of the average.
     parts: u32,
+    /// `None` if the call was given up.
+    was_answered: Option<bool>,
 }
 
 impl<P> Default for Promptness<P> {
@@ -51,26 +58,49 @@ impl<P> Default for Promptness<P> {
 }
 
 impl<P: Ord + Clone> Promptness<P> {
-    /// Whether `peer` is a laggard, and is not due to be tried again.
+    /// Whether `peer` is failing or a laggard, so that nobody should have to wait for it.
     pub fn shuns(&self, peer: &P) -> bool {
-        let peers = self.0.lock();
-        let lags = |pace: &Pace| pace.usual > peers.median * 2 + MARGIN;
-        peers.paces.get(peer).is_some_and(|pace| lags(pace) && pace.called.elapsed() < INTERVAL)
+        self.0.lock().paces.get(peer).is_some_and(Pace::is_shunned)
+    }
+
+    /// Whether `peer` is shunned, and it is time to probe it.
+    pub fn is_due(&self, peer: &P) -> bool {
+        let is_due = |pace: &Pace| pace.is_shunned() && pace.called.elapsed() >= INTERVAL;
+        self.0.lock().paces.get(peer).is_some_and(is_due)
+    }
+
+    /// Whether `peer`, which owes an answer, has given none for so `long`. If so it is failing.
+    pub fn is_silent(&self, peer: &P, long: Duration) -> bool {
+        self.0.lock().paces.get_mut(peer).is_none_or(|pace| {
+            pace.is_failing |= pace.answered.is_none_or(|at| at.elapsed() >= long);
+            pace.is_failing
+        })
     }
 
     /// Notes that `peer` is being called. A call that is given up counts for as long as it lasted.
     pub fn time(&self, peer: P) -> Stopwatch<P> {
         let now = Instant::now();
         let mut peers = self.0.lock();
-        let pace =
-            peers.paces.entry(peer.clone()).or_insert(Pace { usual: Duration::ZERO, called: now });
+        let pace = peers.paces.entry(peer.clone()).or_insert(Pace {
+            usual: Duration::ZERO,
+            called: now,
+            lags: false,
+            is_failing: false,
+            answered: None,
+        });
         // Rare calls count for more, or a laggard would take many seconds to clear its name.
-        let parts = if now - pace.called < INTERVAL { 32 } else { 4 };
+        let parts = if now - pace.called < INTERVAL { 32 } else { 8 };
         pace.called = now;
         if now - peers.reviewed >= INTERVAL {
             peers.review(now);
         }
-        Stopwatch { peers: self.0.clone(), peer, started: now, parts }
+        Stopwatch { peers: self.0.clone(), peer, started: now, parts, was_answered: None }
+    }
+}
+
+impl Pace {
+    fn is_shunned(&self) -> bool {
+        self.lags || self.is_failing
     }
 }
 
@@ -84,42 +114,60 @@ impl<P: Ord> Peers<P> {
     }
 }
 
+impl<P: Ord> Stopwatch<P> {
+    /// Ends the call, with an answer or with a failure.
+    pub fn stop(mut self, was_answered: bool) {
+        self.was_answered = Some(was_answered);
+    }
+}
+
 impl<P: Ord> Drop for Stopwatch<P> {
     fn drop(&mut self) {
-        let took = self.started.elapsed().min(LONGEST);
-        if let Some(pace) = self.peers.lock().paces.get_mut(&self.peer) {
-            pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
+        let (now, peers) = (Instant::now(), &mut *self.peers.lock());
+        let Some(pace) = peers.paces.get_mut(&self.peer) else { return };
+        pace.is_failing = self.was_answered.map_or(pace.is_failing, |answered| !answered);
+        match self.was_answered {
+            Some(true) => pace.answered = Some(now),
+            // A refused connection is quick, and says nothing of how long an answer takes.
+            Some(false) => return,
+            None => {}
         }
+        let took = (now - self.started).min(LONGEST);
+        pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
+        let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
+        pace.lags = pace.usual > peers.median + excess;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::sleep;
+
     use super::*;
 
-    /// Calls each peer that is in favour, over and over for two seconds, and counts the calls.
+    /// For two seconds calls each peer that is in favour and probes the rest, and counts the calls.
     async fn calls(promptness: &Promptness<usize>, millis: [u64; 3]) -> [u32; 3] {
         let (mut counts, start) = ([0; 3], Instant::now());
         while start.elapsed() < Duration::from_secs(2) {
-            for peer in (0..3).filter(|peer| !promptness.shuns(peer)) {
-                counts[peer] += 1;
+            for peer in (0..3).filter(|peer| !promptness.shuns(peer) || promptness.is_due(peer)) {
+                counts[peer] += u32::from(!promptness.shuns(&peer));
                 let stopwatch = promptness.time(peer);
                 tokio::spawn(async move {
-                    tokio::time::sleep(Duration::from_millis(millis[peer])).await;
-                    drop(stopwatch);
+                    sleep(Duration::from_millis(millis[peer])).await;
+                    stopwatch.stop(true);
                 });
             }
-            tokio::time::sleep(Duration::from_millis(1)).await;
+            sleep(Duration::from_millis(1)).await;
         }
         counts
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_laggard_is_only_tried_now_and_then_until_it_recovers() {
+    async fn nobody_waits_for_a_laggard_until_it_recovers() {
         let promptness = Promptness::default();
         calls(&promptness, [1, 1, 10]).await;
         let [prompt, _, laggard] = calls(&promptness, [1, 1, 10]).await;
-        assert!((1..=21).contains(&laggard) && prompt > 500, "{prompt} and {laggard}");
+        assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
         calls(&promptness, [1, 1, 1]).await;
         assert_eq!(calls(&promptness, [1, 1, 1]).await, [prompt; 3]);
     }
@@ -130,5 +178,18 @@ mod tests {
         calls(&promptness, [15, 20, 25]).await;
         let [first, second, third] = calls(&promptness, [15, 20, 25]).await;
         assert_eq!((first, second), (third, third));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_fails_or_falls_silent_is_shunned_until_it_answers() {
+        let promptness = Promptness::default();
+        promptness.time(0).stop(false);
+        assert!(promptness.shuns(&0) && !promptness.is_due(&0));
+        sleep(INTERVAL).await;
+        assert!(promptness.shuns(&0) && promptness.is_due(&0));
+        promptness.time(0).stop(true);
+        assert!(!promptness.is_silent(&0, INTERVAL) && !promptness.shuns(&0));
+        sleep(INTERVAL).await;
+        assert!(promptness.is_silent(&0, INTERVAL) && promptness.shuns(&0));
     }
 }

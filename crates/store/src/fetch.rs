@@ -135,6 +135,7 @@ impl<'a> Fetch<'a> {
         for (item, answer) in inline.into_iter().enumerate() {
             answer.map_or(Ok(()), |page| self.accept(item, page))?;
         }
+        self.probe();
         let patience =
             if self.priority == Priority::Write { WRITE_PATIENCE } else { READ_PATIENCE };
         while self.unfinished > 0 {
@@ -155,6 +156,19 @@ impl<'a> Fetch<'a> {
             }
         }
         Ok(self.items.into_iter().map(|item| item.answer).collect())
+    }
+
+    /// Copies the last lookup to a replica that is passed over, so that it can clear its name.
+    fn probe(&self) {
+        let Some(Item { lookup, .. }) = self.items.last() else { return };
+        let head = self.shared.stream.head();
+        let placement = &head.state.placement;
+        let shard = lookup.target.shard(placement.shard_count());
+        let worker = self.shared.routing.lock().to_probe(placement, shard);
+        if let Some(worker) = worker.filter(|_| self.priority <= Priority::Miss) {
+            let (address, questions) = (placement.address(worker), vec![(lookup.clone(), None)]);
+            tokio::spawn(ask(self.shared, worker, address, self.at, self.priority, questions));
+        }
     }
 
     /// Queues each ready token for a replica, or rests it if all have been tried.
@@ -332,8 +346,11 @@ fn ask(
     let ask = Ask { at, priority, runs: Run::pack(questions) };
     let stopwatch = shared.routing.lock().time(worker, priority);
     Box::pin(async move {
-        let _stopwatch = stopwatch;
-        endpoint.call(&address, ask, WRITE_PATIENCE).await.ok()
+        let reply = endpoint.call(&address, ask, WRITE_PATIENCE).await.ok();
+        if let Some(stopwatch) = stopwatch {
+            stopwatch.stop(reply.is_some());
+        }
+        reply
     })
 }
 

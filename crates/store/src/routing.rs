@@ -63,6 +63,11 @@ impl Routing {
         best.map(|replica| replica.worker)
     }
 
+    /// A replica of `shard` that is being passed over, and is due to be probed.
+    pub fn to_probe(&self, placement: &Placement, shard: ShardId) -> Option<WorkerId> {
+        placement.live_replicas(shard).find(|worker| self.promptness.is_due(worker))
+    }
+
     pub fn hedge_delay(&self, priority: Priority, questions: usize) -> Duration {
         let least = match priority {
             Priority::Write | Priority::Miss => Duration::from_millis(15),

@@ -69,7 +69,7 @@ impl Role {
     pub fn is_ready(&self) -> bool {
         match self {
             Role::Voter(voter) => voter.is_ready(),
-            Role::Worker(worker) => worker.is_fresh(),
+            Role::Worker(worker) => worker.is_ready(),
         }
     }
 

@@ -127,6 +127,11 @@ impl Worker {
             && required.is_some_and(|position| position <= head.position)
     }
 
+    /// Whether clients should be sent here.
+    pub fn is_ready(&self) -> bool {
+        self.is_fresh() && !self.stream().is_warming()
+    }
+
     /// Prepares to stop: passes its homes and its place in the tree to others, and goes on
     /// answering for what they had asked of it already.
     pub async fn hand_over(&self) {

@@ -134,7 +134,7 @@ impl Node {
         self.role().is_some_and(|(process, role)| {
             process.inspect(|| match role {
                 Role::Voter(voter) => voter.is_ready(),
-                Role::Worker(worker) => worker.is_fresh(),
+                Role::Worker(worker) => worker.is_ready(),
             })
         })
     }

@@ -5,7 +5,7 @@ mod rig;
 
 use rig::{Rig, address};
 use weir_cluster::{Command, Report};
-use weir_types::Position;
+use weir_types::{Position, ShardId};
 
 const NOTHING: [&str; 0] = [];
 
@@ -52,6 +52,37 @@ fn a_worker_that_is_stopping_is_down_at_once() {
     assert_eq!(rig.transcript(), ["w1 is down"]);
     rig.run_ms(5000);
     assert_eq!(rig.transcript(), NOTHING, "it stays down although it still reports");
+}
+
+#[test]
+fn a_worker_that_returns_is_up_only_once_it_is_warm() {
+    let mut rig = Rig::new(&["a"; 3]);
+    rig.worker(1).stopping = true;
+    rig.run_ms(100);
+    (rig.worker(1).stopping, rig.worker(1).warming) = (false, true);
+    rig.run_ms(5000);
+    assert_eq!(rig.transcript(), ["w1 is down"]);
+    assert_eq!(rig.status().problems[0], "worker w1 is building its part of the views");
+    rig.worker(1).warming = false;
+    rig.run_ms(100);
+    assert_eq!(rig.transcript(), ["w1 is up"]);
+}
+
+#[test]
+fn whole_views_move_only_when_a_keeper_is_given_up_or_none_is_left() {
+    let mut rig = Rig::new(&["a"; 7]);
+    let keepers = |rig: &Rig| Vec::from_iter(rig.placement().keepers(ShardId(0)));
+    let replicas = Vec::from_iter(rig.placement().live_replicas(ShardId(0)));
+    let [first, second] = [0, 1].map(|n| replicas[n].0 as usize);
+    rig.worker(first).silent = true;
+    rig.run_ms(10_000);
+    assert_eq!(keepers(&rig), replicas[..2]);
+    rig.worker(second).silent = true;
+    rig.run_ms(2000);
+    assert_eq!(keepers(&rig), replicas);
+    rig.worker(second).silent = false;
+    rig.settle();
+    assert_eq!(keepers(&rig), replicas[1..]);
 }
 
 #[test]
@@ -201,6 +232,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         zone: "a".into(),
         incarnation: 0,
         stopping: false,
+        warming: false,
         drained: false,
         progress,
     };

@@ -18,6 +18,7 @@ pub struct Worker {
     zone: String,
     pub silent: bool,
     pub stopping: bool,
+    pub warming: bool,
     pub drained: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
@@ -143,6 +144,7 @@ impl Rig {
                     zone,
                     incarnation: worker.incarnation,
                     stopping: worker.stopping,
+                    warming: worker.warming,
                     drained: worker.drained,
                     progress,
                 },

@@ -108,7 +108,15 @@ impl Stream {
         let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
-        let own = Report { address, zone, incarnation, stopping: false, drained: false, progress };
+        let own = Report {
+            address,
+            zone,
+            incarnation,
+            stopping: false,
+            warming: false,
+            drained: false,
+            progress,
+        };
         let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
@@ -192,6 +200,16 @@ impl Stream {
     /// Sets what this worker tells the leader about its store, from now on.
     pub fn report(&self, progress: Progress) {
         self.0.news.lock().own.progress = progress;
+    }
+
+    /// Sets whether this worker is warming: while it is, it is not marked up, nor called healthy.
+    pub fn set_warming(&self, warming: bool) {
+        self.0.news.lock().own.warming = warming;
+    }
+
+    /// What was last [set](Self::set_warming).
+    pub fn is_warming(&self) -> bool {
+        self.0.news.lock().own.warming
     }
 
     /// Has this worker marked down, so that its homes, lookups and children move to others. Waits,

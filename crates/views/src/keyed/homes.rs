@@ -2,12 +2,11 @@
 //!
 //! Giving up on a home means filling the key here as well. That is right when the home is dead or
 //! frozen, but under overload it would double the work just when there is least room for it. So a
-//! home is given up when it falls *silent*, not when it is slow, and is then left alone for a while.
-//! One that is far slower than its peers is passed over, for the replica that would succeed it.
+//! home is given up when it falls *silent*, not when it is slow, and the reads that
+//! follow go to the replica that would succeed it. So do those of a home far slower than its peers.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use weir_cluster::WorkerId;
@@ -21,8 +20,6 @@ use crate::{ReadError, context::Context, paging::Paging};
 const SILENCE: Duration = Duration::from_millis(25);
 /// How long one read waits for a home that is answering others.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// How long a home that failed or was silent is left alone, unless it answers meanwhile.
-const AVOIDANCE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks a key's home for it.
@@ -39,16 +36,8 @@ impl Request for Forward {
     type Reply = Outcome;
 }
 
-/// The latest news of a home.
-#[derive(Clone, Copy)]
-enum Contact {
-    Answered(Instant),
-    Failed(Instant),
-}
-
 pub struct Homes {
     context: Context,
-    contacts: Mutex<BTreeMap<WorkerId, Contact>>,
     promptness: Promptness<WorkerId>,
 }
 
@@ -59,20 +48,25 @@ pub struct Home {
 
 impl Homes {
     pub fn new(context: Context) -> Self {
-        Self { context, contacts: Mutex::default(), promptness: Promptness::default() }
+        Self { context, promptness: Promptness::default() }
     }
 
-    /// The home of `key`, unless this worker has the key's shard too, or is avoiding that one.
-    pub fn of(&self, key: &Key) -> Option<Home> {
+    /// The home of `key`, unless this worker has the key's shard too, or shuns all who do.
+    /// One that is passed over may be sent the `probe`.
+    pub fn of(&self, key: &Key, probe: impl Fn() -> Forward) -> Option<Home> {
         let placement = self.context.placement();
         if self.context.has(&placement, key.shard(placement.shard_count())) {
             return None;
         }
-        let worker = placement.home_among(key, |worker| !self.promptness.shuns(&worker))?;
-        match self.contacts.lock().get(&worker) {
-            Some(Contact::Failed(at)) if at.elapsed() < AVOIDANCE => None,
-            _ => Some(Home { worker, address: placement.address(worker).clone() }),
-        }
+        let home = |worker| Home { worker, address: placement.address(worker).clone() };
+        let is_eligible = |worker| {
+            let is_shunned = self.promptness.shuns(&worker);
+            if is_shunned && self.promptness.is_due(&worker) {
+                tokio::spawn(self.call(&home(worker), probe()));
+            }
+            !is_shunned
+        };
+        placement.home_among(key, is_eligible).map(home)
     }
 
     /// The answer of `home`, or that of `here` if the home has none or takes too long.
@@ -89,7 +83,8 @@ impl Homes {
             match timeout(SILENCE, &mut there).await {
                 Ok(Some(outcome)) => return outcome,
                 Ok(None) => return here.await,
-                Err(_) if self.is_silent(&home) || sent.elapsed() > PATIENCE => break,
+                Err(_) if self.promptness.is_silent(&home.worker, SILENCE) => break,
+                Err(_) if sent.elapsed() > PATIENCE => break,
                 Err(_) => {}
             }
         }
@@ -101,21 +96,13 @@ impl Homes {
     }
 
     /// The home's answer, or its refusal if trying here would only add to a storm.
-    async fn call(&self, home: &Home, forward: Forward) -> Option<Outcome> {
-        let _stopwatch = self.promptness.time(home.worker);
-        let reply = self.context.endpoint.call(&home.address, forward, TIMEOUT).await;
-        let contact = if reply.is_ok() { Contact::Answered } else { Contact::Failed };
-        self.contacts.lock().insert(home.worker, contact(Instant::now()));
-        reply.ok().filter(|outcome| matches!(outcome, Ok(_) | Err(ReadError::Shed)))
-    }
-
-    fn is_silent(&self, home: &Home) -> bool {
-        let mut contacts = self.contacts.lock();
-        if matches!(contacts.get(&home.worker), Some(Contact::Answered(at)) if at.elapsed() < SILENCE)
-        {
-            return false;
+    fn call(&self, home: &Home, forward: Forward) -> impl Future<Output = Option<Outcome>> + use<> {
+        let stopwatch = self.promptness.time(home.worker);
+        let (endpoint, address) = (self.context.endpoint.clone(), home.address.clone());
+        async move {
+            let reply = endpoint.call(&address, forward, TIMEOUT).await;
+            stopwatch.stop(reply.is_ok());
+            reply.ok().filter(|outcome| matches!(outcome, Ok(_) | Err(ReadError::Shed)))
         }
-        contacts.insert(home.worker, Contact::Failed(Instant::now()));
-        true
     }
 }

@@ -103,14 +103,17 @@ impl Keyed {
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let lane = self.lane(&key);
+        // An answer that ended before this worker's position would be overtaken by its own.
+        let forward = || {
+            let floor = floor.max(self.gate.position());
+            Forward { reader, key: key.clone(), paging: paging.clone(), floor }
+        };
         let home = self
             .homes
-            .of(&key)
+            .of(&key, forward)
             .filter(|_| !lane.holds(reader, &key) && !self.heat.touch(reader, &key));
         let Some(home) = home else { return lane.read(reader, vec![key], floor).await };
-        // An answer that ended before this worker's position would be overtaken by its own.
-        let forward =
-            Forward { reader, key: key.clone(), paging, floor: floor.max(self.gate.position()) };
+        let forward = forward();
         let here = async { Box::pin(lane.read(reader, vec![key], floor)).await };
         self.homes.ask(home, forward, here).await
     }

@@ -29,9 +29,9 @@ mod turns;
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::select_ok;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::Placement;
 use weir_net::{Address, Promptness};
 use weir_plan::Flow;
@@ -40,7 +40,7 @@ use weir_types::{Key, Position, ReaderId};
 use self::{merger::ReadMerged, roles::Roles, shelf::Shelf};
 use crate::{Answer, Condition, Paging, ReadError, context::Context};
 
-/// How many workers keep each partition, and how many merge.
+/// How many workers merge.
 const COPIES: usize = 2;
 
 /// How long a read waits for one source before it tries the next as well.
@@ -135,22 +135,31 @@ impl Whole {
             mergers.reverse();
         }
         mergers.sort_by_cached_key(|merger| self.promptness.shuns(merger));
-        let _stopwatch = mergers.first().map(|first| self.promptness.time(first.clone()));
         self.context.metrics.forwards.inc();
-        let asks = (0..).zip(&mergers).map(|(turn, merger)| {
-            Box::pin(async move {
-                if turn > 0 {
-                    sleep(HEDGE * turn).await;
-                }
-                let request =
-                    ReadMerged { reader, keys: keys.to_vec(), paging: paging.clone(), floor };
-                self.context.endpoint.call(merger, request, DEADLINE).await.ok().flatten().ok_or(())
-            })
-        });
-        if !mergers.is_empty()
-            && let Ok((answer, _)) = select_ok(asks).await
-        {
-            return Some(answer);
+        let ask = |merger: &Address| {
+            let request = ReadMerged { reader, keys: keys.to_vec(), paging: paging.clone(), floor };
+            let stopwatch = self.promptness.time(merger.clone());
+            let (endpoint, merger) = (self.context.endpoint.clone(), merger.clone());
+            async move {
+                let reply = endpoint.call(&merger, request, DEADLINE).await.ok().flatten();
+                stopwatch.stop(reply.is_some());
+                reply
+            }
+        };
+        for shunned in mergers.iter().skip(1).filter(|merger| self.promptness.is_due(merger)) {
+            tokio::spawn(ask(shunned));
+        }
+        let mut asks = FuturesUnordered::new();
+        for merger in &mergers {
+            asks.push(ask(merger));
+            if let Ok(Some(Some(answer))) = timeout(HEDGE, asks.next()).await {
+                return Some(answer);
+            }
+        }
+        while let Some(reply) = asks.next().await {
+            if reply.is_some() {
+                return reply;
+            }
         }
         sleep(HEDGE).await;
         None
@@ -180,7 +189,7 @@ impl Whole {
 
     pub async fn built(&self, reader: ReaderId) {
         while self.exists(reader) && !self.shelf.knows(reader) {
-            let _ = tokio::time::timeout(HEDGE * 10, self.shelf.changed()).await;
+            let _ = timeout(HEDGE * 10, self.shelf.changed()).await;
         }
     }
 

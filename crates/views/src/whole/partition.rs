@@ -67,6 +67,11 @@ impl Feed {
         self.told.lock().contents.keys().copied().collect()
     }
 
+    /// The last position at which it was exact.
+    pub fn reached(&self) -> Option<Position> {
+        self.told.lock().exact.map(|(_, upto)| upto)
+    }
+
     pub fn retire(&self, shard: ShardId) {
         let mut told = self.told.lock();
         told.contents.remove(&shard);

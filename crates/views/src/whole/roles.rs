@@ -15,13 +15,17 @@ use weir_types::{ReaderId, ShardId};
 
 use super::bulletin::{FeedId, Resend};
 use super::merger::{Merger, ReadMerged};
-use super::{COPIES, courier::Courier, mergers, partition::Feed, shelf::Shelf, turns::Turns};
+use super::{courier::Courier, mergers, partition::Feed, shelf::Shelf, turns::Turns};
 use crate::{context::Context, paging::trim};
 
 /// A shard that has gone to another worker is kept this long, while that one builds its copy.
 const LINGER: Duration = Duration::from_secs(30);
 /// How often to look for feeds that have ended and shards that have lingered enough.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A feed that is no further behind the log than this has been built.
+const FRESH: Duration = Duration::from_secs(1);
+/// A worker that has started takes work after this long, whatever it has yet to build.
+const LONGEST_WARMING: Duration = Duration::from_secs(20);
 
 pub struct Roles {
     context: Context,
@@ -66,6 +70,7 @@ impl Roles {
                 Some(trim(answer, keys.len(), paging))
             }
         });
+        roles.context.stream.set_warming(true);
         tokio::spawn(roles.run());
     }
 
@@ -85,6 +90,7 @@ impl Roles {
     async fn run(self: Arc<Self>) {
         let stream = &self.context.stream;
         let mut last_assigned = BTreeMap::new();
+        let mut warm_by = Some(Instant::now() + LONGEST_WARMING);
         let (mut reviewed, mut reviewed_at) = (None, Instant::now());
         loop {
             let head = stream.head();
@@ -96,16 +102,31 @@ impl Roles {
                 (reviewed, reviewed_at) = (version, Instant::now());
                 self.review(&head, &mut last_assigned);
             }
+            if warm_by.take_if(|by| Instant::now() > *by || self.is_warm(&head)).is_some() {
+                stream.set_warming(false);
+            }
             stream.wait_for(head.position.next()).await;
         }
+    }
+
+    /// Whether the views would not miss any other one worker, or else this one cannot be spared.
+    fn is_warm(&self, head: &Step) -> bool {
+        let Some(fresh) = self.context.stream.required(FRESH) else { return false };
+        let placement = &head.state.placement;
+        let is_needed = placement.worker_at(self.context.endpoint.address()).is_some_and(|me| {
+            placement.shards_of(me).any(|shard| placement.shard_home(shard).is_none())
+        });
+        let views = self.views.lock();
+        let mut feeds = views.values().flat_map(|parts| &parts.feeds);
+        head.position >= fresh
+            && (is_needed || feeds.all(|(feed, _)| feed.reached() >= Some(fresh)))
     }
 
     fn review(&self, head: &Step, last_assigned: &mut BTreeMap<ShardId, Instant>) {
         let (state, context) = (&head.state, &self.context);
         let placement = &state.placement;
-        let is_mine = |&shard: &ShardId| {
-            placement.live_replicas(shard).take(COPIES).any(|w| context.is_me(placement, w))
-        };
+        let is_mine =
+            |&shard: &ShardId| placement.keepers(shard).any(|w| context.is_me(placement, w));
         let assigned: BTreeSet<ShardId> =
             placement.shards().map(|(shard, _)| shard).filter(is_mine).collect();
         last_assigned.extend(assigned.iter().map(|&shard| (shard, Instant::now())));
