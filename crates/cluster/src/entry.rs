@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Edit, Read};
+use weir_plan::{Changes, Edit, Read};
 use weir_types::{Change, Error, IndexId, Position, SequenceId};
 
 use crate::{Adjustment, Backfill, Migration, MigrationId, Setting};
@@ -14,8 +14,8 @@ pub struct Entry {
     pub time: i64,
     /// Changes to the cluster's state. A submission with commands has an entry to itself.
     pub commands: Vec<Command>,
-    /// The changes of the accepted transactions, in order.
-    pub changes: Vec<Change>,
+    /// The changes of the accepted transactions.
+    pub changes: Changes,
     /// The submissions that took effect here.
     pub ids: Vec<SubmissionId>,
 }

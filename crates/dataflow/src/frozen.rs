@@ -18,6 +18,7 @@ use crate::map::{Weigh, block_size};
 use crate::network::NodeId;
 use crate::output::{Holding, OutputId, share};
 use crate::routes::Tripwire;
+use crate::sieve::Sieve;
 
 /// An index into the entries.
 type Place = u32;
@@ -28,6 +29,8 @@ pub(crate) struct Frozen {
     vacancies: Vec<Place>,
     places: HashTable<Listing>,
     tripwires: BTreeSet<(Tripwire, Place)>,
+    /// The marks of the tripwires, and of some that are gone.
+    marks: Sieve,
     clock: Clock<Place>,
     stubs: usize,
     records_weight: usize,
@@ -172,6 +175,19 @@ impl Frozen {
             None => self.push(entry, standing),
         };
         self.tripwires.extend(tripwires.iter().map(|&tripwire| (tripwire, place)));
+        if self.marks.is_full() {
+            self.renew_marks();
+        } else {
+            tripwires.iter().for_each(|tripwire| self.marks.insert(tripwire.mark));
+        }
+    }
+
+    fn renew_marks(&mut self) {
+        self.marks = match self.tripwires.len() {
+            0 => Sieve::default(),
+            len => Sieve::with_capacity(len * 3 / 2),
+        };
+        self.tripwires.iter().for_each(|(tripwire, _)| self.marks.insert(tripwire.mark));
     }
 
     fn push(&mut self, entry: Entry, standing: Standing) -> Place {
@@ -217,6 +233,9 @@ impl Frozen {
 
     /// Makes holes of the keys that have a tripwire on `mark` at a leaf that a change `matters` to.
     pub fn trip(&mut self, mark: u32, mut matters: impl FnMut(NodeId) -> bool) {
+        if !self.marks.may_contain(mark) {
+            return;
+        }
         let mut from = (Tripwire { mark, leaf: NodeId::default() }, 0);
         while let Some(&(tripwire, _)) = self.tripwires.range(from..).next()
             && tripwire.mark == mark
@@ -279,6 +298,7 @@ impl Frozen {
         self.places.shrink_to_fit(Listing::hash);
         let tripwires = std::mem::take(&mut self.tripwires).into_iter();
         self.tripwires.extend(tripwires.map(|(wire, place)| (wire, moved_to[place as usize])));
+        self.renew_marks();
         self.vacancies = Vec::new();
         self.clock.end_sweep();
     }
@@ -290,6 +310,6 @@ impl Weigh for Frozen {
         let tripwires = self.tripwires.len() * size_of::<(Tripwire, Place)>() * 7 / 4;
         let places = self.places.allocation_size() + self.vacancies.capacity() * size_of::<Place>();
         let entries = self.entries.capacity() * size_of::<Entry>() + self.records_weight;
-        tripwires + places + entries + self.clock.weight()
+        tripwires + self.marks.weight() + places + entries + self.clock.weight()
     }
 }

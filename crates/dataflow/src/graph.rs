@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use weir_expr::SortKey;
-use weir_plan::{Catalog, Found, Operator};
-use weir_types::{Change, HashMap, HashSet, Key, Position, Value};
+use weir_plan::{Catalog, ChangedRows, Changes, Found, Operator};
+use weir_types::{HashMap, HashSet, Key, Position, Value};
 
 use crate::delta::Delta;
 use crate::fuse::Fuse;
@@ -15,7 +15,7 @@ use crate::map::Weigh;
 use crate::network::{Network, NodeId, Reader};
 use crate::operators::Leaf;
 use crate::output::{Answer, Holding, OutputId, Outputs};
-use crate::routes::{matters, unpack};
+use crate::routes::{Fingerprint, key_of, matters, unpack};
 use crate::upquery::{Upquery, UpqueryId};
 
 /// Operators, the keys that they hold, and the one position that those are true at.
@@ -133,45 +133,14 @@ impl Graph {
     }
 
     /// Moves to `position`, whose entry bears `time`. `changes` are all those since the graph's own
-    /// position, in order, and `catalog` is the one in force after them.
-    pub fn advance(
-        &mut self,
-        position: Position,
-        time: i64,
-        changes: &[Change],
-        catalog: &Catalog,
-    ) {
+    /// position, and `catalog` is the one in force after them.
+    pub fn advance(&mut self, position: Position, time: i64, changes: &Changes, catalog: &Catalog) {
         assert!(position >= self.position(), "a graph never goes back");
         self.outputs.position = position;
         self.network.set_time(time);
 
-        let mut leaves = Vec::new();
-        for change in changes {
-            if self.network.routes.reads(change.table)
-                && let Some(table) = catalog.table(change.table)
-            {
-                for (row, diff) in [(&change.before, -1), (&change.after, 1)] {
-                    let Some(row) = row else { continue };
-                    for (fingerprint, key) in
-                        self.network.routes.keys(table, row, self.network.shards)
-                    {
-                        let holders = self.network.routes.holders(fingerprint);
-                        leaves.extend(holders.map(|leaf| (leaf, key.clone())));
-                        self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
-                            matters(
-                                change,
-                                table,
-                                self.network.get::<Leaf>(leaf).spec(),
-                                self.network.shards,
-                            )
-                        });
-                    }
-                    if !leaves.is_empty() {
-                        self.deliver(&unpack(table, row), diff, leaves.drain(..));
-                    }
-                }
-            }
-        }
+        let read = changes.by_table(catalog, |table| self.network.routes.reads(table));
+        Vec::from_iter(read).into_iter().for_each(|rows| self.take_in(rows));
         for (exchange, delta) in self.fed.drain(..) {
             if let Some(id) = self.network.find(&Operator::Exchange(exchange)) {
                 self.network.inbox(id, 0, &Key::EMPTY).delta.add(delta);
@@ -181,10 +150,40 @@ impl Graph {
         self.check_fuse();
     }
 
-    fn deliver(&mut self, row: &[Value], diff: i64, leaves: impl Iterator<Item = (NodeId, Key)>) {
-        for (id, key) in leaves {
-            if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, row) {
-                self.network.inbox(id, 0, &key).delta.push(outcome, diff);
+    /// Gives each row to the leaves that hold its keys, and trips the wires that it crosses.
+    fn take_in(&mut self, rows: ChangedRows) {
+        let (table, shards) = (rows.table, self.network.shards);
+        let mut wanted = Vec::new();
+        for by in self.network.routes.ways(table.id) {
+            for (number, fingerprint) in
+                Fingerprint::of_rows(rows, by, shards).into_iter().enumerate()
+            {
+                if self.network.routes.is_held(fingerprint) {
+                    wanted.push((
+                        number,
+                        fingerprint,
+                        key_of(table, &rows.row(number).0, by, shards),
+                    ));
+                }
+                self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
+                    matters(
+                        &rows.change(number),
+                        table,
+                        self.network.get::<Leaf>(leaf).spec(),
+                        shards,
+                    )
+                });
+            }
+        }
+        let mut leaves = Vec::new();
+        for (number, fingerprint, key) in wanted {
+            let (row, diff) = rows.row(number);
+            let values = unpack(table, &row);
+            leaves.extend(self.network.routes.holders(fingerprint));
+            for id in leaves.drain(..) {
+                if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, &values) {
+                    self.network.inbox(id, 0, &key).delta.push(outcome, diff);
+                }
             }
         }
     }

@@ -32,6 +32,7 @@ mod network;
 mod operators;
 mod output;
 mod routes;
+mod sieve;
 mod summary;
 mod upquery;
 

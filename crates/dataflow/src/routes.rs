@@ -1,14 +1,14 @@
 //! Finds the leaves that hold the keys of a changed row.
 //!
 //! A row costs one probe for each distinct way in which its table is keyed, however many leaves are
-//! keyed that way, and is not unpacked to find out. Only hashes of keys are kept: a collision sends
+//! keyed that way, and only its columns' digests are looked at. Only hashes of keys are kept: a collision sends
 //! a row to a leaf that does not hold its key, and the leaf drops it.
 
 use std::hash::BuildHasher;
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Flow, Leaf, LeafKey, Table};
-use weir_types::{Change, FixedState, HashMap, Key, PackedRow, TableId, Value};
+use weir_plan::{ChangedRows, Flow, Leaf, LeafKey, Table};
+use weir_types::{Change, Digest, FixedState, HashMap, Key, PackedRow, TableId, Value};
 
 use crate::map::{Bag, Map, Weigh};
 use crate::network::NodeId;
@@ -22,11 +22,45 @@ pub(crate) struct Routes {
 
 /// A hash of a key, its table, and the way in which it keys that.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Fingerprint(u64);
+pub(crate) struct Fingerprint(pub u64);
 
 impl Fingerprint {
-    fn of(table: TableId, by: &LeafKey, key: &Key) -> Fingerprint {
-        Fingerprint(FixedState::default().hash_one((table, by, key)))
+    pub fn of(table: TableId, by: &LeafKey, key: &Key) -> Fingerprint {
+        let way = Fingerprint::of_way(table, by);
+        match by {
+            LeafKey::Columns(_) => key.columns().fold(way, |sum, c| sum.and(Digest::of(c).0)),
+            LeafKey::Shard(_) => {
+                way.and(key.values()[0].as_int().expect("a shard's number") as u64)
+            }
+        }
+    }
+
+    /// That of each row's key, in order.
+    pub fn of_rows(rows: ChangedRows, by: &LeafKey, shards: u16) -> Vec<Fingerprint> {
+        let mut all = vec![Fingerprint::of_way(rows.table.id, by); rows.numbers().len()];
+        match by {
+            LeafKey::Columns(columns) => {
+                for &column in columns {
+                    let each = all.iter_mut().zip(rows.digests(column));
+                    each.for_each(|(sum, digest)| *sum = sum.and(digest.0));
+                }
+            }
+            LeafKey::Shard(column) => {
+                let each = all.iter_mut().zip(rows.digests(*column));
+                each.for_each(|(sum, digest)| *sum = sum.and(digest.shard(shards).0.into()));
+            }
+        }
+        all
+    }
+
+    fn of_way(table: TableId, by: &LeafKey) -> Fingerprint {
+        Fingerprint(FixedState::default().hash_one((table, by)))
+    }
+
+    /// A fingerprint of this one and `part`.
+    pub fn and(self, part: u64) -> Fingerprint {
+        let product = u128::from(self.0 ^ part) * 0x9e37_79b9_7f4a_7c15;
+        Fingerprint(product as u64 ^ (product >> 64) as u64)
     }
 
     /// A shorter one, for tripwires.
@@ -79,17 +113,13 @@ impl Routes {
         self.ways.contains_key(&table)
     }
 
-    /// The key of `row` in each way in which its table is keyed.
-    pub fn keys(
-        &self,
-        table: &Table,
-        row: &PackedRow,
-        shards: u16,
-    ) -> impl Iterator<Item = (Fingerprint, Key)> {
-        self.ways[&table.id].iter().map(move |(by, _)| {
-            let key = key_of(table, row, by, shards);
-            (Fingerprint::of(table.id, by, &key), key)
-        })
+    /// The ways in which a table that it [reads](Self::reads) is keyed.
+    pub fn ways(&self, table: TableId) -> impl Iterator<Item = &LeafKey> {
+        self.ways[&table].iter().map(|(by, _)| by)
+    }
+
+    pub fn is_held(&self, fingerprint: Fingerprint) -> bool {
+        self.held.contains(&fingerprint)
     }
 
     /// The leaves that may hold a key with this fingerprint.

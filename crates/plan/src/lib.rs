@@ -4,6 +4,7 @@
 //! nothing of SQL text, and nothing of how a plan is run.
 
 mod catalog;
+mod changes;
 mod display;
 mod excerpt;
 mod flow;
@@ -15,6 +16,7 @@ mod table_function;
 mod write;
 
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
+pub use changes::{ChangedRows, Changes};
 pub use excerpt::Excerpt;
 pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Shortcut, Window};
 pub use lookup::{

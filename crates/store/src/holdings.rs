@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 use weir_types::ShardId;
 
@@ -19,6 +20,8 @@ pub enum Holding {
 #[derive(Debug, Default)]
 pub struct Holdings {
     shards: BTreeMap<ShardId, Holding>,
+    /// The same shards, for asking about each row of the stream.
+    present: FixedBitSet,
     saved: BTreeSet<ShardId>,
     /// Those that were whole when the flush in progress began, and have been ever since.
     saving: BTreeSet<ShardId>,
@@ -27,13 +30,18 @@ pub struct Holdings {
 impl Holdings {
     /// What was found on the disk, and so is durable.
     pub fn recovered(shards: BTreeMap<ShardId, Holding>) -> Self {
-        let mut holdings = Self { shards, ..Self::default() };
+        let present = shards.keys().map(|shard| usize::from(shard.0)).collect();
+        let mut holdings = Self { shards, present, ..Self::default() };
         holdings.saved = holdings.whole().collect();
         holdings
     }
 
     pub fn all(&self) -> &BTreeMap<ShardId, Holding> {
         &self.shards
+    }
+
+    pub fn has(&self, shard: ShardId) -> bool {
+        self.present.contains(shard.0.into())
     }
 
     pub fn whole(&self) -> impl Iterator<Item = ShardId> {
@@ -53,10 +61,13 @@ impl Holdings {
 
     pub fn set(&mut self, shard: ShardId, holding: Holding) {
         self.shards.insert(shard, holding);
+        self.present.grow_and_insert(shard.0.into());
     }
 
     pub fn remove(&mut self, shard: ShardId) {
-        self.shards.remove(&shard);
+        if self.shards.remove(&shard).is_some() {
+            self.present.remove(shard.0.into());
+        }
         self.saved.remove(&shard);
         self.saving.remove(&shard);
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_cluster::{ClusterState, Entry, Progress};
 use weir_net::Address;
+use weir_plan::Changes;
 use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
 
 use crate::backfill::{Intake, Rows, Ticket};
@@ -119,12 +120,7 @@ impl Writer {
         let moved = old.placement.version != state.placement.version
             && self.follow_placement(&old, &mut batch);
 
-        let schema = self.schema.clone();
-        for change in &entry.changes {
-            for layout in schema.indexes_of(change.table) {
-                self.apply_change(layout, change, &mut batch);
-            }
-        }
+        self.apply_changes(&entry.changes, &mut batch);
         let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
         let now_relied_on = self.intake.debts().indexes().any(is_now_done);
         if batch.is_empty() && !catalog_changed && !moved && !now_relied_on {
@@ -268,11 +264,25 @@ impl Writer {
             Holding::Copying(Bytes::new())
         };
         for &shard in &after {
-            if !self.holdings.all().contains_key(&shard) {
+            if !self.holdings.has(shard) {
                 self.holdings.set(shard, start.clone());
             }
         }
         before != after
+    }
+
+    fn apply_changes(&mut self, changes: &Changes, batch: &mut Batch) {
+        let (schema, state) = (self.schema.clone(), self.state.clone());
+        let shard_count = state.placement.shard_count();
+        for rows in changes.by_table(&state.catalog, |_| true) {
+            for layout in schema.indexes_of(rows.table.id) {
+                let digests = rows.digests(layout.columns[0]);
+                let is_here = |&row: &usize| self.holdings.has(digests[row].shard(shard_count));
+                let here = Vec::from_iter(rows.numbers().filter(is_here));
+                rows.changes(here.into_iter())
+                    .for_each(|change| self.apply_change(layout, &change, batch));
+            }
+        }
     }
 
     fn apply_change(&mut self, layout: &Layout, change: &Change, batch: &mut Batch) {
@@ -289,7 +299,7 @@ impl Writer {
     /// The key of a row that the stream is about to write, if its shard is here.
     fn claim_key(&mut self, layout: &Layout, row: &PackedRow) -> Option<Vec<u8>> {
         let shard = layout.shard(row, self.state.placement.shard_count());
-        let key = self.holdings.all().contains_key(&shard).then(|| layout.key(shard, row))?;
+        let key = self.holdings.has(shard).then(|| layout.key(shard, row))?;
         if let Some(overtaken) = self.overtaken.get_mut(&shard) {
             overtaken.insert(key.clone());
         }

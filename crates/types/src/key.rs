@@ -43,6 +43,24 @@ type Buffer = SmallVec<[u8; 24]>;
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key(Buffer);
 
+/// A hash of one column of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Digest(pub u64);
+
+impl Digest {
+    /// The digest of one of [`Key::columns`].
+    pub fn of(column: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(column))
+    }
+
+    /// The shard, of `count`, that the value belongs to.
+    #[inline]
+    pub fn shard(self, count: u16) -> ShardId {
+        let count = u64::from(count);
+        ShardId(if count.is_power_of_two() { self.0 & (count - 1) } else { self.0 % count } as u16)
+    }
+}
+
 impl Key {
     /// The key of no columns.
     pub const EMPTY: Self = Self(Buffer::new_const());
@@ -98,8 +116,12 @@ impl Key {
 
     /// The shard, of `count`, that the first column belongs to.
     pub fn shard(&self, count: u16) -> ShardId {
-        let hash = xxhash_rust::xxh3::xxh3_64(self.columns().next().unwrap_or_default());
-        ShardId((hash % u64::from(count)) as u16)
+        self.digest().shard(count)
+    }
+
+    /// The digest of the first column.
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.columns().next().unwrap_or_default())
     }
 
     /// How keys are ordered within a shard of the store: by the length of the first column, capped,

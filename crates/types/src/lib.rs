@@ -21,7 +21,7 @@ pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::utf8;
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
 pub use json::Json;
-pub use key::Key;
+pub use key::{Digest, Key};
 pub use memory::{Budget, Cache, Headroom, Lease, Memory};
 pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, PackedRow};

@@ -106,7 +106,12 @@ impl PackedRow {
 
     /// One column, or `None` if the row is older than it.
     pub fn get(&self, column: usize) -> Option<Value> {
-        Columns::of(&self.0).nth(column).map(Column::decode)
+        Self::value_of(&self.0, column)
+    }
+
+    /// Like [`get`](Self::get), for an encoding that is borrowed.
+    pub fn value_of(bytes: &[u8], column: usize) -> Option<Value> {
+        Columns::of(bytes).nth(column).map(Column::decode)
     }
 
     /// The key made of these columns, with NULL for those past the end.

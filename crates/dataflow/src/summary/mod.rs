@@ -17,8 +17,9 @@ mod slicing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Catalog, Lookup, Target};
-use weir_types::{Change, HashMap, Key, Row, ShardId};
+use fixedbitset::FixedBitSet;
+use weir_plan::{Catalog, ChangedRows, Changes, LeafKey, Lookup, Target};
+use weir_types::{HashMap, Key, Row, ShardId};
 
 use self::share::{Frontier, Share};
 pub use self::slicing::Slicing;
@@ -27,7 +28,8 @@ use crate::eviction::{Clock, Plea, Standing};
 use crate::graph::Graph;
 use crate::map::Weigh;
 use crate::output::OutputId;
-use crate::routes::{key_of, matters};
+use crate::routes::{Fingerprint, key_of, matters};
+use crate::sieve::Layers;
 
 /// How many slices one scan takes on, while the graph stands still.
 const SLICES_PER_SCAN: usize = 512;
@@ -61,7 +63,11 @@ pub struct Summary {
     output: OutputId,
     shard_count: u16,
     shares: BTreeMap<ShardId, Share>,
+    /// The same shards, for asking about each row of the stream.
+    shards: FixedBitSet,
     links: Box<dyn Links>,
+    /// Every partner that a link has been made to, so that few changes need ask the links.
+    partners: Layers,
     /// The leaves that any link has been made to, by their place in the slicing.
     linked: BTreeSet<usize>,
     /// The slices that the graph watches.
@@ -94,8 +100,10 @@ impl Summary {
             output: graph.add(&slicing.slice, &[]),
             shard_count: graph.shard_count(),
             shares: shards.iter().map(|&shard| (shard, Share::new(&slicing.shape))).collect(),
+            shards: shards.iter().map(|shard| usize::from(shard.0)).collect(),
             slicing,
             links,
+            partners: Layers::default(),
             linked: BTreeSet::new(),
             held: HashMap::default(),
             clock: Clock::default(),
@@ -108,7 +116,7 @@ impl Summary {
     /// would take more than `room` bytes, it forgets everything instead, and must be scanned again.
     pub fn prepare<'a>(
         &mut self,
-        entries: impl IntoIterator<Item = (&'a [Change], &'a Catalog)>,
+        entries: impl IntoIterator<Item = (&'a Changes, &'a Catalog)>,
         room: usize,
         graph: &mut Graph,
     ) {
@@ -127,7 +135,7 @@ impl Summary {
     }
 
     /// Takes note of the prepared changes that the graph has just moved over.
-    pub fn advanced(&mut self, changes: &[Change], catalog: &Catalog, graph: &mut Graph) {
+    pub fn advanced(&mut self, changes: &Changes, catalog: &Catalog, graph: &mut Graph) {
         assert!(self.is_ready(), "the graph moved before it knew what its slices were");
         let mut touched = std::mem::take(&mut self.touched);
         match self.find_touched(changes, catalog, usize::MAX, &mut touched) {
@@ -140,27 +148,25 @@ impl Summary {
     /// all. It stops at `limit`.
     fn find_touched(
         &mut self,
-        changes: &[Change],
+        changes: &Changes,
         catalog: &Catalog,
         limit: usize,
         keys: &mut BTreeSet<Key>,
     ) -> bool {
-        for change in changes {
-            let Some(table) = catalog.table(change.table) else { continue };
-            for (place, leaf) in self.slicing.leaves.iter().enumerate() {
-                if !matters(change, table, leaf, self.shard_count) {
-                    continue;
-                }
-                for row in [&change.before, &change.after].into_iter().flatten() {
-                    let key = key_of(table, row, &leaf.by, self.shard_count);
-                    let found = match self.linked.contains(&place) {
-                        true => self.links.slices(slicing::partner(place, &key), limit),
-                        false => Some(Vec::new()),
-                    };
+        let is_read = |table| self.slicing.leaves.iter().any(|leaf| leaf.table == table);
+        for rows in changes.by_table(catalog, is_read) {
+            let leaves = self.slicing.leaves.iter().enumerate();
+            for (place, leaf) in leaves.filter(|(_, leaf)| leaf.table == rows.table.id) {
+                for (number, partner) in self.suspects(rows, place) {
+                    if !matters(&rows.change(number), rows.table, leaf, self.shard_count) {
+                        continue;
+                    }
+                    let found = partner.map_or(Some(Vec::new()), |p| self.links.slices(p, limit));
                     let Some(mut found) = found.filter(|found| found.len().max(keys.len()) < limit)
                     else {
                         return false;
                     };
+                    let key = key_of(rows.table, &rows.row(number).0, &leaf.by, self.shard_count);
                     found.extend((key.columns().count() == 1).then_some(key));
                     keys.extend(found.into_iter().filter(|key| {
                         self.shares
@@ -171,6 +177,28 @@ impl Summary {
             }
         }
         true
+    }
+
+    /// The rows that may be in a slice here by way of the leaf at `place`, going by digests alone.
+    /// Each has its partner, if that may have links.
+    fn suspects(&self, rows: ChangedRows, place: usize) -> Vec<(usize, Option<u64>)> {
+        let by = &self.slicing.leaves[place].by;
+        let slices = match by {
+            LeafKey::Columns(columns) if columns.len() == 1 => rows.digests(columns[0]),
+            _ => &[],
+        };
+        let keys = match self.linked.contains(&place) {
+            true => Fingerprint::of_rows(rows, by, self.shard_count),
+            false => Vec::new(),
+        };
+        let suspect = |number: usize| {
+            let partner = keys.get(number).map(|&key| slicing::partner(place, key));
+            let partner = partner.filter(|&partner| self.partners.may_contain(partner as u32));
+            let shard = slices.get(number).map(|slice| slice.shard(self.shard_count));
+            let is_here = shard.is_some_and(|shard| self.shards.contains(shard.0.into()));
+            (is_here || partner.is_some()).then_some((number, partner))
+        };
+        rows.numbers().filter_map(suspect).collect()
     }
 
     /// What to scan next, if anything is left and the last scan has been taken in.
@@ -247,7 +275,9 @@ impl Summary {
             let place = self.slicing.leaves.iter().position(|known| known == leaf);
             let place = place.expect("a leaf of the slicing");
             self.linked.insert(place);
-            partners.push(slicing::partner(place, &partner));
+            let partner = slicing::partner(place, Fingerprint::of(leaf.table, &leaf.by, &partner));
+            self.partners.insert(partner as u32);
+            partners.push(partner);
         }
         partners.sort_unstable();
         partners.into()
@@ -307,7 +337,9 @@ impl Summary {
     /// Stops keeping `shard`.
     pub fn retire(&mut self, shard: ShardId, graph: &mut Graph) {
         self.release(shard, graph);
-        self.shares.remove(&shard);
+        if self.shares.remove(&shard).is_some() {
+            self.shards.remove(shard.0.into());
+        }
     }
 
     fn start_all_over(&mut self, graph: &mut Graph) {
@@ -332,6 +364,6 @@ impl Summary {
     /// The memory that it takes outside the graph.
     pub fn bytes(&self) -> usize {
         let held = self.held.capacity() * size_of::<(Key, Slice)>() + self.clock.weight();
-        held + self.shares.values().map(Share::weight).sum::<usize>()
+        held + self.partners.weight() + self.shares.values().map(Share::weight).sum::<usize>()
     }
 }

@@ -1,13 +1,13 @@
 //! Splits a partition into a reduction and, below that, an operator that is keyed by slice.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{Cut, Join, Leaf, LeafKey, Operator, Reduce, Selection};
-use weir_types::{FixedState, IndexId, Key};
+use weir_types::IndexId;
 
 use crate::operators::{First, Grouping, Shape};
+use crate::routes::Fingerprint;
 
 /// How to keep a partition as a [`Summary`](super::Summary).
 pub struct Slicing {
@@ -75,6 +75,6 @@ fn key_by_slice(operator: &mut Arc<Operator>) -> Option<(IndexId, usize)> {
 }
 
 /// Stands for a key of the leaf at `place`.
-pub(super) fn partner(place: usize, key: &Key) -> u64 {
-    FixedState::default().hash_one((place, key))
+pub(super) fn partner(place: usize, key: Fingerprint) -> u64 {
+    key.and(place as u64).0
 }

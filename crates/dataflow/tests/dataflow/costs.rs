@@ -118,8 +118,10 @@ fn times() {
         let vote = |n| Some(PackedRow::pack(&row(&[1, first + scattered(n)])));
         let votes: Vec<_> =
             (0..KEYS).map(|n| Change { table, before: None, after: vote(n) }).collect();
+        let entries: Vec<_> =
+            votes.chunks(100).map(|votes| votes.iter().cloned().collect()).collect();
         timed(what, &mut || {
-            for entry in votes.chunks(100) {
+            for entry in &entries {
                 let next = Position::next(site.graph.position());
                 site.graph.advance(next, 0, entry, &site.store.catalog);
             }

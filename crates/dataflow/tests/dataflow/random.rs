@@ -68,7 +68,7 @@ impl Running {
                 merge.advance(
                     store.position(),
                     store.at(store.position()).time,
-                    &[],
+                    &Default::default(),
                     &store.catalog,
                 );
                 merge.pin(*output, key);

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_dataflow::{Compiled, Graph, Scan, Upquery, compile};
-use weir_plan::{Catalog, Collector, Column, Edit, Found, Index, Lookup, Plan, Table, Target};
+use weir_plan::{
+    Catalog, Changes, Collector, Column, Edit, Found, Index, Lookup, Plan, Table, Target,
+};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, Result, Row, TableId, Type};
 
 pub const SHARDS: u16 = 3;
@@ -116,9 +118,9 @@ impl Store {
     }
 
     /// Makes what has been written the next position, and gives its changes.
-    pub fn commit_unseen(&mut self) -> Vec<Change> {
+    pub fn commit_unseen(&mut self) -> Changes {
         self.history.push(self.next.clone());
-        std::mem::take(&mut self.changes)
+        self.changes.drain(..).collect()
     }
 
     pub fn answer(&self, upquery: &Upquery) -> Found {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use weir_dataflow::{Delta, Graph, Links, Slicing, Summary};
-use weir_plan::{Flow, Operator};
-use weir_types::{Change, Key, Position, ShardId};
+use weir_plan::{Changes, Flow, Operator};
+use weir_types::{Key, Position, ShardId};
 
 use crate::generate::Generator;
 use crate::oracle;
@@ -53,7 +53,7 @@ struct Run {
     rows_compared: usize,
 }
 
-fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Vec<Change> {
+fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Changes {
     for _ in 0..generator.below(at_most + 1) {
         let (table, row) = generator.row();
         match generator.one_in(4) {
@@ -104,7 +104,7 @@ impl Run {
         let entries: Vec<_> =
             (0..count).map(|_| commit(&mut self.generator, &mut self.store, 4)).collect();
         let room = if self.generator.one_in(20) { 2000 } else { usize::MAX };
-        let prepared = entries.iter().map(|changes| (&changes[..], &self.store.catalog));
+        let prepared = entries.iter().map(|changes| (changes, &self.store.catalog));
         self.summary.prepare(prepared, room, &mut self.graph);
         if !self.summary.is_ready() {
             self.serve();

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Submission, SubmissionId};
 use weir_plan::Read;
 use weir_planted::Bug;
-use weir_types::{Position, TableId};
+use weir_types::{Change, Position, TableId};
 
 use super::History;
 use super::reservations::Reservations;
@@ -52,6 +52,7 @@ struct Batch<'a> {
     history: &'a History,
     wall_clock_micros: i64,
     entry: Entry,
+    changes: Vec<Change>,
     span: Span,
     refused: Vec<(SubmissionId, Refusal)>,
 }
@@ -83,6 +84,7 @@ impl Checker {
         self.reservations.expire(wall_clock_micros);
         let mut batch = Batch {
             entry: Entry { time: self.time, ..Entry::default() },
+            changes: Vec::new(),
             span: Span::new(self.position),
             refused: Vec::new(),
             checker: self,
@@ -90,7 +92,8 @@ impl Checker {
             wall_clock_micros,
         };
         let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
-        let Batch { entry, span, refused, .. } = batch;
+        let Batch { mut entry, changes, span, refused, .. } = batch;
+        entry.changes = changes.into_iter().collect();
         self.proposed.push_back(span);
         (Proposal { position: self.position, entry: Encoded::of(&entry), refused, floor }, verdicts)
     }
@@ -145,7 +148,7 @@ impl Batch<'_> {
         self.span.write(&submission.changes, &state.catalog, self.history.max_tokens());
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
-        self.entry.changes.append(&mut submission.changes);
+        self.changes.append(&mut submission.changes);
         Ok(())
     }
 

@@ -70,7 +70,7 @@ impl History {
         let (_, span) = self.spans.back_mut().expect("one is open");
         span.last = position;
         span.edit(before, after);
-        span.write(&entry.changes, after, self.max_tokens);
+        span.write(&Vec::from_iter(entry.changes.iter()), after, self.max_tokens);
         span.backfills(&entry.commands, state);
         span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));

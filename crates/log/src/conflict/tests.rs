@@ -196,7 +196,7 @@ fn writes_conflict_before_they_commit_and_refused_ones_do_not() {
     assert_eq!(log.propose(&[&later, &bystander]), [Err(Refusal::Conflict { at }), Ok(at.next())]);
     log.commit();
     assert_eq!(
-        (log.last_entry.ids, log.last_entry.changes),
+        (log.last_entry.ids, Vec::from_iter(log.last_entry.changes.iter())),
         (vec![bystander.id], bystander.changes)
     );
 }
@@ -216,7 +216,7 @@ fn a_new_leader_keeps_what_was_committed_and_forgets_the_rest() {
         [Err(Refusal::Conflict { at }), Ok(at.next()), Ok(at), Ok(at.next()), Ok(at.next())]
     );
     log.commit();
-    assert_eq!(log.last_entry.changes, lost.changes);
+    assert_eq!(Vec::from_iter(log.last_entry.changes.iter()), lost.changes);
 }
 
 #[test]
@@ -240,7 +240,7 @@ fn a_submission_older_than_the_verdicts_is_never_rerun() {
     assert_eq!(log.submit(&write), verdict);
     log.idle(40);
     assert_eq!(log.submit(&write), Err(Refusal::Unknown));
-    assert_eq!(log.last_entry.changes, []);
+    assert_eq!(Vec::from_iter(log.last_entry.changes.iter()), []);
 }
 
 #[test]
@@ -323,7 +323,7 @@ fn a_transaction_may_fill_the_table_that_it_creates() {
         ..log.begin(vec![key(NEW_INDEX, &[1])], vec![insert(id, [1, 0, 0])])
     };
     assert!(log.submit(&create).is_ok());
-    assert_eq!(log.last_entry.changes, create.changes);
+    assert_eq!(Vec::from_iter(log.last_entry.changes.iter()), create.changes);
 }
 
 #[test]

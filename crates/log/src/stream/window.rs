@@ -12,8 +12,10 @@ use weir_types::Position;
 use crate::encoded::Encoded;
 use crate::protocol::{BATCH_BYTES, Fetched};
 
-/// An entry is held both encoded and decoded, which takes about this many times its encoding.
-const EXPANSION: usize = 3;
+/// An entry is held both as it came and decoded, which takes about this many times its encoding.
+const EXPANSION: usize = 2;
+/// For the place and the digests that its readers work out for each change.
+const CHANGE_OVERHEAD_BYTES: usize = 24;
 const STEP_OVERHEAD_BYTES: usize = 512;
 
 /// One position of the log.
@@ -43,7 +45,8 @@ pub(super) struct Slot {
 
 impl Slot {
     fn bytes(&self) -> usize {
-        self.encoded.size() * EXPANSION + STEP_OVERHEAD_BYTES
+        let changes = self.step.entry.changes.len() * CHANGE_OVERHEAD_BYTES;
+        self.encoded.size() * EXPANSION + changes + STEP_OVERHEAD_BYTES
     }
 }
 

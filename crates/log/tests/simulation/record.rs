@@ -73,7 +73,7 @@ impl Record {
         for &id in &step.entry.ids {
             assert_eq!(self.applied.insert(id, step.position), None, "{id:?} was applied twice");
         }
-        for change in &step.entry.changes {
+        for change in step.entry.changes.iter() {
             let after = change.after.clone().unwrap();
             let counter = crate::worker::column(&after, 0);
             assert_eq!(change.before, self.row(counter, step.position), "an update was lost");

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use weir_dataflow::{Delta, Graph, OutputId};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Operator, Reader};
+use weir_plan::{Changes, Operator, Reader};
 use weir_types::{Key, Position, ReaderId};
 
 use super::bulletin::{Bulletin, FeedId, Line, Resend, Snapshot};
@@ -99,7 +99,12 @@ impl Merged {
             }
         }
         deltas.into_iter().for_each(|(partition, delta)| self.graph.feed(partition, delta));
-        self.graph.advance(step.position, step.entry.time, &[], &step.state.catalog);
+        self.graph.advance(
+            step.position,
+            step.entry.time,
+            &Changes::default(),
+            &step.state.catalog,
+        );
     }
 }
 

@@ -141,7 +141,7 @@ impl Shares {
     }
 
     pub fn prepare(&mut self, steps: &[Arc<Step>], room: usize) {
-        let entries = steps.iter().map(|step| (&step.entry.changes[..], &*step.state.catalog));
+        let entries = steps.iter().map(|step| (&step.entry.changes, &*step.state.catalog));
         self.each_summary(|summary, graph| summary.prepare(entries.clone(), room, graph));
     }
 

@@ -56,7 +56,7 @@ impl Backlog {
                     for step in steps.ok()? {
                         let changes = step.entry.changes.iter();
                         let mut changes = changes.filter(|change| change.table == primary.table);
-                        changes.try_for_each(|change| kept.add(change, &primary))?;
+                        changes.try_for_each(|change| kept.add(&change, &primary))?;
                         kept.upto = step.position;
                     }
                     Some(kept)

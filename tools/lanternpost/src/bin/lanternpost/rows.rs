@@ -1,5 +1,6 @@
 //! `rows`: small measurements, each of one cost, on a cluster of its own. Goals are in brackets.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,8 @@ use crate::rig::Rig;
 const HITS: Mix = Mix { reads_per_write: Mix::NO_WRITES, held_keys: Some(1000) };
 const HITS_SCALE: f64 = 0.1;
 const SECONDS: f64 = 10.0;
+/// The kernel counts processor time in hundredths of a second.
+const TICK_US: f64 = 10_000.0;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Row {
@@ -29,6 +32,8 @@ enum Row {
     Visibility,
     /// The processor time of a write, with 30 views and with 300.
     WriteCost,
+    /// The processor time that following the stream takes a worker. Give it many workers.
+    Stream,
     /// Twice the peak is offered.
     Overload,
 }
@@ -42,6 +47,9 @@ pub struct Rows {
     /// Writes per second to offer in `writes`. `write-cost` offers a tenth of it.
     #[arg(long, default_value_t = 50_000.0)]
     write_rate: f64,
+    /// Changes per second to offer in `stream`.
+    #[arg(long, default_value_t = 250_000.0)]
+    change_rate: f64,
     #[command(flatten)]
     rig: Rig,
 }
@@ -63,6 +71,7 @@ impl Rows {
                 Row::Increments => increments(&rig),
                 Row::Visibility => visibility(&mut rig),
                 Row::WriteCost => write_cost(&mut rig, self.write_rate / 10.0),
+                Row::Stream => stream(&mut rig, self.change_rate),
                 Row::Overload => overload(&mut rig),
             };
             failed |= line.is_err();
@@ -210,8 +219,6 @@ fn watch_beacon(scene: &Scene, workers: &[Node]) -> Result<Latencies> {
 
 fn write_cost(rig: &mut Rig, rate: f64) -> Result<String> {
     const FEW: usize = 30;
-    /// The kernel counts processor time in hundredths of a second.
-    const TICK_US: f64 = 10_000.0;
     (rig.shape.views, rig.mix.reads_per_write) = (FEW, 0.1);
     let (cluster, mut load) = start(rig)?;
     let all = View::of(&rig.shape.site()?.with_views(Site::LARGE)?);
@@ -234,6 +241,69 @@ fn write_cost(rig: &mut Rig, rate: f64) -> Result<String> {
         keyed / few,
         whole / few,
     ))
+}
+
+fn stream(rig: &mut Rig, rate: f64) -> Result<String> {
+    rig.mix.reads_per_write = Mix::NO_WRITES;
+    let (cluster, mut load) = start(rig)?;
+    // So that each worker holds some keys.
+    rig.run(
+        &mut load,
+        Trial { rate: Some(500.0 * rig.workers as f64), seconds: 1, ..rig.trial() },
+    )?;
+    let (gateways, others) = cluster.workers.split_at(rig.workers.div_ceil(4));
+    let stories = rig.shape.site()?.stories();
+    let cores_at = |rate: f64, first_account: u64| -> Result<(f64, Vec<f64>)> {
+        let ticks = || others.iter().map(Node::cpu_ticks).collect::<Result<Vec<_>>>();
+        let (before, began) = (ticks()?, Instant::now());
+        let votes = flood(gateways, rate, first_account, stories)?;
+        let seconds = began.elapsed().as_secs_f64();
+        let share = |(after, before): (u64, u64)| (after - before) as f64 * TICK_US / 1e6 / seconds;
+        let mut cores: Vec<f64> = ticks()?.into_iter().zip(before).map(share).collect();
+        cores.sort_by(f64::total_cmp);
+        Ok((votes as f64 / seconds, cores))
+    };
+    let mut parts = Vec::new();
+    for (nth, rate) in (1..).zip([rate / 25.0, rate / 5.0, rate]) {
+        let (done, cores) = cores_at(rate, nth << 32)?;
+        let (median, most) = (cores[cores.len() / 2], cores[cores.len() - 1]);
+        parts.push(format!("{done:.0}/s {median:.3}, {most:.3}"));
+    }
+    let views = rig.shape.views;
+    Ok(format!(
+        "cores of the median and the busiest follower, {views} views: {} [0.25]",
+        parts.join("; ")
+    ))
+}
+
+/// Has new accounts vote on stories all over the site, `rate` times a second, in statements of a
+/// hundred rows. Gives the number of votes.
+fn flood(gateways: &[Node], rate: f64, first_account: u64, stories: u64) -> Result<u64> {
+    const CLIENTS: usize = 96;
+    const ROWS: u64 = 100;
+    let insert = format!(
+        "INSERT INTO votes SELECT n, 1 + n % {stories} * 7919 % {stories} \
+         FROM generate_series($1::bigint, $1 + {ROWS} - 1) n"
+    );
+    let (began, votes) = (Instant::now(), AtomicU64::new(0));
+    let vote = |nth: usize| -> Result<()> {
+        let mut client = gateways[nth % gateways.len()].connect()?;
+        let insert = client.prepare(&insert)?;
+        while began.elapsed().as_secs_f64() < SECONDS
+            && (votes.load(Relaxed) as f64) < rate * SECONDS
+        {
+            let first = votes.fetch_add(ROWS, Relaxed);
+            let due = Duration::from_secs_f64(first as f64 / rate);
+            std::thread::sleep(due.saturating_sub(began.elapsed()));
+            client.execute(&insert, &[&((first_account + first) as i64)])?;
+        }
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let clients: Vec<_> = (0..CLIENTS).map(|nth| scope.spawn(move || vote(nth))).collect();
+        clients.into_iter().try_for_each(|client| client.join().expect("a client does not panic"))
+    })?;
+    Ok(votes.into_inner())
 }
 
 fn overload(rig: &mut Rig) -> Result<String> {

@@ -1,0 +1,200 @@
+//! An entry's changes to rows, in the form in which they travel and are held.
+//!
+//! Every worker gets every change, and has a use for few. So changes stay encoded, a table's side by
+//! side, and are picked by the [`Digest`] of a column: that says which shard a row is in, and stands
+//! for its value in any filter. Digests are worked out when first asked for, and then serve the store
+//! and every graph. A table's changes keep their order; that between tables means nothing.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_types::{Change, Digest, Key, PackedRow, TableId};
+
+use crate::{Catalog, Table};
+
+/// The changes of one entry.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Changes(Vec<Run>);
+
+/// Those of one table.
+#[derive(Clone, Serialize, Deserialize)]
+struct Run {
+    table: TableId,
+    count: usize,
+    /// [`Sides`], one after another.
+    bytes: Bytes,
+    #[serde(skip)]
+    guide: OnceLock<Guide>,
+}
+
+/// A row before and after. No packed row is empty, so that stands for none.
+type Sides<'a> = [&'a [u8]; 2];
+
+#[derive(Clone)]
+struct Guide {
+    /// For each row, twice the offset of its change, plus its side.
+    places: Box<[u32]>,
+    /// For each column, its digest in each row.
+    digests: Box<[OnceLock<Box<[Digest]>>]>,
+}
+
+/// The rows that an entry takes from one table or adds to it, numbered in order.
+#[derive(Clone, Copy)]
+pub struct ChangedRows<'a> {
+    /// The table, as it is after the entry.
+    pub table: &'a Table,
+    run: &'a Run,
+    guide: &'a Guide,
+}
+
+impl Changes {
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|run| run.count).sum()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Every change. Its rows share the memory of all their table's.
+    pub fn iter(&self) -> impl Iterator<Item = Change> {
+        self.0.iter().flat_map(|run| run.sides().map(|(_, sides)| run.change(sides)))
+    }
+
+    /// The changed rows of each table that is `wanted`. `catalog` must be the one after the entry.
+    pub fn by_table<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+        wanted: impl Fn(TableId) -> bool,
+    ) -> impl Iterator<Item = ChangedRows<'a>> {
+        self.0.iter().filter(move |run| wanted(run.table)).filter_map(|run| {
+            let table = catalog.table(run.table)?;
+            Some(ChangedRows { table, run, guide: run.guide.get_or_init(|| run.guide(table)) })
+        })
+    }
+}
+
+impl FromIterator<Change> for Changes {
+    fn from_iter<I: IntoIterator<Item = Change>>(changes: I) -> Self {
+        let mut runs = BTreeMap::<TableId, (usize, Vec<u8>)>::new();
+        for Change { table, before, after } in changes {
+            let sides: Sides =
+                [&before, &after].map(|row| row.as_ref().map_or(&[][..], PackedRow::as_bytes));
+            let (count, bytes) = runs.entry(table).or_default();
+            *count += 1;
+            for row in sides {
+                *bytes = postcard::to_extend(&row.len(), std::mem::take(bytes)).expect("a length");
+                bytes.extend_from_slice(row);
+            }
+        }
+        let run = |(table, (count, bytes))| Run {
+            table,
+            count,
+            bytes: Bytes::from(bytes),
+            guide: OnceLock::new(),
+        };
+        Self(runs.into_iter().map(run).collect::<Vec<Run>>())
+    }
+}
+
+impl PartialEq for Changes {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl fmt::Debug for Changes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl Run {
+    /// The change at `offset`, and where the next one is.
+    fn sides_at(&self, offset: usize) -> (Sides<'_>, usize) {
+        let (sides, rest) =
+            postcard::take_from_bytes(&self.bytes[offset..]).expect("a whole change");
+        (sides, self.bytes.len() - rest.len())
+    }
+
+    /// Each change, with its offset.
+    fn sides(&self) -> impl Iterator<Item = (usize, Sides<'_>)> {
+        let mut next = 0;
+        (0..self.count).map(move |_| {
+            let (sides, end) = self.sides_at(next);
+            (std::mem::replace(&mut next, end), sides)
+        })
+    }
+
+    fn row(&self, bytes: &[u8]) -> PackedRow {
+        PackedRow::from_bytes(self.bytes.slice_ref(bytes))
+    }
+
+    fn change(&self, sides: Sides) -> Change {
+        let [before, after] = sides.map(|row| (!row.is_empty()).then(|| self.row(row)));
+        Change { table: self.table, before, after }
+    }
+
+    fn guide(&self, table: &Table) -> Guide {
+        let mut places = Vec::with_capacity(self.count);
+        for (offset, sides) in self.sides() {
+            let present = (0..2).filter(|&side| !sides[side].is_empty());
+            places
+                .extend(present.map(|side| u32::try_from(2 * offset + side).expect("under 2 GiB")));
+        }
+        Guide {
+            places: places.into(),
+            digests: table.columns.iter().map(|_| OnceLock::new()).collect(),
+        }
+    }
+}
+
+impl<'a> ChangedRows<'a> {
+    /// The rows' numbers.
+    pub fn numbers(&self) -> std::ops::Range<usize> {
+        0..self.guide.places.len()
+    }
+
+    /// The digest of `column` in each row.
+    pub fn digests(&self, column: usize) -> &'a [Digest] {
+        let digest = |number| {
+            let value = PackedRow::value_of(self.bytes(number), column);
+            Key::of([value.as_ref().unwrap_or(&self.table.columns[column].missing)]).digest()
+        };
+        self.guide.digests[column].get_or_init(|| self.numbers().map(digest).collect())
+    }
+
+    /// A row, with -1 if it is taken away and 1 if it is added.
+    pub fn row(&self, number: usize) -> (PackedRow, i64) {
+        (self.run.row(self.bytes(number)), if self.place(number).1 == 0 { -1 } else { 1 })
+    }
+
+    /// The change that a row is one side of.
+    pub fn change(&self, number: usize) -> Change {
+        self.run.change(self.run.sides_at(self.place(number).0).0)
+    }
+
+    /// The changes that have a row among `numbers`, which ascend, each once.
+    pub fn changes(self, numbers: impl Iterator<Item = usize>) -> impl Iterator<Item = Change> {
+        let mut last = None;
+        numbers.filter_map(move |number| {
+            let offset = self.place(number).0;
+            (last.replace(offset) != Some(offset)).then(|| self.change(number))
+        })
+    }
+
+    fn bytes(&self, number: usize) -> &'a [u8] {
+        let (offset, side) = self.place(number);
+        self.run.sides_at(offset).0[side]
+    }
+
+    fn place(&self, number: usize) -> (usize, usize) {
+        let place = self.guide.places[number] as usize;
+        (place / 2, place % 2)
+    }
+}
