@@ -5,18 +5,15 @@
 
 use std::sync::Arc;
 
-use futures::channel::mpsc;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
 use weir_expr::Context;
 use weir_plan::{Catalog, Query, Read};
 use weir_types::{Change, Lease, Result, Row, SequenceId};
 
 use crate::overlay::{RowId, Version};
 use crate::planner::Planner;
-use crate::run;
 use crate::scope::{Scope, Shared};
-use crate::{Budget, LastValues, Snapshot};
+use crate::{Budget, LastValues, Planned, Snapshot};
 
 /// A query's rows, in batches that are never empty. It ends after an error.
 pub type RowStream = BoxStream<'static, Result<Vec<Row>>>;
@@ -61,47 +58,20 @@ impl Transaction {
     ///
     /// The stream does not see later writes. What it reads is recorded as it goes.
     pub fn query(&self, query: &Query, context: &Context) -> Result<RowStream> {
-        self.stream(query, context, None)
+        Ok(self.plan(query, context, None)?.run())
     }
 
-    /// Like [`query`](Self::query), where the view that the query reads has these `rows`.
-    pub fn query_over(
-        &self,
-        query: &Query,
-        context: &Context,
-        rows: Arc<[Row]>,
-    ) -> Result<RowStream> {
-        self.stream(query, context, Some(rows))
-    }
-
-    fn stream(
+    /// Plans a [`query`](Self::query), which can then be run any number of times. If it reads a view,
+    /// that has the rows `view`.
+    pub fn plan(
         &self,
         query: &Query,
         context: &Context,
         view: Option<Arc<[Row]>>,
-    ) -> Result<RowStream> {
+    ) -> Result<Arc<Planned>> {
         let step = Planner::new(&self.scope, context, view).root(&query.plan)?;
         let (scope, order, width) = (self.scope.clone(), query.order.clone(), query.columns.len());
-        let visible = move |row: Row| if row.len() == width { row } else { row[..width].into() };
-        // The steps' streams borrow from the plan, so a future owns both and hands batches over.
-        let (mut sender, receiver) = mpsc::channel(0);
-        let produce = async move {
-            let mut batches = run::run(&step, &scope, None);
-            if !order.is_empty() {
-                batches = run::sorted(batches, &order, &scope);
-            }
-            while let Some(batch) = batches.next().await {
-                let failed = batch.is_err();
-                if !batch.as_ref().is_ok_and(Vec::is_empty) && sender.send(batch).await.is_err()
-                    || failed
-                {
-                    break;
-                }
-            }
-        };
-        let producer = produce.into_stream().filter_map(|()| std::future::ready(None));
-        let batches = stream::select(producer, receiver);
-        Ok(batches.map_ok(move |rows| rows.into_iter().map(visible).collect()).boxed())
+        Ok(Arc::new(Planned { step, scope, order, width }))
     }
 
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.

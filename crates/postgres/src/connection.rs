@@ -26,6 +26,8 @@ use crate::wire::Wire;
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the catalog may change between the binding of a simple query and its start.
 const MAX_REBINDS: u32 = 3;
+/// About what an idle connection takes: its task, its session, and small buffers.
+const CONNECTION_BYTES: usize = 12 << 10;
 
 pub(crate) struct Connection {
     pub wire: Wire,
@@ -44,6 +46,12 @@ pub(crate) struct Request<'a> {
     pub statement: &'a Arc<Prepared>,
     pub params: &'a [Value],
     pub formats: &'a Formats,
+}
+
+fn no_room() -> Error {
+    Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients already")
+        .with_detail("Connections and prepared statements have taken their share of this worker.")
+        .with_hint("Use fewer connections, or raise --memory.")
 }
 
 impl Connection {
@@ -78,6 +86,7 @@ impl Connection {
             sessions.cancel(key);
             return Ok(());
         }
+        let _footprint = worker.session_budget().charge(CONNECTION_BYTES).map_err(|_| no_room())?;
         let _registration = sessions.register(key, self.session.interrupt().clone())?;
         self.wire.output.message(BackendKeyData::new(key.process, SecretKey::I32(key.secret)));
         self.ready();
@@ -261,6 +270,9 @@ impl Connection {
                 result => break result?,
             }
         };
+        if matches!(input, Input::Rows(_)) && self.session.in_implicit_transaction() {
+            self.transcript.keep_copied(input, lease);
+        }
         self.send_notices();
         Ok(outcome)
     }
@@ -281,7 +293,7 @@ impl Connection {
             Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
         }
         if self.session.in_implicit_transaction() {
-            self.transcript.record(request, &self.wire, start, rest.is_none());
+            self.transcript.record(request, &self.session, (&self.wire, start), rest.is_none());
         } else {
             self.transcript.clear();
         }

@@ -2,30 +2,32 @@
 //!
 //! A client that never said BEGIN does not expect 40001, so a batch that conflicts is run again
 //! from its start. Replies still in the buffer are replaced by the new ones. Those that have been
-//! sent must come out the same, or the conflict is reported after all.
+//! sent must come out the same, or the batch fails after all, with no effect and 57P03.
 
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use weir_types::{Error, Result, SqlState};
-use weir_worker::{Company, Input, Outcome, Prepared};
+use weir_types::{Error, Result, SqlState, Value};
+use weir_worker::{Company, Input, Lease, Outcome, Prepared, Repetition, Session};
 
 use crate::backend::{Output, Signal};
 use crate::connection::{Connection, Request};
-use crate::extended::Params;
 use crate::frontend::Formats;
 use crate::wire::Wire;
 
-/// The most that is remembered of a batch. A longer one is not run again.
-const TRANSCRIPT_BYTES: usize = 8 << 20;
-/// How often a batch is run again.
-const MAX_REPEATS: u32 = 200;
+/// A batch is not run again if remembering it takes over one part in this many of what statements have.
+const TRANSCRIPT_SHARE: usize = 4;
+/// The most that one reply may have grown to, when its statement is run again.
+const REPLY_BYTES: usize = 8 << 20;
 
 /// The statements of the open implicit transaction, and what was answered.
 #[derive(Default)]
 pub(crate) struct Transcript {
     steps: Vec<Step>,
-    bytes: usize,
+    /// For the steps, once there is one.
+    lease: Option<Lease>,
+    /// The rows of the `COPY` that is running, and their memory.
+    copied: Option<(Input, Lease)>,
     repeats: u32,
     /// Whether something has happened that cannot be repeated.
     incomplete: bool,
@@ -33,7 +35,7 @@ pub(crate) struct Transcript {
 
 struct Step {
     statement: Arc<Prepared>,
-    params: Params,
+    input: Input,
     formats: Formats,
     /// Where the reply starts, among all the bytes of the connection.
     start: usize,
@@ -42,27 +44,53 @@ struct Step {
 
 impl Transcript {
     pub(crate) fn clear(&mut self) {
-        if self.bytes > 0 || self.repeats > 0 {
+        if self.lease.is_some() || self.copied.is_some() || self.repeats > 0 {
             *self = Transcript::default();
         }
     }
 
+    /// Keeps the rows of a `COPY` until it is [recorded](Self::record).
+    pub(crate) fn keep_copied(&mut self, rows: Input, lease: Lease) {
+        self.copied = Some((rows, lease));
+    }
+
     /// Notes a request whose reply, `whole` or not, is the output since `start`.
-    pub(crate) fn record(&mut self, request: Request, wire: &Wire, start: usize, whole: bool) {
-        let params_bytes: usize = request.params.iter().map(|value| value.heap_size()).sum();
-        self.bytes += size_of::<Step>() + params_bytes + (wire.written() - start);
-        self.incomplete |= !whole
-            || !request.statement.is_repeatable()
+    pub(crate) fn record(
+        &mut self,
+        request: Request,
+        session: &Session,
+        (wire, start): (&Wire, usize),
+        whole: bool,
+    ) {
+        let repetition = request.statement.repetition();
+        let (input, input_bytes) = match self.copied.take() {
+            Some((rows, lease)) => (Some(rows), lease.used()),
+            // Its rows were staged in the cluster, and are not here to be sent again.
+            None if request.statement.copy_in().is_some() => (None, 0),
+            None => {
+                let bytes = request.params.iter().map(|v| size_of::<Value>() + v.heap_size());
+                (Some(Input::Params(request.params.into())), bytes.sum())
+            }
+        };
+        let lease = self.lease.get_or_insert_with(|| session.lease());
+        let bytes = lease.used() + size_of::<Step>() + input_bytes + (wire.written() - start);
+        self.incomplete = self.incomplete
+            || !whole
+            || input.is_none()
+            || repetition == Repetition::Impossible
             || start < wire.sent()
-            || self.bytes > TRANSCRIPT_BYTES;
-        if !self.incomplete {
-            self.steps.push(Step {
+            || bytes > lease.limit() / TRANSCRIPT_SHARE
+            || lease.resize(bytes).is_err();
+        match input {
+            _ if self.incomplete => (self.steps, *lease) = (Vec::new(), session.lease()),
+            Some(input) if repetition == Repetition::Due => self.steps.push(Step {
                 statement: request.statement.clone(),
-                params: request.params.into(),
+                input,
                 formats: request.formats.clone(),
                 start,
                 reply: wire.output.0[start - wire.sent()..].into(),
-            });
+            }),
+            _ => {}
         }
     }
 }
@@ -81,7 +109,6 @@ impl Connection {
         while error.code == SqlState::SERIALIZATION_FAILURE
             && !self.session.in_block()
             && !self.transcript.incomplete
-            && self.transcript.repeats < MAX_REPEATS
         {
             self.transcript.repeats += 1;
             self.wire.meanwhile(self.session.give_way(self.transcript.repeats)).await?;
@@ -128,17 +155,16 @@ impl Connection {
     }
 
     async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
-        let Step { statement, params, formats, .. } = &self.transcript.steps[index];
-        let input = Input::Params(params.as_slice().into());
+        let Step { statement, input, formats, .. } = &self.transcript.steps[index];
         let mut reply = Output::default();
-        match self.session.execute(statement, &input, Company::Batch).await? {
+        match self.session.execute(statement, input, Company::Batch).await? {
             Outcome::Empty => reply.signal(Signal::EmptyQuery),
             Outcome::Done(tag) => reply.complete(tag),
             Outcome::Rows(mut rows) => {
                 let columns = statement.columns().expect("it has returned rows");
                 let mut count = 0;
                 while !rows.is_finished() {
-                    if reply.0.len() > TRANSCRIPT_BYTES {
+                    if reply.0.len() > REPLY_BYTES {
                         let message = "could not repeat a batch whose results have grown";
                         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
                     } else if reply.row(&mut rows, columns, formats, self.session.zone()) {
@@ -149,7 +175,7 @@ impl Connection {
                 }
                 reply.complete(rows.tag(count));
             }
-            Outcome::CopyOut(_) => unreachable!("COPY is not repeatable"),
+            Outcome::CopyOut(_) => unreachable!("COPY TO is not repeated"),
         }
         // They were given the first time.
         self.session.take_notices();

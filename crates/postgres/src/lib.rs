@@ -44,7 +44,8 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
                 tokio::spawn(async move {
-                    Connection::serve(Wire::new(socket), worker, &sessions).await;
+                    let wire = Wire::new(socket, worker.session_budget().lease());
+                    Connection::serve(wire, worker, &sessions).await;
                     open.dec();
                 });
             }

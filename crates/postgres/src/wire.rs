@@ -10,7 +10,7 @@ use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use weir_net::{Socket, Tls, Trust};
 use weir_types::{Error, Result, SqlState};
-use weir_worker::{Ticket, TransactionStatus, Turnstile};
+use weir_worker::{Lease, Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -30,8 +30,12 @@ pub(crate) struct Wire {
     socket: Box<dyn Socket>,
     /// What has arrived and is not yet handled.
     pub input: BytesMut,
-    /// Whether `input` has grown past [`KEPT_BYTES`].
-    oversized: bool,
+    /// The most that `input` has grown to.
+    input_bytes: usize,
+    /// For both buffers, apart from a frame that has a ticket.
+    lease: Lease,
+    /// Whether the lease was refused, so that the buffers must be kept small.
+    cramped: bool,
     /// Room for a large frame, while it arrives and is handled.
     ticket: Option<Ticket>,
     /// Whether the ticket is for the frame that is arriving.
@@ -46,11 +50,13 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub(crate) fn new(socket: Box<dyn Socket>) -> Wire {
+    pub(crate) fn new(socket: Box<dyn Socket>, lease: Lease) -> Wire {
         Wire {
             socket,
             input: BytesMut::new(),
-            oversized: false,
+            input_bytes: 0,
+            lease,
+            cramped: false,
             ticket: None,
             admitted: false,
             output: Output::default(),
@@ -126,16 +132,21 @@ impl Wire {
 
     /// Waits for more input.
     pub(crate) async fn receive(&mut self) -> Result<()> {
-        if self.oversized && self.input.is_empty() {
-            self.input = BytesMut::new();
-            self.oversized = false;
+        if (self.cramped || self.input_bytes > KEPT_BYTES) && self.input.is_empty() {
+            (self.input, self.input_bytes) = (BytesMut::new(), 0);
         }
         self.input.reserve(READ_BYTES);
-        self.oversized |= self.input.capacity() > KEPT_BYTES;
+        self.input_bytes = self.input_bytes.max(self.input.capacity());
+        self.count_buffers();
         match self.socket.read_buf(&mut self.input).await {
             Ok(1..) => Ok(()),
             Ok(0) | Err(_) => Err(self.lose()),
         }
+    }
+
+    fn count_buffers(&mut self) {
+        let bytes = self.input_bytes.min(KEPT_BYTES) + self.output.0.capacity();
+        self.cramped = self.lease.resize(bytes).is_err();
     }
 
     /// Ends a reply.
@@ -145,10 +156,11 @@ impl Wire {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.output.0.len() >= FLUSH_BYTES
+        self.output.0.len() >= if self.cramped { READ_BYTES } else { FLUSH_BYTES }
     }
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
+        self.count_buffers();
         let mut result = self.socket.write_all(&self.output.0).await;
         if result.is_ok() {
             result = self.socket.flush().await;
@@ -156,7 +168,7 @@ impl Wire {
         self.sent = self.written();
         self.reply_waiting = false;
         self.output.0.clear();
-        if self.output.0.capacity() > KEPT_BYTES {
+        if self.cramped || self.output.0.capacity() > KEPT_BYTES {
             self.output = Output::default();
         }
         result.map_err(|_| self.lose())

@@ -161,6 +161,11 @@ impl Shards {
         self.page(at, lookup, resume, priority).await
     }
 
+    /// Keeps a position readable, if it is called every few seconds.
+    pub fn keep(&self, at: Position) {
+        self.0.keep_scanning(at);
+    }
+
     /// Like [`page`](Self::page), for several lookups in one batch.
     pub async fn pages(
         &self,

@@ -23,8 +23,8 @@ const RETENTION: Duration = Duration::from_secs(30);
 
 const MAX_VERSIONS: usize = 1 << 16;
 
-/// The most positions that long scans can keep at once.
-const MAX_KEPT: usize = 256;
+/// The most positions that long scans and transactions can keep at once.
+const MAX_KEPT: usize = 4096;
 
 /// The store over a stretch of positions.
 pub struct Version {

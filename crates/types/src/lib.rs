@@ -22,7 +22,7 @@ pub use format::utf8;
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
 pub use json::Json;
 pub use key::{Digest, Key};
-pub use memory::{Budget, Cache, Headroom, Lease, Memory};
+pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, PackedRow};
 pub use row::Row;

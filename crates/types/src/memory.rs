@@ -7,9 +7,13 @@
 //! Leases are estimates, and much is on none. Whoever can measure the process reports the
 //! [`Headroom`] that it really has, and the caches make up the difference.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, RwLock};
+mod account;
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, RwLock};
+
+use self::account::Tab;
+pub use self::account::{Account, Shortfall};
 use crate::{Error, Result, Row, SqlState};
 
 /// Caches keep one part in this many whatever happens, so that a burst spares their hottest keys.
@@ -50,11 +54,15 @@ impl Memory {
 
     /// Lets leases of some kind take up to `bytes` between them.
     pub fn budget(&self, bytes: usize) -> Budget {
-        Budget(Arc::new(Allowance {
-            memory: self.clone(),
-            limit: bytes,
-            free: AtomicUsize::new(bytes),
-        }))
+        self.assured_budget(bytes, 0)
+    }
+
+    /// Like [`budget`](Self::budget), but its first `assured` bytes are granted however full the
+    /// pool is, so that other kinds can slow this one down and never stop it.
+    pub fn assured_budget(&self, bytes: usize, assured: usize) -> Budget {
+        let (memory, free, leased) = (self.clone(), bytes.into(), 0.into());
+        let allowance = Arc::new(Allowance { memory, limit: bytes, assured, free, leased });
+        Budget { allowance, tab: None }
     }
 
     /// Adds a cache, for good. `wake` is called, on any thread, when it should look at its room.
@@ -112,12 +120,42 @@ impl Cache {
 
 /// What leases of one kind may take of a [`Memory`]. Clones draw on the same allowance.
 #[derive(Clone)]
-pub struct Budget(Arc<Allowance>);
+pub struct Budget {
+    allowance: Arc<Allowance>,
+    /// That of the [`Account`] which its leases are charged to.
+    tab: Option<Arc<Mutex<Tab>>>,
+}
 
 struct Allowance {
     memory: Memory,
     limit: usize,
+    assured: usize,
+    /// What is neither leased nor reserved.
     free: AtomicUsize,
+    leased: AtomicUsize,
+}
+
+impl Allowance {
+    /// Leases `bytes`, of which all but `unreserved` have been taken from `free` already.
+    fn take(&self, bytes: usize, unreserved: usize) -> Result<()> {
+        let Allowance { memory, free, leased, assured, .. } = self;
+        free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(unreserved))
+            .map_err(|_| exhausted())?;
+        let is_assured = leased.fetch_add(bytes, Relaxed) + bytes <= *assured;
+        let in_pool = memory.0.leased.fetch_add(bytes, Relaxed) + bytes;
+        if !is_assured && in_pool > memory.0.ceiling.load(Relaxed) {
+            self.give_back(bytes, unreserved);
+            return Err(exhausted());
+        }
+        memory.wake_caches_if_crowded();
+        Ok(())
+    }
+
+    fn give_back(&self, bytes: usize, unreserved: usize) {
+        self.free.fetch_add(unreserved, Relaxed);
+        self.leased.fetch_sub(bytes, Relaxed);
+        self.memory.0.leased.fetch_sub(bytes, Relaxed);
+    }
 }
 
 impl Budget {
@@ -128,18 +166,19 @@ impl Budget {
 
     /// The most that its leases can ever take.
     pub fn limit(&self) -> usize {
-        self.0.limit
+        self.allowance.limit
     }
 
     /// The bytes that its leases have.
     pub fn leased(&self) -> usize {
-        self.0.limit - self.0.free.load(Relaxed)
+        self.allowance.leased.load(Relaxed)
     }
 
-    /// The bytes that could be leased at this moment.
+    /// The bytes that anyone could lease at this moment.
     pub fn available(&self) -> usize {
-        let Allowance { memory, free, .. } = &*self.0;
-        free.load(Relaxed).min(memory.0.ceiling.load(Relaxed).saturating_sub(memory.leased()))
+        let Allowance { memory, free, assured, .. } = &*self.allowance;
+        let in_pool = memory.0.ceiling.load(Relaxed).saturating_sub(memory.leased());
+        free.load(Relaxed).min(in_pool.max(assured.saturating_sub(self.leased())))
     }
 
     /// A share of it, empty at first.
@@ -147,21 +186,24 @@ impl Budget {
         Lease { budget: self.clone(), used: 0, taken: 0 }
     }
 
+    /// A share of exactly `bytes`, for things that are too many for their first step to be free.
+    pub fn charge(&self, bytes: usize) -> Result<Lease> {
+        self.take(bytes)?;
+        Ok(Lease { budget: self.clone(), used: bytes, taken: bytes })
+    }
+
     fn take(&self, bytes: usize) -> Result<()> {
-        let Allowance { memory, free, .. } = &*self.0;
-        free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
-            .map_err(|_| exhausted())?;
-        if memory.0.leased.fetch_add(bytes, Relaxed) + bytes > memory.0.ceiling.load(Relaxed) {
-            self.give_back(bytes);
-            return Err(exhausted());
+        match &self.tab {
+            Some(tab) => tab.lock().expect("no panic").take(&self.allowance, bytes),
+            None => self.allowance.take(bytes, bytes),
         }
-        memory.wake_caches_if_crowded();
-        Ok(())
     }
 
     fn give_back(&self, bytes: usize) {
-        self.0.free.fetch_add(bytes, Relaxed);
-        self.0.memory.0.leased.fetch_sub(bytes, Relaxed);
+        match &self.tab {
+            Some(tab) => tab.lock().expect("no panic").give_back(&self.allowance, bytes),
+            None => self.allowance.give_back(bytes, bytes),
+        }
     }
 }
 
@@ -203,6 +245,11 @@ impl Lease {
     /// Takes enough more for `rows`.
     pub fn hold(&mut self, rows: &[Row]) -> Result<()> {
         self.grow(weight(rows))
+    }
+
+    /// The most that it could ever cover.
+    pub fn limit(&self) -> usize {
+        self.budget.limit()
     }
 
     /// The bytes that it covers.
@@ -262,6 +309,18 @@ mod tests {
         assert_eq!(cache.room(), 54 * MIB);
         memory.observe(Headroom { for_caches: -100 * MIB as isize, for_leases: 0 });
         assert_eq!(cache.room(), 8 * MIB);
+    }
+
+    #[test]
+    fn what_is_assured_is_granted_though_other_kinds_have_filled_the_pool() {
+        let memory = Memory::new(16 * MIB);
+        let _others = memory.budget(8 * MIB).charge(8 * MIB).unwrap();
+        memory.observe(Headroom { for_caches: 0, for_leases: 0 });
+        let budget = memory.assured_budget(8 * MIB, 2 * MIB);
+        assert_eq!(budget.available(), 2 * MIB);
+        let mut lease = budget.lease();
+        lease.grow(2 * MIB).unwrap();
+        assert!(lease.grow(MIB).is_err());
     }
 
     #[test]

@@ -7,23 +7,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
 use weir_types::{Budget, Error, Lease, Memory, Result, SqlState};
+
+use crate::room::{Hall, crowded};
 
 /// How long a large message waits for its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How often it then looks whether the process has shrunk enough.
+const POLL: Duration = Duration::from_millis(10);
 
-/// How long a write that found no room waits for others to end, and how often it looks.
-const ROOM_PATIENCE: Duration = Duration::from_secs(1);
-const ROOM_POLL: Duration = Duration::from_millis(5);
+/// Only a simulated worker is so small that this is more than its share.
+const MIN_SESSION_BYTES: usize = 8 << 20;
 
 pub(crate) struct Shares {
     pub window_bytes: usize,
     pub script_bytes: usize,
     pub pool: Memory,
     /// For the rows of running statements and open transactions.
-    pub statements: Budget,
+    pub statements: Hall,
+    /// For connections, their buffers and their prepared statements.
+    pub sessions: Budget,
     /// For the store's replies to upqueries.
     pub replies: Budget,
     /// For what whole views cannot evict. A view that outgrows it is computed on every read, which
@@ -33,8 +38,6 @@ pub(crate) struct Shares {
     pub messages: Turnstile,
     /// For what long statements are parsed into. It is entered after `messages`, never before.
     pub trees: Turnstile,
-    /// Held by the one write that is being run again after it found no room in `statements`.
-    second_try: Mutex<()>,
 }
 
 impl Shares {
@@ -42,35 +45,17 @@ impl Shares {
         let (window_bytes, script_bytes) = (bytes / 16, bytes / 32);
         let pool_bytes = bytes - window_bytes - script_bytes;
         let pool = Memory::new(pool_bytes);
+        let session_bytes = (pool_bytes / 4).max(MIN_SESSION_BYTES);
         Shares {
             window_bytes,
             script_bytes,
-            statements: pool.budget(pool_bytes / 2),
+            statements: Hall::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
+            sessions: pool.assured_budget(session_bytes, session_bytes),
             replies: pool.budget(pool_bytes / 2),
             whole_views: pool.budget(pool_bytes / 2),
             messages: Turnstile::new(&pool, pool_bytes / 4),
             trees: Turnstile::new(&pool, pool_bytes / 4),
-            second_try: Mutex::default(),
             pool,
-        }
-    }
-
-    /// Whether statements have taken so little that one which finds no room has itself to blame.
-    pub fn is_roomy(&self) -> bool {
-        self.statements.available() >= self.statements.limit() / 4 * 3
-    }
-
-    /// Waits for the turn to run a write again, and then a while for room.
-    pub async fn second_try(&self) -> MutexGuard<'_, ()> {
-        let turn = self.second_try.lock().await;
-        self.await_room().await;
-        turn
-    }
-
-    pub async fn await_room(&self) {
-        let deadline = Instant::now() + ROOM_PATIENCE;
-        while !self.is_roomy() && Instant::now() < deadline {
-            sleep(ROOM_POLL).await;
         }
     }
 }
@@ -93,27 +78,33 @@ pub struct Ticket {
 impl Turnstile {
     fn new(pool: &Memory, bytes: usize) -> Turnstile {
         Turnstile {
-            budget: pool.budget(bytes),
+            budget: pool.assured_budget(bytes, bytes / 8),
             bytes,
             kibibytes: Arc::new(Semaphore::new(bytes >> 10)),
         }
     }
 
-    /// Waits for room for `bytes`. Fails with `53200` if there never could be, or is not for long.
+    /// Waits for room for `bytes`. Fails with `53200` if there never could be any, and with `57P03`
+    /// if there has been none for long.
     pub async fn enter(&self, bytes: usize) -> Result<Ticket> {
-        let refusal = |why: &str| {
-            Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                .with_detail(format!("The statement needs about {} MiB, {why}.", bytes >> 20))
-                .with_hint("Send less at a time, or raise --memory.")
+        let Some(kibibytes) = u32::try_from(bytes >> 10).ok().filter(|_| bytes <= self.bytes)
+        else {
+            let detail = format!(
+                "The statement needs about {} MiB, which is more than this worker has for one.",
+                bytes >> 20
+            );
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .with_detail(detail)
+                .with_hint("Send less at a time, or raise --memory."));
         };
-        let kibibytes = u32::try_from(bytes >> 10).ok().filter(|_| bytes <= self.bytes);
-        let kibibytes =
-            kibibytes.ok_or_else(|| refusal("which is more than this worker has for one"))?;
-        let turn = self.kibibytes.clone().acquire_many_owned(kibibytes);
-        let turn = tokio::time::timeout(PATIENCE, turn).await;
-        let turn = turn.map_err(|_| refusal("and others have had that for too long"))?;
-        let mut lease = self.budget.lease();
-        lease.resize(bytes)?;
-        Ok(Ticket { _lease: lease, _turn: turn.expect("the semaphore is never closed") })
+        let ticket = async {
+            let turn = self.kibibytes.clone().acquire_many_owned(kibibytes).await;
+            let mut lease = self.budget.lease();
+            while lease.resize(bytes).is_err() {
+                sleep(POLL).await;
+            }
+            Ticket { _lease: lease, _turn: turn.expect("the semaphore is never closed") }
+        };
+        timeout(PATIENCE, ticket).await.map_err(|_| crowded())
     }
 }

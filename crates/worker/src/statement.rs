@@ -4,13 +4,13 @@
 //! same text again pays for neither parsing nor binding. A binding is used only with the very
 //! catalog that it was made from.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Error, HashMap, Position, Result, SqlState, Type};
+use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
 
 use crate::access::{ViewRead, is_stored};
 
@@ -18,6 +18,9 @@ use crate::access::{ViewRead, is_stored};
 const CACHED_TEXT_BYTES: usize = 4 << 10;
 /// About how many bytes of trees and plans one byte of text turns into.
 const EXPANSION: usize = 200;
+/// About what a prepared statement takes for itself, and for each column.
+const PREPARED_BYTES: usize = 256;
+const COLUMN_BYTES: usize = 64;
 
 /// The statements of one text; at least one.
 pub type Script = Arc<[Arc<Source>]>;
@@ -27,11 +30,13 @@ pub struct Source {
     pub(crate) parsed: Parsed,
     declared: Vec<Type>,
     latest: Mutex<Option<Arc<Binding>>>,
+    /// Its memory, from when a session first keeps it under a name.
+    kept: OnceLock<Lease>,
 }
 
 impl Source {
     pub(crate) fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
-        Arc::new(Source { parsed, declared, latest: Mutex::new(None) })
+        Arc::new(Source { parsed, declared, latest: Mutex::new(None), kept: OnceLock::new() })
     }
 
     /// The binding that it has for `catalog`, if any.
@@ -134,6 +139,7 @@ pub struct Prepared {
     pub(crate) binding: Mutex<Arc<Binding>>,
     params: Vec<Type>,
     columns: Option<Vec<OutputColumn>>,
+    kept: OnceLock<Lease>,
 }
 
 impl Prepared {
@@ -143,7 +149,21 @@ impl Prepared {
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
         let params = binding.params.clone();
-        Arc::new(Prepared { source, binding: Mutex::new(binding), params, columns })
+        let (binding, kept) = (Mutex::new(binding), OnceLock::new());
+        Arc::new(Prepared { source, binding, params, columns, kept })
+    }
+
+    /// Charges `budget` for as long as it lives. Its source is charged for once, whoever shares it.
+    pub(crate) fn charge(&self, budget: &Budget) -> Result<()> {
+        let charge = |kept: &OnceLock<Lease>, bytes| {
+            if kept.get().is_none() {
+                let _ = kept.set(budget.charge(bytes).map_err(|_| too_many_prepared())?);
+            }
+            Ok(())
+        };
+        let text = self.source.parsed.text();
+        charge(&self.source.kept, weir_sql::footprint(text).min(text.len() * EXPANSION))?;
+        charge(&self.kept, PREPARED_BYTES + COLUMN_BYTES * self.columns().map_or(0, <[_]>::len))
     }
 
     /// The error for a statement whose description the catalog has made untrue.
@@ -189,25 +209,41 @@ impl Prepared {
         }
     }
 
-    /// Whether a rollback undoes all that it does, so that it can be run again from its parameters.
-    pub fn is_repeatable(&self) -> bool {
-        use Statement::{CopyIn, CopyOut, Deallocate, Perform, Prepare};
-        let statement = &self.binding.lock().statement;
-        !matches!(
-            statement,
-            CopyIn(_)
-                | CopyOut { .. }
-                | Prepare { .. }
-                | Deallocate(_)
-                | Perform { effect: Effect::SetValue, .. }
-        )
+    /// What becomes of it when its batch is run again.
+    pub fn repetition(&self) -> Repetition {
+        match &self.binding.lock().statement {
+            Statement::Prepare { .. } => Repetition::Needless,
+            Statement::CopyOut { .. }
+            | Statement::Deallocate(_)
+            | Statement::Perform { effect: Effect::SetValue, .. } => Repetition::Impossible,
+            _ => Repetition::Due,
+        }
     }
 }
 
-/// The texts that a worker has seen lately. One that is not used for a whole generation is dropped.
+/// Whether a statement is run again after a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repetition {
+    /// The rollback undid all that it did.
+    Due,
+    /// The rollback left it alone, and it depends on no data.
+    Needless,
+    /// It would not mean the same, or would change what others mean.
+    Impossible,
+}
+
+fn too_many_prepared() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail("Connections and prepared statements have taken their share of this worker.")
+        .with_hint("Close some prepared statements, or raise --memory.")
+}
+
+/// The texts that a worker has seen lately. One that is not used for a whole generation is dropped,
+/// but can still be found while a session keeps it prepared.
 pub(crate) struct ScriptCache {
     generations: Mutex<Generations>,
     generation_bytes: usize,
+    kept: Mutex<HashMap<String, Weak<Source>>>,
 }
 
 #[derive(Default)]
@@ -220,7 +256,22 @@ struct Generations {
 
 impl ScriptCache {
     pub(crate) fn new(memory_bytes: usize) -> ScriptCache {
-        ScriptCache { generations: Mutex::default(), generation_bytes: memory_bytes / 2 }
+        let (generations, kept) = Default::default();
+        ScriptCache { generations, generation_bytes: memory_bytes / 2, kept }
+    }
+
+    /// Lets others share `source`, which is all of `text`, for as long as it lives.
+    pub(crate) fn share(&self, text: &str, source: &Arc<Source>) {
+        let mut kept = self.kept.lock();
+        if kept.len() == kept.capacity() {
+            kept.retain(|_, source| source.strong_count() > 0);
+            let live = kept.len();
+            kept.shrink_to(2 * live);
+            kept.reserve(live);
+        }
+        if text.len() <= CACHED_TEXT_BYTES {
+            kept.insert(text.to_owned(), Arc::downgrade(source));
+        }
     }
 
     pub(crate) fn get(&self, text: &str, declared: &[Type]) -> Option<Script> {
@@ -231,8 +282,12 @@ impl ScriptCache {
         if let Some(script) = find(&generations.young) {
             return Some(script);
         }
-        let script = find(&generations.old)?;
+        let script = find(&generations.old);
         drop(generations);
+        let Some(script) = script else {
+            let source = self.kept.lock().get(text)?.upgrade()?;
+            return (source.declared == declared).then(|| [source].into());
+        };
         self.insert(text, &script);
         Some(script)
     }

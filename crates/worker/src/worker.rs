@@ -16,6 +16,7 @@ use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
 use crate::migration::{Migrations, Traffic};
+use crate::pins::Pins;
 use crate::sequences::Sequences;
 use crate::statement::ScriptCache;
 use crate::writes::Claims;
@@ -58,6 +59,7 @@ struct Parts {
     shares: Shares,
     scripts: ScriptCache,
     claims: Claims,
+    pins: Pins,
     metrics: Metrics,
     traffic: Arc<Traffic>,
     /// The newest version of the catalog that a session has used, and where it was first seen.
@@ -91,6 +93,8 @@ impl Worker {
         };
         let views =
             Views::start(host.clone(), endpoint.clone(), stream.clone(), shards.clone(), holding);
+        let (pins, keeper) = (Pins::default(), shards.clone());
+        tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
         let worker = Worker(Arc::new(Parts {
@@ -101,12 +105,13 @@ impl Worker {
                 stream.clone(),
                 shards.clone(),
                 views.clone(),
-                shares.statements.clone(),
+                shares.statements.budget.clone(),
             ),
             sequences: Sequences::default(),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
             claims: Claims::default(),
+            pins,
             metrics,
             catalog_seen: Mutex::default(),
             host,
@@ -178,6 +183,10 @@ impl Worker {
         &self.0.claims
     }
 
+    pub(crate) fn pins(&self) -> &Pins {
+        &self.0.pins
+    }
+
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }
@@ -188,11 +197,16 @@ impl Worker {
 
     /// The memory that running statements share.
     pub(crate) fn budget(&self) -> &Budget {
-        &self.0.shares.statements
+        &self.0.shares.statements.budget
     }
 
     pub(crate) fn shares(&self) -> &Shares {
         &self.0.shares
+    }
+
+    /// What connections may take, with their buffers and prepared statements.
+    pub fn session_budget(&self) -> &Budget {
+        &self.0.shares.sessions
     }
 
     /// The pool that its statements and its views draw on.

@@ -8,13 +8,15 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Found, Lookup, Target};
+use weir_plan::{Catalog, Found, Lookup, Query, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::{Result, Row, SequenceId, TableId};
 
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
+use crate::pins::Pin;
+use crate::room::Room;
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::writes::verb;
@@ -35,9 +37,15 @@ pub(crate) struct Workspace {
 
 impl Workspace {
     pub(crate) fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Workspace {
-        let catalog = step.state.catalog.clone();
-        let snapshot = Arc::new(StoreAt { worker: worker.clone(), step, purpose });
-        let transaction = Transaction::new(snapshot.clone(), catalog, worker.budget().clone());
+        Workspace::within(worker.shares().statements.room(), worker, step, purpose)
+    }
+
+    /// A workspace whose rows are charged to `room`.
+    pub(crate) fn within(room: Room, worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Self {
+        let (catalog, budget) = (step.state.catalog.clone(), room.budget().clone());
+        let _pin = worker.pins().pin(step.position);
+        let snapshot = Arc::new(StoreAt { worker: worker.clone(), step, purpose, room, _pin });
+        let transaction = Transaction::new(snapshot.clone(), catalog, budget);
         Workspace { transaction, snapshot }
     }
 
@@ -49,10 +57,21 @@ impl Workspace {
     pub(crate) fn query(&self, binding: &Binding, context: &Context) -> Result<RowStream> {
         match binding.over_tables()? {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-                self.transaction.query(query, context)
+                self.run(query, context, None)
             }
             other => unreachable!("{other:?} is not a query"),
         }
+    }
+
+    /// Runs a query, in its turn if memory is short. If it reads a view, that has the rows `view`.
+    pub(crate) fn run(
+        &self,
+        query: &Query,
+        context: &Context,
+        view: Option<Arc<[Row]>>,
+    ) -> Result<RowStream> {
+        let planned = self.transaction.plan(query, context, view)?;
+        Ok(self.snapshot.room.stream(move || planned.clone().run()))
     }
 
     /// Runs a write statement. If it fails, it has changed nothing.
@@ -100,6 +119,8 @@ struct StoreAt {
     worker: Worker,
     step: Arc<Step>,
     purpose: Purpose,
+    room: Room,
+    _pin: Pin,
 }
 
 impl StoreAt {
@@ -124,7 +145,7 @@ impl Snapshot for StoreAt {
 
     async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
         let priority = self.priority(lookups.first());
-        let mut lease = self.worker.budget().lease();
+        let mut lease = self.room.budget().lease();
         self.worker
             .shards()
             .lookup_within(self.step.position, lookups, priority, |bytes| lease.grow(bytes))

@@ -25,6 +25,7 @@ use crate::Worker;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::outcome::Outcome;
+use crate::room::Room;
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::workspace::{Purpose, Workspace};
@@ -45,6 +46,7 @@ pub(crate) struct Job {
     pub binding: Arc<Binding>,
     pub input: Input,
     pub guard: Guard,
+    pub room: Room,
     pub last_values: weir_exec::LastValues,
 }
 
@@ -181,6 +183,7 @@ impl Worker {
         let Ok(attempt) = self.attempt(&jobs).await else { return Vec::new() };
         // A job must not overtake one that is to be run again, nor fail for another's size.
         let must_wait = |(job, result): (&&Job, &Option<Result<Outcome>>)| match result {
+            Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => true,
             Some(Err(error)) => self.migrations().casts_doubt_on(error, &job.binding.catalog),
             result => result.is_none(),
         };
@@ -254,7 +257,7 @@ impl Worker {
     async fn try_attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
         let (started, step) = (Instant::now(), self.stream().head());
         let catalog = step.state.catalog.clone();
-        let mut workspace = Workspace::new(self, step, Purpose::Writing);
+        let mut workspace = Workspace::within(jobs[0].room.clone(), self, step, Purpose::Writing);
         let mut results = Vec::new();
         for job in jobs {
             if !Arc::ptr_eq(&job.binding.catalog, &catalog) {
@@ -266,6 +269,11 @@ impl Worker {
             let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
             match &result {
                 Err(error) if is_transient(error) => return Err(error.clone()),
+                // It may fit once it is the first, and has a transaction and a turn of its own.
+                Err(error) if error.code == SqlState::OUT_OF_MEMORY && !results.is_empty() => {
+                    workspace.transaction.roll_back(&before);
+                    break;
+                }
                 Err(_) => workspace.transaction.roll_back(&before),
                 Ok(_) => {}
             }
@@ -281,7 +289,9 @@ impl Worker {
     async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
         let Attempt { submission, run, results, .. } = attempt;
         let is_moot = |result: &Option<Result<Outcome>>| match result {
-            Some(Err(error)) => error.code == SqlState::QUERY_CANCELED,
+            Some(Err(error)) => {
+                matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
+            }
             other => other.is_none(),
         };
         let moot = results.iter().all(is_moot);

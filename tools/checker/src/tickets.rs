@@ -13,7 +13,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::client::Run;
-use crate::connection::{Connect, Failure, Outcome};
+use crate::connection::{Connect, Connection, Failure, Outcome};
 use crate::model::{Reply, Rows};
 use crate::report::Kind;
 
@@ -21,6 +21,20 @@ const BATCH_ROWS: usize = 3;
 /// A ticket without a queue has the queue 0.
 const LISTING: &str = "SELECT t.number, t.batch, coalesce(q.id, 0) AS queue \
                        FROM tickets t LEFT JOIN queues q ON q.id = t.queue";
+
+/// A statement that gave no rows, and what it gave instead.
+type Mishap = (String, Outcome);
+
+fn rows_of(statement: &str, outcome: Outcome) -> Result<Rows, Mishap> {
+    match outcome {
+        Ok(Reply::Rows(rows)) => Ok(rows),
+        other => Err((statement.to_owned(), other)),
+    }
+}
+
+async fn send(connection: &Connection, statement: &str) -> Result<Rows, Mishap> {
+    rows_of(statement, connection.command(statement).await)
+}
 
 #[derive(Default)]
 pub struct Tickets {
@@ -46,12 +60,15 @@ impl Tickets {
 
     /// Issues a batch or replaces the queue. Several clerks may do so at once.
     pub async fn serve<C: Connect>(&self, run: &Run<C>, timeout: Duration) {
+        let Some(connection) = run.connect(None, timeout).await else { return };
         let outcome = match self.open.get().filter(|_| run.fork_rng().random_ratio(2, 3)) {
-            Some(queue) => self.issue(run, timeout, queue).await,
-            None => self.replace_queue(run, timeout).await,
+            Some(queue) => self.issue(run, &connection, queue).await,
+            None => self.replace_queue(&connection).await,
         };
-        if !matches!(outcome, Ok(Reply::Rows(_)) | Err(Failure::Unknown | Failure::Refused)) {
-            run.violated(Kind::UnexpectedError, format!("{outcome:?} for tickets"));
+        if let Err((statement, outcome)) = outcome
+            && !matches!(outcome, Err(Failure::Unknown | Failure::Refused))
+        {
+            run.violated(Kind::UnexpectedError, format!("{outcome:?} for {statement}"));
         }
     }
 
@@ -60,44 +77,44 @@ impl Tickets {
         self.last.get()
     }
 
-    async fn replace_queue<C: Connect>(&self, run: &Run<C>, timeout: Duration) -> Outcome {
-        let connection = run.connect(None, timeout).await.ok_or(Failure::Refused)?;
+    async fn replace_queue(&self, connection: &Connection) -> Result<(), Mishap> {
         let queue = self.next();
-        let reply = connection.command(&format!("INSERT INTO queues VALUES ({queue})")).await?;
-        if reply != Reply::count(1) {
-            return Ok(reply);
+        if send(connection, &format!("INSERT INTO queues VALUES ({queue})")).await? == [[1]] {
+            self.open.update(|open| open.max(Some(queue)));
+            send(connection, &format!("DELETE FROM queues WHERE id < {queue}")).await?;
         }
-        self.open.update(|open| open.max(Some(queue)));
-        connection.command(&format!("DELETE FROM queues WHERE id < {queue}")).await
+        Ok(())
     }
 
-    async fn issue<C: Connect>(&self, run: &Run<C>, timeout: Duration, queue: i64) -> Outcome {
-        let connection = run.connect(None, timeout).await.ok_or(Failure::Refused)?;
+    async fn issue<C: Connect>(
+        &self,
+        run: &Run<C>,
+        connection: &Connection,
+        queue: i64,
+    ) -> Result<(), Mishap> {
         let (mut rng, batch) = (run.fork_rng(), self.next());
         let is_open = || self.open.get() == Some(queue);
-        let outcome = if rng.random() {
+        let issued = if rng.random() {
+            let copy = "COPY tickets (batch, queue) FROM STDIN";
             let lines = format!("{batch}\t{queue}\n").repeat(BATCH_ROWS);
-            connection.copy("COPY tickets (batch, queue) FROM STDIN", lines).await
+            rows_of(copy, connection.copy(copy, lines).await)
         } else {
             let rows = vec![format!("({batch}, {queue})"); BATCH_ROWS].join(", ");
-            connection.command(&format!("INSERT INTO tickets (batch, queue) VALUES {rows}")).await
+            send(connection, &format!("INSERT INTO tickets (batch, queue) VALUES {rows}")).await
         };
-        match outcome {
-            Ok(Reply::Rows(_)) => {}
-            Err(Failure::Other(error)) if error.starts_with("23503") && !is_open() => {
-                return Err(Failure::Refused);
+        match issued {
+            Err((_, Err(Failure::Other(error)))) if error.starts_with("23503") && !is_open() => {
+                return Ok(());
             }
-            other => return other,
-        }
-        connection.command("SET weir.consistency = 'strict'").await?;
+            issued => issued?,
+        };
+        send(connection, "SET weir.consistency = 'strict'").await?;
         let select = *["SELECT * FROM listing", LISTING].choose(&mut rng).expect("there are two");
-        let reply = connection.command(select).await?;
-        if let Reply::Rows(rows) = &reply
-            && let Err(fault) = self.judge(rows, is_open().then_some(batch))
-        {
+        let rows = send(connection, select).await?;
+        if let Err(fault) = self.judge(&rows, is_open().then_some(batch)) {
             run.violated(Kind::WrongAnswer, format!("{fault}: {rows:?} for {select}"));
         }
-        Ok(reply)
+        Ok(())
     }
 
     /// Judges an answer to [`LISTING`], which must have the batch that is `due`.

@@ -13,6 +13,9 @@ use crate::statement::Prepared;
 
 /// Packed rows are about as long as the client's data, and must fit in one entry with their keys.
 const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
+/// Less than this waits for memory like any other write. A load is a migration, which is far slower,
+/// and cannot be run again if it conflicts.
+const MIN_STAGED_BYTES: usize = 4 << 20;
 /// What a transaction keeps for a row, besides its values, in each index and in two lists.
 const ENTRY_BYTES: usize = 96;
 
@@ -33,7 +36,7 @@ impl Session {
         let entries = self.worker.stream().head().state.catalog.indexes_of(copy.table).len() + 2;
         let needed = gathered.memory_bytes + gathered.rows * entries * ENTRY_BYTES;
         let is_large = gathered.wire_bytes > MAX_HELD_BYTES
-            || needed > self.worker.budget().available() / 4 * 3;
+            || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
         is_large && !self.has_changed_anything()
     }
 

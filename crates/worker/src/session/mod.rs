@@ -8,7 +8,6 @@ mod ahead;
 mod configure;
 mod control;
 mod cursor;
-mod detour;
 mod effect;
 mod identity;
 mod load;
@@ -34,6 +33,7 @@ use self::transaction::Transaction;
 use crate::interrupt::{Guard, Interrupt};
 use crate::losses::Losses;
 use crate::outcome::{CopyOut, Outcome, Rows};
+use crate::room::Room;
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
 use crate::{Ticket, Turnstile, Worker, explain, writes};
@@ -102,6 +102,9 @@ pub struct Session {
     losses: Losses,
     last_values: LastValues,
     guard: Guard,
+    room: Room,
+    /// Whether the error that is about to be reported has ended a block.
+    has_lost_block: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Ticket>,
     notices: Vec<Notice>,
@@ -111,6 +114,8 @@ impl Session {
     /// A session with the default settings, which has seen nothing. Its client knows it as `process_id`.
     pub fn new(worker: Worker, process_id: i32) -> Session {
         Session {
+            room: worker.shares().statements.room(),
+            has_lost_block: false,
             worker,
             process_id,
             role: RoleId::PUBLIC,
@@ -155,7 +160,7 @@ impl Session {
 
     /// Memory for the rows that a statement brings, out of what all statements share.
     pub fn lease(&self) -> Lease {
-        self.worker.budget().lease()
+        self.room.budget().lease()
     }
 
     /// What a large message must pass before it is read from the client.
@@ -240,7 +245,13 @@ impl Session {
     }
 
     /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
-    pub fn abort(&mut self, mut error: Error) -> Error {
+    pub fn abort(&mut self, error: Error) -> Error {
+        let mut error = self.room.excuse(error);
+        let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
+        // Only a client that said BEGIN expects 40001. All else that can be run again has been.
+        if error.code == SqlState::SERIALIZATION_FAILURE && !was_in_block {
+            error.code = SqlState::CANNOT_CONNECT_NOW;
+        }
         // A lone statement loses its snapshot when this worker is behind replicas that restarted.
         if error.code == SqlState::SNAPSHOT_TOO_OLD {
             error.code = SqlState::CANNOT_CONNECT_NOW;

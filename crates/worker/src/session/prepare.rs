@@ -80,6 +80,9 @@ impl Session {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         };
+        if !name.is_empty() {
+            self.worker.scripts().share(text, source);
+        }
         self.keep(name, source).await
     }
 
@@ -94,6 +97,9 @@ impl Session {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let statement = self.bind(source).await?;
+        if !name.is_empty() {
+            statement.charge(self.worker.session_budget())?;
+        }
         self.statements.insert(name.to_owned(), statement);
         Ok(())
     }

@@ -7,17 +7,19 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use weir_expr::Context;
 use weir_log::Step;
 use weir_planted::Bug;
 use weir_sql::Statement;
-use weir_types::{Position, Result, Row, Value};
+use weir_types::{Error, Position, Result, Row, SqlState, Value};
 use weir_views::{Answer, ReadError};
 
-use super::{Company, Session, detour::excused};
+use super::{Company, Session};
 use crate::access::{KeyList, ViewRead};
 use crate::outcome::Rows;
+use crate::room::crowded;
 use crate::settings::Consistency;
 use crate::statement::{Binding, Prepared};
 use crate::workspace::{Purpose, Workspace};
@@ -158,7 +160,7 @@ impl Session {
             let binding = self.rebind(statement, &step.state.catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            let mut detour = None;
+            let mut is_lagging = false;
             if let Some(read) = &binding.view_read
                 && let Some(keys) = read.keys.list(&context)?
             {
@@ -171,16 +173,18 @@ impl Session {
                         }
                         continue;
                     }
-                    Err(why) => detour = Some(why),
+                    Err(why) => is_lagging = why == ReadError::Lagging,
                 }
             }
             self.floor = self.floor.max(step.position);
             self.worker.metrics().one_off_reads.inc();
             let rows = self.workspace(step, Purpose::Reading).query(&binding, &context)?;
-            return Ok(Rows::streamed(match detour {
-                Some(why) => excused(rows, &why, self.worker.budget().clone()),
-                None => rows,
-            }));
+            // A view that is merely behind will soon answer what its tables are too large to.
+            let excuse = move |error: Error| match error.code {
+                SqlState::OUT_OF_MEMORY if is_lagging => crowded(),
+                _ => error,
+            };
+            return Ok(Rows::streamed(rows.map_err(excuse).boxed()));
         }
     }
 
@@ -229,9 +233,7 @@ impl Session {
     ) -> Result<Rows> {
         match &read.page {
             Some(page) => page.of(rows, keys, context),
-            None => {
-                self.scratch().transaction.query_over(&read.rest, context, rows).map(Rows::streamed)
-            }
+            None => self.scratch().run(&read.rest, context, Some(rows)).map(Rows::streamed),
         }
     }
 
@@ -241,7 +243,7 @@ impl Session {
     }
 
     pub(super) fn workspace(&self, step: Arc<Step>, purpose: Purpose) -> Workspace {
-        let mut workspace = Workspace::new(&self.worker, step, purpose);
+        let mut workspace = Workspace::within(self.room.clone(), &self.worker, step, purpose);
         workspace.transaction.draw_for(&self.last_values);
         workspace
     }

@@ -306,10 +306,19 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = self.current_binding(statement).await?;
         let (guard, now) = (self.guard.clone(), self.now());
+        let mut turn = self.room.turn_to_write();
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         data.writes += 1;
-        match guard.run(data.workspace.write(&binding, input, now)).await {
+        let write = async {
+            loop {
+                match data.workspace.write(&binding, input, now).await {
+                    Err(error) => Box::pin(turn.wait_after(error)).await?,
+                    done => return done,
+                }
+            }
+        };
+        match guard.run(write).await {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) && data.draft.is_none() => {
                 let (validation, step) =
@@ -343,6 +352,7 @@ impl Session {
             match self.commit_data(data).await {
                 Ok(position) => self.floor = self.floor.max(position),
                 Err(error) => {
+                    self.has_lost_block = self.in_block();
                     self.roll_back();
                     return Err(error);
                 }

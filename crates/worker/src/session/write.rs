@@ -16,8 +16,6 @@ use crate::writes::{Job, Verdict};
 /// After writes have failed to commit together, this many go alone. They may be of hot rows, and
 /// only a write that is alone can wait in a row's line.
 const WRITES_APART: u32 = 16;
-/// How often a write is run again because others had the memory that it needs.
-const TRIES_FOR_MEMORY: usize = 5;
 
 impl Session {
     pub(super) async fn write_alone(
@@ -26,25 +24,15 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         self.writes_apart = self.writes_apart.saturating_sub(1);
-        let is_cramped = |result: &Result<Outcome>| {
-            result.as_ref().is_err_and(|error| error.code == SqlState::OUT_OF_MEMORY)
-        };
-        let mut result = self.run_write(statement, input).await;
-        if !is_cramped(&result) {
-            return result;
-        }
-        // Other statements may have had the memory, and overload must only delay a write.
-        let worker = self.worker.clone();
-        let _turn = self.guard.run(async { Ok(worker.shares().second_try().await) }).await?;
-        for _ in 0..TRIES_FOR_MEMORY {
-            let was_roomy = worker.shares().is_roomy();
-            result = Box::pin(self.run_write(statement, input)).await;
-            if !is_cramped(&result) || (was_roomy && worker.shares().is_roomy()) {
-                break;
+        let mut turn = self.room.turn_to_write();
+        loop {
+            match self.run_write(statement, input).await {
+                Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                    Box::pin(self.guard.run(turn.wait_after(error))).await?;
+                }
+                result => return result,
             }
-            worker.shares().await_room().await;
         }
-        result
     }
 
     async fn run_write(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
@@ -96,7 +84,8 @@ impl Session {
     }
 
     fn job(&self, binding: Arc<Binding>, input: Input) -> Job {
-        Job { binding, input, guard: self.guard.clone(), last_values: self.last_values.clone() }
+        let (guard, room) = (self.guard.clone(), self.room.clone());
+        Job { binding, input, guard, room, last_values: self.last_values.clone() }
     }
 
     /// The result of a job, unless it is to be bound again.

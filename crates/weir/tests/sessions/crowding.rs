@@ -1,0 +1,81 @@
+//! On a worker that is short of memory, what would fit alone takes its turn, and sessions are counted.
+
+use std::thread;
+
+use weir_harness::{Cluster, Options, wait_for};
+
+use crate::client::*;
+
+fn small_worker() -> (Cluster, Client) {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { voters: 1, workers: 1, memory: "128MiB".into(), ..options };
+    let cluster = Cluster::start(options).unwrap();
+    let mut client = Client::connect(cluster.workers[0].sql());
+    client.must("CREATE TABLE t (id int PRIMARY KEY, body text)");
+    (cluster, client)
+}
+
+#[test]
+fn queries_and_transactions_that_fit_one_at_a_time_wait_for_each_other() {
+    let (cluster, mut client) = small_worker();
+    client.must("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 3000) n");
+    let address = cluster.workers[0].sql();
+    thread::scope(|scope| {
+        for index in 0..16 {
+            scope.spawn(move || {
+                let mut client = Client::connect(address);
+                let groups = "SELECT count(*) FROM (SELECT DISTINCT body || id FROM t) g";
+                assert_eq!(client.ask(groups), "(3000); SELECT 1; ready I");
+                let copies = format!("SELECT id + 3000 * {index} + 3000, body FROM t");
+                client.must(&format!("BEGIN; INSERT INTO t {copies}; ROLLBACK"));
+            });
+        }
+    });
+}
+
+#[test]
+fn a_small_copy_is_an_ordinary_write_though_all_memory_is_taken() {
+    let (cluster, mut client) = small_worker();
+    // Cursors hold what they have sorted. Ever smaller ones leave nothing.
+    let mut hoarder = Client::connect(cluster.workers[0].sql());
+    hoarder.must("BEGIN");
+    let (mut rows, mut cursors) = (4096, 0..);
+    while rows >= 16 {
+        let name = format!("c{}", cursors.next().unwrap());
+        let query = format!("SELECT n, repeat('x', 1000) FROM generate_series(1, {rows}) n");
+        hoarder.must(&format!("SAVEPOINT s; DECLARE {name} CURSOR FOR {query} ORDER BY 1 DESC"));
+        hoarder.must("SET statement_timeout = '300ms'");
+        if hoarder.ask(&format!("MOVE 1 IN {name}")).contains("ERROR") {
+            hoarder.must("ROLLBACK TO s");
+            rows /= 4;
+        }
+        hoarder.must("RESET statement_timeout");
+    }
+    client.begin_copy("BEGIN; COPY t FROM STDIN");
+    assert_eq!(client.end_copy("1\tone\n"), "COPY 1; ready T");
+    // No statement could follow one that had been staged as a load.
+    assert_eq!(client.ask("SELECT body FROM t; COMMIT"), "(one); SELECT 1; COMMIT; ready I");
+}
+
+#[test]
+fn prepared_statements_and_connections_are_refused_before_they_outgrow_the_worker() {
+    let (cluster, mut client) = small_worker();
+    let address = cluster.workers[0].sql();
+    let prepare = |client: &mut Client, number: usize| {
+        let text = format!("SELECT {number}{}", ", body".repeat(200)) + " FROM t";
+        client.exchange(&[parse(&format!("s{number}"), &text), sync()], 1)
+    };
+    let refusal = (0..2000).map(|n| prepare(&mut client, n)).find(|reply| reply != "1; ready I");
+    assert_eq!(refusal.as_deref(), Some("ERROR 53200; ready I"));
+    let greet = |client: &mut Client| client.exchange(&[startup(3 << 16, "user\0weir\0\0")], 1);
+    let mut others: Vec<_> = (0..40).map(|_| Client::open(address)).collect();
+    assert!(others.iter_mut().any(|other| greet(other).contains("FATAL 53300")));
+    assert!(cluster.workers[0].peak_resident_bytes().unwrap() < 128 << 20);
+
+    client.must("DEALLOCATE ALL");
+    wait_for("room for a connection", || {
+        anyhow::ensure!(greet(&mut Client::open(address)).ends_with("ready I"));
+        Ok(())
+    })
+    .unwrap();
+}

@@ -1,0 +1,239 @@
+//! How statements take turns at memory. Only one that could not fit alone is told `53200`.
+//!
+//! A statement's needs are not known beforehand, so it simply runs. If it is refused memory it lets
+//! go of all that it took, waits in line while four times as much is set aside for it, and runs
+//! again. After a few such tries it has nearly the whole budget, and then it has only itself to blame.
+//!
+//! A write waits for as long as that takes. A read gives up in the end with `57P03`. So does a write
+//! that holds memory while it waits, as in a transaction, since two such could wait for each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_exec::RowStream;
+use weir_types::{Account, Budget, Error, Result, Shortfall, SqlState};
+
+/// How long a statement waits, if it cannot wait for ever.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How long the first in line gathers what others let go of, and how often it looks.
+const GATHERING: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(2);
+/// The longest that it then leaves the line to others, if an idle transaction is in its way.
+const MAX_ABSENCE: Duration = Duration::from_secs(4);
+/// How long the process may take to shrink, after statements have let go.
+const SETTLING: Duration = Duration::from_millis(250);
+
+/// The memory of all statements, and their line for it.
+pub(crate) struct Hall {
+    pub budget: Budget,
+    line: Arc<Mutex<()>>,
+}
+
+impl Hall {
+    pub fn new(budget: Budget) -> Hall {
+        Hall { budget, line: Arc::default() }
+    }
+
+    pub fn room(&self) -> Room {
+        Room { account: Account::new(&self.budget), line: self.line.clone() }
+    }
+}
+
+/// One session's part of the [`Hall`]. Clones share everything.
+#[derive(Clone)]
+pub(crate) struct Room {
+    account: Account,
+    line: Arc<Mutex<()>>,
+}
+
+impl Room {
+    pub fn budget(&self) -> &Budget {
+        self.account.budget()
+    }
+
+    pub fn turn_to_write(&self) -> Turn {
+        Turn { room: self.clone(), is_write: true, reserved: 0, deadline: None, is_last: false }
+    }
+
+    /// The rows of a query, which `start` runs again for as long as none has been given out.
+    pub fn stream(&self, start: impl Fn() -> RowStream + Send + 'static) -> RowStream {
+        let mut turn = self.turn_to_write();
+        turn.is_write = false;
+        let rows = async move {
+            loop {
+                let mut batches = start();
+                let error = match batches.try_next().await {
+                    Ok(None) => return Ok(stream::empty().boxed()),
+                    Ok(first) => {
+                        let room = turn.room.clone();
+                        let rest = batches.map_err(move |error| room.excuse(error));
+                        return Ok::<_, Error>(stream::iter(first.map(Ok)).chain(rest).boxed());
+                    }
+                    Err(error) => error,
+                };
+                drop(batches);
+                Box::pin(turn.wait_after(error)).await?;
+            }
+        };
+        stream::once(rows).try_flatten().boxed()
+    }
+
+    /// The error for work that cannot be run again: `57P03` if it was others who had the memory.
+    pub fn excuse(&self, error: Error) -> Error {
+        let is_crowded =
+            |Shortfall { needed, others }| needed <= self.budget().limit() && others > needed / 8;
+        if self.shortfall(&error).is_some_and(is_crowded) { crowded() } else { error }
+    }
+
+    fn shortfall(&self, error: &Error) -> Option<Shortfall> {
+        self.account.take_shortfall().filter(|_| error.code == SqlState::OUT_OF_MEMORY)
+    }
+}
+
+/// One statement's tries. What has been set aside for it goes back when this is dropped.
+pub(crate) struct Turn {
+    room: Room,
+    is_write: bool,
+    reserved: usize,
+    deadline: Option<Instant>,
+    /// Whether it has failed once already with all that can be reserved.
+    is_last: bool,
+}
+
+impl Turn {
+    /// Returns when the statement that failed with `error` should run again, or gives its last word.
+    pub async fn wait_after(&mut self, error: Error) -> Result<()> {
+        let limit = self.room.budget().limit();
+        let most = limit / 8 * 7;
+        let Some(Shortfall { needed, .. }) = self.room.shortfall(&error) else { return Err(error) };
+        if needed > limit || self.reserved == most && (needed > most || self.is_last) {
+            return Err(error);
+        }
+        if self.reserved == most {
+            // The budget had room, so it was the process as a whole that had none.
+            self.is_last = true;
+            sleep(SETTLING).await;
+            return Ok(());
+        }
+        let wanted = (4 * needed.max(self.reserved)).clamp(limit / 64, most);
+        let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
+        if self.is_write && self.room.account.held() == 0 {
+            self.queue(needed, wanted).await;
+            return Ok(());
+        }
+        timeout_at(deadline, self.queue(needed, wanted)).await.map_err(|_| crowded())
+    }
+
+    /// Waits for a reserve of `wanted` or, if that is slow to come, of clearly more than `needed`.
+    async fn queue(&mut self, needed: usize, wanted: usize) {
+        let mut absence = GATHERING;
+        loop {
+            self.reserved = self.room.account.reserve(0);
+            let first = self.room.line.lock().await;
+            let until = Instant::now() + GATHERING;
+            loop {
+                self.reserved = self.room.account.reserve(wanted);
+                if self.reserved == wanted || Instant::now() >= until {
+                    break;
+                }
+                sleep(POLL).await;
+            }
+            if self.reserved >= wanted.min(needed + needed / 4) {
+                return;
+            }
+            self.reserved = self.room.account.reserve(0);
+            drop(first);
+            sleep(absence).await;
+            absence = (absence * 2).min(MAX_ABSENCE);
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.reserved > 0 {
+            self.room.account.reserve(0);
+        }
+    }
+}
+
+pub(crate) fn crowded() -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "this worker has no memory free for the statement now")
+        .with_hint("Retry, on another worker if possible.")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join, join_all};
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn hall() -> Hall {
+        Hall::new(Budget::new(64 * MIB))
+    }
+
+    async fn grow_to(mebibytes: usize, budget: Budget) -> Result<()> {
+        let mut lease = budget.lease();
+        for _ in 0..mebibytes {
+            lease.grow(MIB)?;
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    }
+
+    async fn write(room: Room, mebibytes: usize) -> Result<(), SqlState> {
+        let mut turn = room.turn_to_write();
+        while let Err(error) = grow_to(mebibytes, room.budget().clone()).await {
+            turn.wait_after(error).await.map_err(|error| error.code)?;
+        }
+        Ok(())
+    }
+
+    async fn read(room: Room, mebibytes: usize) -> Result<(), SqlState> {
+        let budget = room.budget().clone();
+        let start = move || stream::once(grow_to(mebibytes, budget.clone())).map_ok(|()| vec![]);
+        let mut rows = room.stream(move || start().boxed());
+        rows.try_next().await.map(drop).map_err(|error| error.code)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_crowd_only_what_could_not_fit_alone_fails() {
+        let (hall, sizes) = (hall(), [1, 3, 20, 40, 55, 65, 500].repeat(4));
+        let reads = join_all(sizes.iter().map(|&size| read(hall.room(), size)));
+        let writes = join_all(sizes.iter().map(|&size| write(hall.room(), size)));
+        let due = |&size: &usize| if size > 64 { Err(SqlState::OUT_OF_MEMORY) } else { Ok(()) };
+        let due: Vec<_> = sizes.iter().map(due).collect();
+        assert_eq!(join(reads, writes).await, (due.clone(), due));
+        assert_eq!(hall.budget.available(), 64 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_holder_delays_a_write_and_sheds_a_read_but_lets_the_small_pass() {
+        let hall = hall();
+        let held = hall.budget.charge(40 * MIB).unwrap();
+        let others = async {
+            assert_eq!(read(hall.room(), 30).await, Err(SqlState::CANNOT_CONNECT_NOW));
+            assert_eq!(read(hall.room(), 10).await, Ok(()));
+            sleep(PATIENCE * 10).await;
+            drop(held);
+        };
+        assert_eq!(join(write(hall.room(), 30), others).await.0, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_that_hold_while_they_wait_do_not_wait_for_ever() {
+        let hall = hall();
+        let transaction = async |room: Room| {
+            let _earlier = room.budget().charge(25 * MIB).unwrap();
+            tokio::task::yield_now().await;
+            write(room, 25).await
+        };
+        let (one, other) = join(transaction(hall.room()), transaction(hall.room())).await;
+        assert_eq!(one.and(other), Err(SqlState::CANNOT_CONNECT_NOW));
+    }
+}
