@@ -2,14 +2,14 @@
 //!
 //! Every call ends: with its reply, or with an error once the connection fails. A peer that owes
 //! replies and says nothing is pinged and then hung up on, because TCP can take minutes to notice
-//! a lost peer or a healed partition. An idle connection sends nothing.
+//! a lost peer or a healed partition. An idle connection sends nothing, and wakes no timer.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
@@ -30,6 +30,7 @@ type Outcome = Result<Bytes, CallError>;
 pub struct Caller {
     outbox: Outbox,
     calls: Mutex<Calls>,
+    called: Notify,
 }
 
 #[derive(Default)]
@@ -56,7 +57,7 @@ impl Caller {
     pub fn new() -> Self {
         let outbox = Outbox::default();
         outbox.push(GREETING.to_vec());
-        Self { outbox, calls: Mutex::default() }
+        Self { outbox, calls: Mutex::default(), called: Notify::new() }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -69,6 +70,7 @@ impl Caller {
         }
         let (sender, reply) = oneshot::channel();
         let call = self.calls.lock().open(sender)?;
+        self.called.notify_one();
         let _abandon = Abandon(self, call);
         let frame =
             frame::encode(&Header::Request { call, method: method_id::<R>(), cluster }, &request);
@@ -135,9 +137,12 @@ impl Caller {
     /// Returns once the peer has ignored a ping.
     async fn silence(&self) {
         loop {
+            while !self.calls.lock().is_owed() {
+                self.called.notified().await;
+            }
             sleep(WATCH_INTERVAL).await;
             let mut calls = self.calls.lock();
-            if calls.unanswered || !calls.waiting.is_empty() {
+            if calls.is_owed() {
                 calls.silent_intervals += 1;
                 match calls.silent_intervals {
                     PING_AFTER => self.outbox.push(frame::encode(&Header::Ping, &())),
@@ -165,6 +170,10 @@ impl Calls {
         self.unanswered = true;
         self.waiting.insert(self.next, sender);
         Ok(self.next)
+    }
+
+    fn is_owed(&self) -> bool {
+        self.unanswered || !self.waiting.is_empty()
     }
 
     fn heard(&mut self) {

@@ -96,7 +96,9 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
             // Most excesses pass by themselves within a few looks, and what is evicted is gone.
             let for_caches = headroom.max(headroom / 4);
             pool.observe(Headroom { for_caches, for_leases: headroom + margin });
-            std::thread::sleep(LOOK_INTERVAL);
+            // An idle node with room to spare should not wake a hundred times a second.
+            let bursts = (headroom / BURST_BYTES as isize).clamp(1, 10);
+            std::thread::sleep(LOOK_INTERVAL * bursts as u32);
         }
         tracing::warn!("cannot read the resident size; going by estimates alone");
     })?;
