@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use weir_types::{HashMap, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -16,16 +17,20 @@ use crate::{Placement, Replica, WorkerId};
 /// The most shards that are sent to one worker at a time.
 const MAX_INCOMING: usize = 4;
 
+/// Among equally good workers, only so many are compared by the shards that they have in common.
+const FINALISTS: usize = 32;
+
 /// A worker that may keep replicas.
-struct Host<'a> {
-    zone: &'a str,
+struct Host {
+    /// The number of its zone.
+    zone: usize,
     up: bool,
     /// Its replicas that are not leaving.
     load: usize,
     incoming: usize,
 }
 
-impl Host<'_> {
+impl Host {
     fn has_room(&self) -> bool {
         self.up && self.incoming < MAX_INCOMING
     }
@@ -34,7 +39,7 @@ impl Host<'_> {
 /// A draft of the next placement's shards.
 pub(crate) struct Layout<'a> {
     placement: &'a Placement,
-    hosts: BTreeMap<WorkerId, Host<'a>>,
+    hosts: BTreeMap<WorkerId, Host>,
     shards: Vec<Vec<Replica>>,
     /// How many shards each pair of workers has in common.
     shared: HashMap<(WorkerId, WorkerId), usize>,
@@ -84,11 +89,16 @@ impl<'a> Layout<'a> {
     }
 
     fn new(placement: &'a Placement, lost: &BTreeSet<WorkerId>) -> Self {
+        let mut zones = BTreeMap::new();
+        let mut number = |zone| {
+            let next = zones.len();
+            *zones.entry(zone).or_insert(next)
+        };
         let hosts = placement
             .workers
             .iter()
             .filter(|(worker, member)| !member.draining && !lost.contains(worker))
-            .map(|(&id, m)| (id, Host { zone: &m.zone, up: m.up, load: 0, incoming: 0 }))
+            .map(|(&id, m)| (id, Host { zone: number(&m.zone), up: m.up, load: 0, incoming: 0 }))
             .collect();
         let mut layout = Self { placement, hosts, shards: Vec::new(), shared: HashMap::default() };
         for (shard, (_, replicas)) in placement.shards().enumerate() {
@@ -175,13 +185,18 @@ impl<'a> Layout<'a> {
     fn best_host(&self, shard: usize, allowed: impl Fn(&Host) -> bool) -> Option<WorkerId> {
         let candidates =
             self.hosts.iter().filter(|(w, host)| allowed(host) && !self.includes(shard, **w));
-        let cost = |worker: WorkerId, host: &Host| {
-            // Ties broken by id would pair the same last few workers in every round.
-            let lot = xxh3_64_with_seed(&worker.0.to_le_bytes(), shard as u64);
-            let overlap = self.overlap(shard, worker);
-            (self.zone_mates(shard, worker), host.load, !host.has_room(), overlap, lot)
+        let zones: Vec<_> = self.staying(shard).map(|worker| self.hosts[&worker].zone).collect();
+        let cost = |(_, host): &(_, &Host)| {
+            (zones.iter().filter(|&&zone| zone == host.zone).count(), host.load, !host.has_room())
         };
-        candidates.min_by_key(|(worker, host)| cost(**worker, host)).map(|(worker, _)| *worker)
+        // Ties broken by id would pair the same last few workers in every round.
+        let lot = |worker: &WorkerId| xxh3_64_with_seed(&worker.0.to_le_bytes(), shard as u64);
+        let mut best: Vec<_> = candidates.min_set_by_key(cost).iter().map(|(w, _)| **w).collect();
+        if best.len() > FINALISTS {
+            best.select_nth_unstable_by_key(FINALISTS, lot);
+            best.truncate(FINALISTS);
+        }
+        best.into_iter().min_by_key(|worker| (self.overlap(shard, *worker), lot(worker)))
     }
 
     fn replace(&mut self, shard: usize, from: WorkerId, to: WorkerId) {

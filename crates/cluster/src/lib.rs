@@ -14,11 +14,13 @@ mod report;
 mod retention;
 mod state;
 mod status;
+mod tree;
 
 pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
 pub use migration::{Backfill, Migration, MigrationId, RunningMigration};
-pub use placement::{Adjustment, FANOUT, Member, Placement, Replica, WorkerId};
+pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Progress, Report};
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};
+pub use tree::FANOUT;

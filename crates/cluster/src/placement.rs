@@ -5,15 +5,14 @@
 //! answers only for what it really holds.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_types::{Error, Key, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The most children of a node in the fan-out tree. The voters together count as one node.
-pub const FANOUT: usize = 8;
+use crate::tree::Tree;
 
 /// Copies of each shard, given enough workers.
 const REPLICATION: usize = 3;
@@ -87,9 +86,11 @@ pub struct Placement {
     pub workers: BTreeMap<WorkerId, Member>,
     /// How many workers must be up before the shards are placed.
     pub initial_workers: u32,
-    shards: Vec<Vec<Replica>>,
-    /// The workers that are up, as an implicit heap.
-    tree: Vec<WorkerId>,
+    /// Every recent version is kept by somebody, so versions share what has not changed.
+    shards: Vec<Arc<[Replica]>>,
+    /// The workers that are up.
+    tree: Arc<Tree>,
+    by_address: Arc<BTreeMap<Address, WorkerId>>,
     next_worker: u32,
 }
 
@@ -116,7 +117,7 @@ impl Placement {
 
     /// The member at an address.
     pub fn worker_at(&self, address: &Address) -> Option<WorkerId> {
-        self.workers.iter().find(|(_, member)| member.address == *address).map(|(&id, _)| id)
+        self.by_address.get(address).copied()
     }
 
     /// The address of a member.
@@ -131,17 +132,22 @@ impl Placement {
 
     /// The workers that are up, from the top of the fan-out tree to its bottom.
     pub fn up_workers(&self) -> &[WorkerId] {
-        &self.tree
+        self.tree.top_down()
+    }
+
+    /// The workers that the voters feed.
+    pub fn top_workers(&self) -> &[WorkerId] {
+        self.tree.top()
     }
 
     /// Every shard, with its replicas.
     pub fn shards(&self) -> impl Iterator<Item = (ShardId, &[Replica])> {
-        (0..).map(ShardId).zip(self.shards.iter().map(Vec::as_slice))
+        (0..).map(ShardId).zip(self.shards.iter().map(Arc::as_ref))
     }
 
     /// The replicas of a shard, including those that are down or still copying.
     pub fn replicas(&self, shard: ShardId) -> &[Replica] {
-        self.shards.get(usize::from(shard.0)).map_or(&[], Vec::as_slice)
+        self.shards.get(usize::from(shard.0)).map_or(&[], Arc::as_ref)
     }
 
     /// The workers that serve a shard and are up.
@@ -193,14 +199,17 @@ impl Placement {
     /// The worker that feeds `worker` the stream. `None` means the voters, which feed the top of
     /// the tree and whoever is not up.
     pub fn parent(&self, worker: WorkerId) -> Option<WorkerId> {
-        let slot = self.tree.iter().position(|&other| other == worker)?;
-        (slot / FANOUT).checked_sub(1).map(|parent| self.tree[parent])
+        self.tree.parent(worker)
     }
 
     /// The workers that `worker` feeds.
     pub fn children(&self, worker: WorkerId) -> &[WorkerId] {
-        let slot = self.tree.iter().position(|&other| other == worker);
-        slot.and_then(|slot| self.tree.chunks(FANOUT).nth(slot + 1)).unwrap_or_default()
+        self.tree.children(worker)
+    }
+
+    /// How many levels of the tree are below `worker`.
+    pub fn height(&self, worker: WorkerId) -> u32 {
+        self.children(worker).iter().map(|&child| 1 + self.height(child)).max().unwrap_or(0)
     }
 
     pub(crate) fn check_drain(&self, address: &Address) -> Result<()> {
@@ -223,34 +232,47 @@ impl Placement {
 
     pub(crate) fn adjust(&mut self, adjustments: &[Adjustment]) {
         self.version += 1;
+        let earlier_tree = self.tree.clone();
         for adjustment in adjustments {
             match adjustment {
                 Adjustment::Join(address, zone) => self.join(address, zone, false),
                 Adjustment::JoinDrained(address, zone) => self.join(address, zone, true),
-                Adjustment::Up(worker) => {
-                    self.member_mut(*worker).up = true;
-                    self.tree.push(*worker);
+                Adjustment::Up(worker) => self.set_up(*worker, true),
+                Adjustment::Down(worker) => self.set_up(*worker, false),
+                Adjustment::Remove(worker) => {
+                    let member = self.workers.remove(worker).expect("adjustments name members");
+                    Arc::make_mut(&mut self.by_address).remove(&member.address);
                 }
-                Adjustment::Down(worker) => {
-                    self.member_mut(*worker).up = false;
-                    // The last leaf fills the slot, so that the rest of the tree stays as it is.
-                    let slot = self.tree.iter().position(|other| other == worker);
-                    self.tree.swap_remove(slot.expect("only a worker that is up goes down"));
+                Adjustment::Place(shards) => {
+                    self.shards = shards.iter().map(|replicas| replicas[..].into()).collect();
                 }
-                Adjustment::Remove(worker) => drop(self.workers.remove(worker)),
-                Adjustment::Place(shards) => self.shards.clone_from(shards),
                 Adjustment::Assign(shard, replicas) => {
-                    self.shards[usize::from(shard.0)].clone_from(replicas);
+                    self.shards[usize::from(shard.0)] = replicas[..].into();
                 }
             }
         }
+        if !Arc::ptr_eq(&self.tree, &earlier_tree) {
+            Arc::make_mut(&mut self.tree).rewire();
+        }
+    }
+
+    fn set_up(&mut self, worker: WorkerId, up: bool) {
+        self.member_mut(worker).up = up;
+        let (tree, zone) = (Arc::make_mut(&mut self.tree), &self.workers[&worker].zone);
+        if up { tree.insert(worker, zone) } else { tree.remove(worker, zone) }
     }
 
     fn join(&mut self, address: &Address, zone: &str, draining: bool) {
         if let Some(worker) = self.worker_at(address) {
-            self.member_mut(worker).zone = zone.to_owned();
+            let former = std::mem::replace(&mut self.member_mut(worker).zone, zone.to_owned());
+            if self.is_up(worker) {
+                let tree = Arc::make_mut(&mut self.tree);
+                tree.remove(worker, &former);
+                tree.insert(worker, zone);
+            }
             return;
         }
+        Arc::make_mut(&mut self.by_address).insert(address.clone(), WorkerId(self.next_worker));
         let member =
             Member { address: address.clone(), zone: zone.to_owned(), up: false, draining };
         self.workers.insert(WorkerId(self.next_worker), member);

@@ -147,3 +147,13 @@ proptest! {
         check_shards(rig.placement());
     }
 }
+
+#[test]
+fn the_keys_of_one_shard_are_shared_among_its_replicas() {
+    let placement = spread(12, 3).placement().clone();
+    let keys = (0..100_000).map(|n| Key::of([Value::Int(n)]));
+    let of_one_shard = keys.filter(|key| key.shard(placement.shard_count()).0 == 0);
+    let homes = tally(of_one_shard.map(|key| placement.home(&key)));
+    let (least, most) = range(homes.values().copied());
+    assert!(homes.len() == 3 && most * 4 <= least * 5, "{homes:?}");
+}

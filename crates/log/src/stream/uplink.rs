@@ -17,6 +17,9 @@ use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ti
 
 /// Periodic requests, and a worker's own reports, are at least this far apart.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
+/// How long, for each level below it, a relay holds its next request back. Its children's reports then
+/// go up in the same round of proofs, and do not grow a round older at every level.
+const GATHERING: Duration = Duration::from_millis(12);
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
 
 /// Bounds on the time allowed for a reply to travel, on top of [`HOLD`].
@@ -41,7 +44,7 @@ impl Shared {
                 Ok(Confirmed::Proof { waited, .. }) => {
                     slack = (sent.elapsed().saturating_sub(waited) * 2).clamp(MIN_SLACK, MAX_SLACK);
                     self.adopt(peer);
-                    sent + MIN_INTERVAL
+                    (sent + MIN_INTERVAL).max(Instant::now() + GATHERING * self.height())
                 }
                 Ok(Confirmed::Redirect(leader)) => {
                     self.route.lock().prefer(&leader);
@@ -102,6 +105,11 @@ impl Shared {
             });
         }
         Ok(reply)
+    }
+
+    fn height(&self) -> u32 {
+        let placement = &self.window.head().state.placement;
+        placement.worker_at(self.endpoint.address()).map_or(0, |me| placement.height(me))
     }
 
     fn take_beats(&self) -> Vec<Beat> {

@@ -1,6 +1,6 @@
 //! Adds up the workers' figures on the way up the fan-out tree.
 //!
-//! No worker hears from more than `FANOUT` others, and a reply has one line for each view however many
+//! A worker hears only from its children, and a reply has one line for each view however many
 //! workers it speaks for. Each level waits less than the one above, so a silent worker costs the
 //! figures of its own subtree and no others.
 
@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{FANOUT, Placement, WorkerId};
+use weir_cluster::{Placement, WorkerId};
 use weir_net::{Address, Request};
 use weir_types::ReaderId;
 use weir_views::Usage;
 
 use crate::Worker;
 
-/// Enough for 4,680 workers. It also ends a loop among workers that disagree about the tree.
-const LEVELS: u32 = 4;
+const MIN_LEVELS: u32 = 4;
+/// It ends a loop among workers that disagree about the tree.
+const MAX_LEVELS: u32 = 8;
 const PATIENCE_PER_LEVEL: Duration = Duration::from_millis(400);
 
 /// One worker, in its own words. The counts are since it started.
@@ -67,8 +68,10 @@ impl Tally {
 pub(super) async fn gather(worker: &Worker) -> Tally {
     let head = worker.stream().head();
     let (placement, now) = (&head.state.placement, head.entry.time);
-    let top = placement.up_workers().chunks(FANOUT).next().unwrap_or_default();
-    ask(worker, placement, top, Count { now, levels: LEVELS }).await
+    let top = placement.top_workers();
+    // One level more than there are leaves time for the leaves' own work.
+    let levels = top.iter().map(|&top| placement.height(top) + 2).fold(MIN_LEVELS, u32::max);
+    ask(worker, placement, top, Count { now, levels }).await
 }
 
 pub(super) fn serve(worker: &Worker) {
@@ -88,7 +91,7 @@ async fn count(worker: Worker, Count { now, levels }: Count) -> Tally {
     let mut tally = Tally { workers: vec![facts], views };
     let placement = worker.stream().head().state.placement.clone();
     if let Some(me) = placement.worker_at(address).filter(|_| levels > 1) {
-        let request = Count { now, levels: levels.min(LEVELS) - 1 };
+        let request = Count { now, levels: levels.min(MAX_LEVELS) - 1 };
         tally.add(ask(&worker, &placement, placement.children(me), request).await);
     }
     tally
