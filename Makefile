@@ -36,6 +36,12 @@ test-drivers: build
 simulate: build
 	target/release/simulate $(SEEDS) $(ARGS)
 
+# Messages and bytes per node as the cluster grows. The largest takes some minutes.
+SIZES ?= 10 50 200 1000
+.PHONY: simulate-sizes
+simulate-sizes: build
+	@for workers in $(SIZES); do target/release/simulate 1 --log warn --workers $$workers $(ARGS) || exit; done
+
 bench: build
 	@scripts/prerequisites postgres redis
 	target/release/lanternpost bench --json target/bench.json $(ARGS)

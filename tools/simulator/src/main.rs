@@ -17,6 +17,7 @@ mod node;
 mod process;
 mod run;
 mod shape;
+mod size;
 mod sql;
 mod sweep;
 mod world;
@@ -28,7 +29,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, ValueEnum};
+use clap::{Parser, ValueEnum, value_parser};
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::faults::Fault;
@@ -56,6 +57,12 @@ struct Flags {
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.
     #[arg(long, conflicts_with = "faults")]
     drill: bool,
+    /// Instead has a cluster of this size form, serve, migrate and lose a zone, and counts its traffic.
+    #[arg(long, conflicts_with_all = ["faults", "drill"], value_parser = value_parser!(u16).range(6..))]
+    workers: Option<u16>,
+    /// How many zones those workers are in.
+    #[arg(long, default_value_t = 3, requires = "workers", value_parser = value_parser!(u16).range(3..))]
+    zones: u16,
     /// Leaves the verdict to the checker: restarts a node that panics, and compares no editions.
     #[arg(long)]
     checker_only: bool,
@@ -95,7 +102,9 @@ impl Flags {
             eprintln!("{} {panic}\n{trace}", whereabouts().trim());
             std::process::exit(1);
         }));
-        let summary = if self.drill {
+        let summary = if let Some(workers) = self.workers {
+            size::run(seed, workers.into(), self.zones.into())
+        } else if self.drill {
             drill::run(seed)
         } else {
             run::run(seed, &self.faults, self.checker_only)
@@ -110,6 +119,8 @@ impl Flags {
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
         let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
+        let size = |workers| [format!("--workers={workers}"), format!("--zones={}", self.zones)];
+        let flags = flags.chain(self.workers.into_iter().flat_map(size));
         sweep::sweep(seeds, jobs.get(), &Vec::from_iter(flags))
     }
 }

@@ -141,9 +141,12 @@ impl Node {
 
     /// Whether it thinks that it leads the log.
     pub fn leads(&self) -> bool {
-        self.role().is_some_and(|(process, _)| {
-            process.host().metrics_text().contains("weir_log_leading 1")
-        })
+        self.metrics().contains("weir_log_leading 1")
+    }
+
+    /// What its `/metrics` would say.
+    pub fn metrics(&self) -> String {
+        self.role().map(|(process, _)| process.host().metrics_text()).unwrap_or_default()
     }
 
     pub fn worker(&self) -> Option<&Worker> {

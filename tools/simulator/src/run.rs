@@ -16,7 +16,7 @@ use crate::shape::one_of;
 use crate::world::World;
 
 /// The least that the clients must get done: in the whole run, and once the cluster has healed.
-const MIN_ROUNDS: u64 = 4;
+pub const MIN_ROUNDS: u64 = 4;
 const CALM_WRITES: u64 = 30;
 
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
@@ -74,7 +74,7 @@ fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
 }
 
 /// Waits until the clients have had more writes acknowledged, and have done enough in all.
-fn await_service(world: &mut World, workload: &Workload<Gateways>) -> Result<()> {
+pub fn await_service(world: &mut World, workload: &Workload<Gateways>) -> Result<()> {
     let writes = workload.report().counts.writes + CALM_WRITES;
     world.until(100, |_| {
         let report = workload.report();

@@ -52,6 +52,25 @@ impl Shape {
         }
     }
 
+    /// A cluster that is short of nothing, on a fast network.
+    pub fn plain(workers: usize, zones: usize) -> Self {
+        Self {
+            voters: 3,
+            workers,
+            zones,
+            lanes: 1,
+            view_memory_bytes: 16 << 20,
+            voter_memory_bytes: 64 << 20,
+            worker_memory_bytes: 64 << 20,
+            rows_per_page: None,
+            backfill_rate: 1_000_000,
+            storm: 0,
+            give_up_after_s: 4,
+            max_latency: 2,
+            max_blocking: 0,
+        }
+    }
+
     pub fn settings(&self) -> Vec<Setting> {
         vec![
             Setting::GiveUpAfter(Duration::from_secs(self.give_up_after_s)),

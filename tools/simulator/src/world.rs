@@ -49,7 +49,7 @@ pub struct World {
 
 impl World {
     /// Draws a cluster, lets the caller `adjust` it, and starts its nodes.
-    pub fn new(seed: u64, adjust: fn(Shape) -> Shape) -> Self {
+    pub fn new(seed: u64, adjust: impl FnOnce(Shape) -> Shape) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let shape = adjust(Shape::draw(&mut random));
         let network = Network::new(random.random(), shape.max_latency);
