@@ -21,6 +21,7 @@ pub(crate) async fn rows(
     }
     match table.name() {
         "weir_health" => survey::health(worker, step).await,
+        "weir_homes" => homes(worker, step),
         "weir_hot_keys" => survey::hot_keys(worker, step).await,
         "weir_migrations" => progress(&step.state).into_iter().map(MigrationFacts::row).collect(),
         "weir_operators" => survey::operators(step),
@@ -29,6 +30,19 @@ pub(crate) async fn rows(
         "weir_workers" => workers(step),
         name => unreachable!("no rows are made for {name}"),
     }
+}
+
+/// All that a client needs to work out [`weir_cluster::Placement::home`] for itself.
+fn homes(worker: &Worker, step: &Step) -> Vec<Row> {
+    let placement = &step.state.placement;
+    let (me, shards) = (placement.worker_at(worker.endpoint().address()), placement.shard_count());
+    let rows = placement.shards().flat_map(|(shard, _)| {
+        placement.live_replicas(shard).map(move |id| {
+            let [shard, shards] = [shard.0, shards].map(|number| u32::from(number).into());
+            [shard, shards, id.0.into(), (Some(id) == me).into()].into()
+        })
+    });
+    rows.collect()
 }
 
 fn workers(step: &Step) -> Vec<Row> {

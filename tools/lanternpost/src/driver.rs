@@ -18,6 +18,7 @@ use crate::cache::CacheClient;
 use crate::pool::Pool;
 use crate::record::Record;
 use crate::request::{PATIENCE, Request};
+use crate::route::{Destination, Route, Router};
 use crate::scene::Surge;
 use crate::trial::Stage;
 use crate::wire::Protocol;
@@ -48,6 +49,7 @@ pub(crate) struct Driver<'a> {
     lanes: [Lane<'a>; 3],
     /// If there is one, only its misses go to the lane of the reads.
     cache: Option<CacheClient<'a>>,
+    router: Option<Router<'a>>,
     rng: SmallRng,
 }
 
@@ -72,13 +74,23 @@ impl<'a> Driver<'a> {
             (clients.writers, clients.depth),
             (surgers, SURGE_DEPTH),
         ];
-        let lanes = sizes.map(|(connections, depth)| {
+        let mut lanes = sizes.map(|(connections, depth)| {
             let pool = pool(&load.target.sql, Protocol::Postgres, connections, depth);
             Lane { pool, retries: VecDeque::new(), next_due: stage.start, drawn: 0 }
         });
+        let router = Router::of(stage, thread);
+        if let Some(router) = &router {
+            let servers = router.servers();
+            let each = (clients.readers / clients.threads).div_ceil(servers.len());
+            let homes = servers.iter().copied().cycle().take(each * servers.len());
+            let pool =
+                Pool::new(&load.target.sql, Protocol::Postgres, homes, tokens, clients.depth);
+            lanes[READS].pool = pool;
+            lanes[READS].pool.is_loyal = true;
+        }
         let stream = [load.age.as_secs(), load.part.index, thread as u64];
         let seed = stream.iter().fold(load.site.seed, |seed, n| seed.rotate_left(20) ^ n);
-        let mut driver = Driver { stage, lanes, cache, rng: SmallRng::seed_from_u64(seed) };
+        let mut driver = Driver { stage, lanes, cache, router, rng: SmallRng::seed_from_u64(seed) };
         driver.advance(WRITES);
         driver
     }
@@ -187,12 +199,13 @@ impl<'a> Driver<'a> {
 
     fn send_new(&mut self, lane: usize, now: Instant, record: &mut Record) {
         let stage = self.stage;
+        self.router.iter_mut().for_each(Router::refresh);
         let mut room = self.lanes[lane].pool.capacity().saturating_sub(self.outstanding(lane));
         while let Some(due) = self.due(lane, now) {
             if due + PATIENCE < now {
                 let span = record.at(stage.measured(due), false);
-                // Each part draws the writes of all, and answers for its share of those never made.
-                if lane == READS || self.lanes[lane].drawn.is_multiple_of(stage.load.part.count) {
+                // Whoever draws for others answers for its share of what is never sent.
+                if self.lanes[lane].drawn.is_multiple_of(self.drawn_for(lane)) {
                     span.failed += 1;
                     [&mut span.reads, &mut span.writes][lane].record(PATIENCE);
                 }
@@ -201,6 +214,18 @@ impl<'a> Driver<'a> {
             } else if let Some(cache) = self.cache.as_mut().filter(|_| lane == READS) {
                 cache.get(Request::new(stage.draw_read(due, &mut self.rng), due), now);
                 room -= 1;
+            } else if let Some(router) = self.router.as_mut().filter(|_| lane == READS) {
+                let read = stage.draw_read(due, &mut self.rng);
+                if let Destination::Ours(server) = router.route(read, &mut self.rng) {
+                    let (request, reads) = (Request::new(read, due), &mut self.lanes[READS]);
+                    if let Some((connection, depth)) = reads.pool.preferring(server) {
+                        stage.execute(read, connection);
+                        request.finish(connection, depth, now);
+                    } else {
+                        reads.retries.push_back((now, request));
+                    }
+                    room -= 1;
+                }
             } else if let Some((connection, depth)) = self.lanes[lane].pool.least_busy(None) {
                 let operation = match lane {
                     READS => Some(stage.draw_read(due, &mut self.rng)),
@@ -249,7 +274,7 @@ impl<'a> Driver<'a> {
             Some(_) => self.lanes[lane].next_due,
             // In closed loop each lane waits for the other, which keeps the ratio.
             None => {
-                let reads = self.lanes[READS].drawn * load.part.count;
+                let reads = self.lanes[READS].drawn * load.part.count / self.drawn_for(READS);
                 let owed = (reads as f64 / load.mix.reads_per_write) as u64;
                 let behind = owed.saturating_sub(self.lanes[WRITES].drawn);
                 let slack = trial.clients.depth as u64 * load.part.count;
@@ -259,13 +284,23 @@ impl<'a> Driver<'a> {
         (start <= due && due <= now && due < self.stage.end()).then_some(due)
     }
 
+    /// For how many drivers the lane draws. It sends only what is its own.
+    fn drawn_for(&self, lane: usize) -> u64 {
+        let Stage { trial, load, .. } = self.stage;
+        match (lane, load.mix.route) {
+            (READS, Some(Route::Front)) => load.part.count * trial.clients.threads as u64,
+            (READS, _) => 1,
+            _ => load.part.count,
+        }
+    }
+
     fn advance(&mut self, lane: usize) {
         let Stage { trial, load, .. } = self.stage;
         self.lanes[lane].drawn += 1;
         if let Some(rate) = trial.rate {
-            let divisor =
-                if lane == READS { load.part.count as f64 } else { load.mix.reads_per_write };
-            let rate = rate / divisor / trial.clients.threads as f64;
+            let rate = if lane == READS { rate } else { rate / load.mix.reads_per_write };
+            let drivers = load.part.count * trial.clients.threads as u64;
+            let rate = rate * self.drawn_for(lane) as f64 / drivers as f64;
             self.lanes[lane].next_due += gap(rate, &mut self.rng);
         }
     }

@@ -10,6 +10,7 @@ use weir_harness::text_rows;
 
 use crate::ledger::Ledger;
 use crate::part::Part;
+use crate::route::Route;
 use crate::site::Site;
 use crate::target::Target;
 use crate::views::View;
@@ -21,6 +22,9 @@ pub struct Mix {
     /// The ratio of reads to writes.
     #[arg(long, default_value_t = Mix::default().reads_per_write)]
     pub reads_per_write: f64,
+    /// Sends each read to the home of its key, rather than to any worker.
+    #[arg(long, value_enum, num_args = 0..=1, default_missing_value = "client")]
+    pub route: Option<Route>,
     /// Reads only the first view, at this many keys, so that every read is a hit.
     #[arg(skip)]
     pub held_keys: Option<u64>,
@@ -33,7 +37,7 @@ impl Mix {
 
 impl Default for Mix {
     fn default() -> Mix {
-        Mix { reads_per_write: 40.0, held_keys: None }
+        Mix { reads_per_write: 40.0, route: None, held_keys: None }
     }
 }
 

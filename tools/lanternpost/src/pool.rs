@@ -29,6 +29,8 @@ pub(crate) struct Pool<'a, T> {
     first_token: usize,
     max_depth: usize,
     turn: usize,
+    /// Whether a lost connection goes back to the same server, which has keys of its own.
+    pub is_loyal: bool,
     /// The requests of connections that were lost, for the owner to take.
     pub orphans: Vec<T>,
 }
@@ -50,6 +52,7 @@ impl<'a, T> Pool<'a, T> {
             first_token,
             max_depth,
             turn: 0,
+            is_loyal: protocol == Protocol::Redis,
             orphans: vec![],
         }
     }
@@ -73,6 +76,21 @@ impl<'a, T> Pool<'a, T> {
         }
         self.turn = best? + 1;
         Some((self.slots[best?].connection.as_mut()?, best_depth))
+    }
+
+    /// Like `least_busy`, but to `server` if it has a connection with room.
+    pub(crate) fn preferring(
+        &mut self,
+        server: Option<usize>,
+    ) -> Option<(&mut Connection<T>, usize)> {
+        let open = self.slots.iter().enumerate().filter_map(|(index, slot)| {
+            let connection = slot.connection.as_ref().filter(|open| Some(open.server) == server)?;
+            Some((connection.depth().filter(|&depth| depth < self.max_depth)?, index))
+        });
+        match open.min() {
+            Some((depth, index)) => Some((self.slots[index].connection.as_mut()?, depth)),
+            None => self.least_busy(None),
+        }
     }
 
     pub(crate) fn in_flight(&self) -> usize {
@@ -126,7 +144,7 @@ impl<'a, T> Pool<'a, T> {
         let slot = &mut self.slots[index];
         self.orphans.extend(slot.connection.take().into_iter().flat_map(Connection::abandon));
         // Any other server, so that a dead one's clients do not all land on its neighbour.
-        if self.protocol == Protocol::Postgres {
+        if !self.is_loyal {
             slot.server += rand::random_range(1..self.servers.len().max(2));
         }
         slot.connect_at = Instant::now() + RECONNECT_DELAY;

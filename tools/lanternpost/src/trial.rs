@@ -16,6 +16,7 @@ use crate::driver::Driver;
 use crate::load::Load;
 use crate::record::Record;
 use crate::report::{Incident, Report, WINDOW_S};
+use crate::route::{Atlas, Route};
 use crate::scene::{Scene, Surge};
 use crate::views::{System, View};
 
@@ -110,6 +111,8 @@ pub(crate) struct Stage<'a> {
     pub surge: Mutex<Option<Surge>>,
     /// How many keys of the cold view a storm has been through.
     pub swept: AtomicU64,
+    /// If reads are routed.
+    pub atlas: Option<Atlas>,
     interrupt: Option<&'a AtomicBool>,
     pub incidents: Mutex<Vec<Incident>>,
 }
@@ -206,6 +209,11 @@ impl<'a> Stage<'a> {
             *sum += if trial.reads(view) { view.weight } else { 0 };
             Some(*sum)
         };
+        if load.mix.route == Some(Route::Front) {
+            let is_enough = load.target.sql.len() >= 2 * threads;
+            ensure!(is_enough, "with --route front, each thread needs two servers of its own");
+        }
+        let atlas = load.mix.route.map(|_| Atlas::survey(&load.target)).transpose()?;
         let start = Instant::now() + LEAD_TIME;
         let measured_from = start + Duration::from_secs(trial.warm_up_s);
         Ok(Stage {
@@ -221,6 +229,7 @@ impl<'a> Stage<'a> {
             measured_from,
             seconds: AtomicUsize::new(trial.seconds),
             afflicted: AtomicUsize::new(NOBODY),
+            atlas,
             interrupt,
             incidents: Mutex::default(),
         })
@@ -260,6 +269,9 @@ impl<'a> Stage<'a> {
                 scope.spawn(move || Driver::new(self, thread).run(record).map(|()| cpu_seconds()))
             };
             let drivers: Vec<_> = records.iter().enumerate().map(drive).collect();
+            if let Some(atlas) = &self.atlas {
+                scope.spawn(|| atlas.keep_fresh(self));
+            }
             let migrates = trial.migrate && load.part.is_first();
             let migration = migrates.then(|| scope.spawn(|| self.migrate()));
             let crash = crash.map(|crash| scope.spawn(|| self.crash(crash)));

@@ -62,6 +62,12 @@ static WEIR: &[Declaration] = &[
         Source::Worker,
     ),
     Declaration(
+        12501,
+        "weir_homes",
+        "shard:int4 shards:int4 worker:int4 is_here:bool",
+        Source::Worker,
+    ),
+    Declaration(
         12510,
         "weir_migrations",
         "id:int8 objects:text phase:text rows_done:int8 rows_expected:int8 rows_per_second:int8 seconds_left:int8",
