@@ -1,7 +1,8 @@
 //! Routing by key at the client, from what `weir_homes` publishes. See `docs/routing.md`.
 //!
-//! A read goes to the home of its key, unless the key is hot or there is none: then it goes to any
-//! worker. Routing changes where a read is sent, and never which reads there are or when they are due.
+//! A read goes to the home of its key. A key that would burden one worker goes to any replica of its
+//! shard, and one that would burden those, or a whole view, to any worker. Routing changes where a
+//! read is sent, and never which reads there are or when they are due.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +12,8 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use postgres::Client;
 use rand::Rng;
+use rand::seq::IndexedRandom;
+use smallvec::SmallVec;
 use weir_harness::{connect, wait_for};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,8 +22,13 @@ use crate::target::Target;
 use crate::trial::Stage;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// A key that is still among about this many recent ones is too hot for one worker.
-const RECENT_KEYS: usize = 512;
+/// Keys are counted over about this many reads, in so many counters that few share one.
+const WINDOW: usize = 1 << 14;
+const COUNTERS: usize = 1 << 16;
+/// A key with this much of a worker's fair share of all reads is too much for its home alone,
+const WARM: f64 = 0.15;
+/// and with this much, for the replicas of its shard.
+const HOT: f64 = 1.0;
 
 /// Who does the routing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -59,14 +67,21 @@ impl Homes {
 
     /// The home of the keys whose first column is `id`.
     pub fn of(&self, id: u64) -> Option<i32> {
-        let length = 8 - id.leading_zeros() as usize / 8;
-        let mut bytes = [0; 9];
-        bytes[1..].copy_from_slice(&id.to_be_bytes());
-        bytes[8 - length] = 0x20 + length as u8;
-        let key = &bytes[8 - length..];
-        let replicas = &self.replicas[(xxh3_64(key) % self.replicas.len() as u64) as usize];
-        replicas.iter().copied().max_by_key(|&worker| xxh3_64_with_seed(key, worker as u64))
+        let key = encode(id);
+        let lot = |&worker: &i32| xxh3_64_with_seed(&key, worker as u64);
+        self.replicas_of(&key).iter().copied().max_by_key(lot)
     }
+
+    fn replicas_of(&self, key: &[u8]) -> &[i32] {
+        &self.replicas[(xxh3_64(key) % self.replicas.len() as u64) as usize]
+    }
+}
+
+fn encode(id: u64) -> SmallVec<[u8; 9]> {
+    let digits = &id.to_be_bytes()[id.leading_zeros() as usize / 8..];
+    let mut key = SmallVec::from_slice(&[0x20 + digits.len() as u8]);
+    key.extend_from_slice(digits);
+    key
 }
 
 /// The latest map, and which of the target's servers each worker is.
@@ -112,7 +127,8 @@ pub(crate) struct Router<'a> {
     homes: Arc<Homes>,
     /// The servers that it connects to, by worker.
     servers: BTreeMap<i32, usize>,
-    recent: Vec<u64>,
+    counts: Vec<u16>,
+    reads: usize,
 }
 
 impl<'a> Router<'a> {
@@ -123,7 +139,7 @@ impl<'a> Router<'a> {
             servers.retain(|_, server| *server % stage.trial.clients.threads == thread);
         }
         let homes = atlas.homes.lock().clone();
-        Some(Router { stage, atlas, homes, servers, recent: vec![0; RECENT_KEYS] })
+        Some(Router { stage, atlas, homes, servers, counts: vec![0; COUNTERS], reads: 0 })
     }
 
     pub(crate) fn servers(&self) -> Vec<usize> {
@@ -134,13 +150,28 @@ impl<'a> Router<'a> {
         self.homes = self.atlas.homes.lock().clone();
     }
 
+    /// Counts a read of `key`, and says how many workers' shares of the reads it has lately had.
+    fn count(&mut self, key: u64) -> f64 {
+        self.reads += 1;
+        if self.reads == WINDOW {
+            self.reads /= 2;
+            self.counts.iter_mut().for_each(|count| *count /= 2);
+        }
+        let count = &mut self.counts[key as usize % COUNTERS];
+        *count += 1;
+        f64::from(*count - 1) * self.homes.workers.len() as f64 / self.reads as f64
+    }
+
     pub(crate) fn route(&mut self, read: Operation, rng: &mut impl Rng) -> Destination {
         let Operation::Read { view, key } = read else { unreachable!("only reads are routed") };
-        let is_spread = !self.stage.views[view].is_keyed()
-            || std::mem::replace(&mut self.recent[key as usize % RECENT_KEYS], key) == key;
-        let home = if is_spread { None } else { self.homes.of(key) };
+        let burden = if self.stage.views[view].is_keyed() { self.count(key) } else { HOT };
+        let worker = match burden {
+            ..WARM => self.homes.of(key),
+            WARM..HOT => self.homes.replicas_of(&encode(key)).choose(rng).copied(),
+            _ => None,
+        };
         let workers = &self.homes.workers;
-        let worker = home.unwrap_or_else(|| workers[rng.random_range(0..workers.len())]);
+        let worker = worker.unwrap_or_else(|| workers[rng.random_range(0..workers.len())]);
         match self.servers.get(&worker).copied() {
             None if self.stage.load.mix.route == Some(Route::Front) => Destination::Theirs,
             server => Destination::Ours(server),
