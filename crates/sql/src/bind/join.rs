@@ -11,7 +11,7 @@ use super::deferred::Stage;
 use super::from::Source;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
-use crate::ast::{self, bail, refuse};
+use crate::ast::{self, bail};
 use crate::decorrelate::Correlation;
 use crate::limits;
 use crate::symbol::Level;
@@ -121,10 +121,8 @@ impl Binder<'_> {
                 INVALID_COLUMN_REFERENCE,
                 "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
             ),
-            _ => {
-                refuse(subqueries, "a subquery in the condition of a FULL join")?;
-                self.keep_right(kind == JoinType::JoinFull, left, right, on)?
-            }
+            _ if subqueries => self.keep_both(level, left, right, on)?,
+            _ => self.keep_right(kind == JoinType::JoinFull, left, right, on)?,
         };
         limits::check(&plan)?;
         Ok(plan)
@@ -155,6 +153,20 @@ impl Binder<'_> {
         let mut stage = Stage::new(padded.project(row));
         self.restrict(&mut stage, on)?;
         Ok(stage.plan.select((0..kept_at).chain(kept_at + kept_width..kept_width + width)))
+    }
+
+    /// A full join whose condition has subqueries, which are joined to each side's matches in turn.
+    fn keep_both(&mut self, level: Level, left: Plan, right: Plan, on: Expr) -> Result<Plan> {
+        let (left_width, right_width) = (left.width(), right.width());
+        let (left_again, right_again) = (self.budget.repeat(&left)?, self.budget.repeat(&right)?);
+        let of_left = self.matches(level, left_width, right, 0, on.clone())?;
+        let of_right = self.matches(level, right_width, left_again, left_width, on)?;
+        // Both halves must judge a pair alike.
+        let of_right = self.budget.repeat(&of_right)?;
+        let unmatched = self.lateral(JoinKind::Anti, level, right_again, of_right)?;
+        let padded = [vec![Expr::NULL; left_width], columns(0..right_width)].concat();
+        let kept = self.lateral(JoinKind::Left, level, left, of_left)?;
+        Ok(Plan::Union(vec![kept, unmatched.project(padded)]))
     }
 
     /// A right join, or with `full`, a full one.

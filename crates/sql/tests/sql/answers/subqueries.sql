@@ -40,3 +40,5 @@ SELECT id, (SELECT count(*) FROM stories s FULL JOIN (SELECT * FROM votes WHERE 
 SELECT id, (SELECT string_agg(t, '') FROM unnest(tags) t) FROM users;
 WITH tied AS (SELECT -id AS down, id, karma FROM users ORDER BY karma DESC NULLS LAST LIMIT 1) SELECT (SELECT id FROM tied) + (SELECT down FROM tied);
 SELECT count(n), count(down) FROM (SELECT -id AS down, id FROM users ORDER BY karma DESC NULLS LAST LIMIT 1) u, LATERAL (SELECT max(id) AS n FROM stories WHERE id > u.id) s;
+SELECT u.id, s.id FROM users u FULL JOIN stories s ON s.id = u.id + 9 AND EXISTS (SELECT 1 FROM votes v WHERE v.story_id = s.id AND v.user_id <> u.id);
+SELECT u.id, v.story_id FROM users u FULL JOIN votes v ON v.user_id = u.id AND v.story_id < (SELECT max(id) FROM stories);
