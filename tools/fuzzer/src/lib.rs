@@ -2,7 +2,8 @@
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
 //! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
-//! reads of the same keys between bursts of writes. Rows, their order where one is asked for, column
+//! reads of the same keys between bursts of writes. A third of the views are siblings of another, and
+//! some come and go in mid-round. Rows, their order where one is asked for, column
 //! names and types, counts of rows written and SQLSTATEs must all be the same.
 //!
 //! Two things are tolerated, and counted in the [`Tally`]:

@@ -11,6 +11,8 @@ use crate::view::View;
 
 /// How many views one seed makes. They are created in one transaction, and share operators.
 pub const VIEWS_PER_ROUND: usize = 40;
+/// How many views are dropped or given a sibling in the middle of a round.
+const CHANGES: usize = 4;
 const READS_PER_KEY: usize = 3;
 const BURSTS: usize = 3;
 const WRITES_PER_BURST: usize = 6;
@@ -56,6 +58,9 @@ impl Round<'_> {
             reads.extend(self.choose_reads(index)?);
         }
         for burst in 0..=BURSTS {
+            if burst == 2 {
+                self.change_families(&mut reads)?;
+            }
             for _ in 0..if burst == 0 { 0 } else { WRITES_PER_BURST } {
                 self.write(schema.writes(dice))?;
             }
@@ -73,28 +78,51 @@ impl Round<'_> {
         self.run(Step::new("BEGIN"))?;
         for index in 0..VIEWS_PER_ROUND {
             let (dice, name) = (self.dice, format!("v{index}"));
-            let view = match self.views.last().filter(|last| !last.can_fail && dice.one_in(12)) {
+            let view = match self.views.last().filter(|last| !last.can_fail && dice.one_in(3)) {
                 Some(last) => last.sibling(dice, name),
                 None => View::new(dice, name, schema, &relations),
             };
-            let (create, is_used_later) = (view.create(), !view.can_fail);
-            self.views.push(view);
+            let usable = (!view.can_fail).then(|| view.relation.clone());
             self.run(Step::new("SAVEPOINT s"))?;
-            match self.run(create)? {
-                Verdict::Rows(_) => {
-                    self.tally.views += 1;
-                    relations.extend(
-                        self.views.last().filter(|_| is_used_later).map(|v| v.relation.clone()),
-                    );
-                    continue;
-                }
-                Verdict::Refused(why) => *self.tally.refusals.entry(why).or_default() += 1,
-                _ => self.tally.invalid += 1,
+            if self.create(view)? {
+                relations.extend(usable);
+            } else {
+                self.run(Step::new("ROLLBACK TO s"))?;
             }
-            self.views.pop();
-            self.run(Step::new("ROLLBACK TO s"))?;
         }
         self.run(Step::new("COMMIT")).map(drop)
+    }
+
+    /// Drops some views and adds siblings to others, which changes what is shared under held keys.
+    fn change_families(&mut self, reads: &mut Vec<Step>) -> Result<()> {
+        for index in self.dice.shuffled(0..self.views.len()).into_iter().take(CHANGES) {
+            let view = &self.views[index];
+            let name = Some(view.relation.name.clone());
+            let is_used = self.views.iter().any(|other| other.uses.contains(&view.relation.name));
+            if !is_used && self.dice.one_in(2) {
+                reads.retain(|read| read.view != name);
+                self.run(view.drop())?;
+            } else if !view.can_fail && self.create(view.sibling(self.dice, format!("w{index}")))? {
+                reads.extend(self.choose_reads(self.views.len() - 1)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether both have made the view.
+    fn create(&mut self, view: View) -> Result<bool> {
+        let create = view.create();
+        self.views.push(view);
+        match self.run(create)? {
+            Verdict::Rows(_) => {
+                self.tally.views += 1;
+                return Ok(true);
+            }
+            Verdict::Refused(why) => *self.tally.refusals.entry(why).or_default() += 1,
+            _ => self.tally.invalid += 1,
+        }
+        self.views.pop();
+        Ok(false)
     }
 
     /// Checks a view's columns and all its rows, and picks what to read of it from then on.
@@ -103,6 +131,8 @@ impl Round<'_> {
         self.run(Step { describes: true, ..all.clone() })?;
         let rows = self.read(all.clone())?;
         let (dice, view) = (self.dice, &self.views[index]);
+        let plan = self.pair.explain(&all.sql)?;
+        self.tally.sharing += usize::from(view.is_materialized && plan.contains("[shared with"));
         if view.keys.is_empty() {
             self.tally.whole += usize::from(view.is_materialized);
             return Ok(vec![all, view.read(dice, &[], &rows)]);
@@ -111,7 +141,6 @@ impl Round<'_> {
         for key in &view.keys {
             reads.extend((0..READS_PER_KEY).map(|_| view.read(dice, key, &rows)));
         }
-        let plan = self.pair.explain(&all.sql)?;
         self.tally.keys += view.keys.len();
         self.tally.partial += plan.matches("Partial").count();
         self.tally.partly_whole += plan.matches("Partial, with a part kept whole").count();

@@ -14,6 +14,8 @@ pub struct Tally {
     pub refusals: BTreeMap<String, usize>,
     /// Materialized views without a key.
     pub whole: usize,
+    /// Materialized views that shared some state with another.
+    pub sharing: usize,
     /// Keys of views. Some views have two.
     pub keys: usize,
     /// The keys that were kept partially.
@@ -45,6 +47,7 @@ impl Tally {
             *self.refusals.entry(why).or_default() += count;
         }
         self.whole += other.whole;
+        self.sharing += other.sharing;
         self.keys += other.keys;
         self.partial += other.partial;
         self.partly_whole += other.partly_whole;
@@ -75,6 +78,7 @@ impl fmt::Display for Tally {
             f,
             "views        {views} compared, {whole} of them whole; {invalid} more rejected by both"
         )?;
+        writeln!(f, "sharing      {}", share(self.sharing, views))?;
         writeln!(f, "refused      {}", share(self.refused(), views + self.refused()))?;
         for (why, count) in &self.refusals {
             writeln!(f, "               {count}: {why}")?;

@@ -22,6 +22,8 @@ pub struct View {
     /// The relations that its query names.
     pub uses: Vec<String>,
     query: String,
+    /// The query that it and its siblings differ from, and the relations that this names.
+    base: (String, Vec<String>),
 }
 
 impl View {
@@ -52,10 +54,12 @@ impl View {
         }
         let (cost, uses) = generator.finish();
         let relation = Relation { name, columns: numbered(&shape), cost };
-        View { relation, keys, is_materialized, can_fail, uses, query }
+        let base = (query.clone(), uses.clone());
+        View { relation, keys, is_materialized, can_fail, uses, query, base }
     }
 
-    /// A view that differs from this one only in a filter and a projection, and may share its state.
+    /// A view that differs from this one only in a filter, an order or a projection, and may share
+    /// its state. It may be narrower than this one, or wider, or neither.
     pub fn sibling(&self, dice: &Dice, name: String) -> View {
         let (columns, generator) = (&self.relation.columns, Generator::new(dice, &[], &[], 0));
         let value = |(index, Column { name, ty }): (usize, &Column)| match self
@@ -68,14 +72,41 @@ impl View {
             false => format!("{} AS {name}", generator.value(ty, Scope::plain(columns))),
         };
         let values = columns.iter().enumerate().map(value).join(", ");
-        let condition = generator.condition(Scope::plain(columns));
+        let (source, uses) = match dice.one_in(3) {
+            true => (self.relation.name.clone(), vec![self.relation.name.clone()]),
+            false => (format!("({}) s", self.base.0), self.base.1.clone()),
+        };
+        let mut query = format!("SELECT {values} FROM {source}");
+        if !dice.one_in(4) {
+            query += &format!(" WHERE {}", generator.condition(Scope::plain(columns)));
+        }
+        if dice.one_in(5) {
+            let order = dice.order(columns.iter().map(|column| column.name.clone()));
+            query = match self.keys.first().map(|key| self.key_columns(key)) {
+                Some(key) => {
+                    format!("SELECT DISTINCT ON ({key}) * FROM ({query}) s ORDER BY {key}, {order}")
+                }
+                None => format!(
+                    "SELECT * FROM ({query}) s ORDER BY {order} LIMIT {}",
+                    dice.within(1..=4)
+                ),
+            };
+        }
         View {
-            query: format!("SELECT {values} FROM {} WHERE {condition}", self.relation.name),
-            uses: vec![self.relation.name.clone()],
+            query,
+            uses,
+            base: self.base.clone(),
             relation: Relation { name, ..self.relation.clone() },
             keys: self.keys.clone(),
             ..*self
         }
+    }
+
+    pub fn drop(&self) -> Step {
+        let name = &self.relation.name;
+        let kind = if self.is_materialized { "MATERIALIZED VIEW" } else { "VIEW" };
+        let (for_postgres, view) = (Some(format!("DROP VIEW {name}")), Some(name.clone()));
+        Step { for_postgres, view, ..Step::new(format!("DROP {kind} {name}")) }
     }
 
     fn key_columns(&self, key: &[usize]) -> String {
