@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, Flow, LeafKey, Operator};
-use weir_types::HashMap;
+use weir_types::{HashMap, ReaderId};
 
-use crate::explain::{Users, describe, shown_inputs, users};
+use crate::explain::{describe, shown_inputs};
+use crate::share::{Sharers, Users};
 
 /// One operator of a diagram.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,47 +22,76 @@ pub struct Vertex {
     pub inputs: Vec<usize>,
 }
 
-/// The operators of `flow`. The last is the one that is read.
-pub fn diagram(flow: &Flow, catalog: &Catalog) -> Vec<Vertex> {
-    let users = users(flow, catalog);
-    let mut drawing = Drawing { flow, catalog, users, places: HashMap::default(), all: Vec::new() };
-    match flow {
-        Flow::Keyed(root) => drawing.add(root, false),
-        Flow::Whole { merge, .. } => drawing.add(merge, true),
-    };
-    drawing.all
+/// Draws the flows of one catalog.
+pub struct Diagrams<'a>(Users<'a>);
+
+impl<'a> Diagrams<'a> {
+    /// Works out what the views of `catalog` share.
+    pub fn of(catalog: &'a Catalog) -> Self {
+        Diagrams(Users::of(catalog))
+    }
+
+    /// The operators of `flow`. The last is the one that is read.
+    pub fn draw(&self, flow: &Flow) -> Vec<Vertex> {
+        let (users, (reader, flow)) = (&self.0, self.0.as_run(flow));
+        let (places, all) = Default::default();
+        let mut drawing = Drawing { flow: &flow, reader, users, places, all };
+        match &flow {
+            Flow::Keyed(root) => drawing.add(root, Part::Keyed),
+            Flow::Whole { merge, .. } => drawing.add(merge, Part::Merge),
+        };
+        drawing.all
+    }
+}
+
+/// Which part of a flow an operator is in.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Part {
+    Keyed,
+    Gathered,
+    Merge,
+    Partition,
 }
 
 struct Drawing<'a> {
     flow: &'a Flow,
-    catalog: &'a Catalog,
-    users: Users<'a>,
-    places: HashMap<(&'a Operator, bool), usize>,
+    reader: Option<ReaderId>,
+    users: &'a Users<'a>,
+    places: HashMap<(&'a Operator, Part), usize>,
     all: Vec<Vertex>,
 }
 
 impl<'a> Drawing<'a> {
-    fn add(&mut self, operator: &'a Operator, feeds_whole: bool) -> usize {
-        let whole = feeds_whole || matches!(operator, Operator::Gather(_));
-        if let Some(&place) = self.places.get(&(operator, whole)) {
+    fn add(&mut self, operator: &'a Operator, mut part: Part) -> usize {
+        if part == Part::Keyed && matches!(operator, Operator::Gather(_)) {
+            part = Part::Gathered;
+        }
+        if let Some(&place) = self.places.get(&(operator, part)) {
             return place;
         }
         let inputs = match (operator, self.flow) {
-            (Operator::Exchange(n), Flow::Whole { partitions, .. }) => vec![&partitions[*n]],
-            _ => shown_inputs(operator),
+            (Operator::Exchange(n), Flow::Whole { partitions, .. }) => {
+                vec![self.add(&partitions[*n], Part::Partition)]
+            }
+            _ => shown_inputs(operator).into_iter().map(|input| self.add(input, part)).collect(),
         };
-        let inputs = inputs.into_iter().map(|input| self.add(input, whole)).collect();
-        let line = describe(operator, self.catalog);
+        let line = describe(operator, self.users.catalog);
         let (title, detail) = line.split_at(title_length(operator, &line));
-        let sharers = self.users.get(operator).into_iter().flatten();
+        let sharers = match (self.flow, part) {
+            (Flow::Keyed(_), _) => self.users.of_operator(operator, self.reader),
+            (Flow::Whole { partitions, .. }, Part::Partition) => {
+                self.users.of_partitions(partitions, self.reader)
+            }
+            _ => Sharers::new(),
+        };
         self.all.push(Vertex {
             title: title.to_owned(),
             detail: detail.trim_start().to_owned(),
-            whole,
-            shared_with: sharers.map(|&name| name.to_owned()).collect(),
+            whole: part != Part::Keyed,
+            shared_with: sharers.into_iter().collect(),
             inputs,
         });
-        self.places.insert((operator, whole), self.all.len() - 1);
+        self.places.insert((operator, part), self.all.len() - 1);
         self.all.len() - 1
     }
 }

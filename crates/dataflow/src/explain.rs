@@ -4,80 +4,69 @@
 //! column of the table. `$n` is column `n` of the operator's key. An operator whose state other views
 //! use too is marked as shared.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
 use weir_plan::{
     Catalog, Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Reduce, Window,
 };
-use weir_types::HashMap;
 
 use crate::compile::gathered_tables;
+use crate::share::{Sharers, Users};
 
 /// What a flow holds, what it computes, and which index each of its upqueries reads.
 pub fn explain(flow: &Flow, catalog: &Catalog) -> String {
     let mut text = String::new();
-    let users = users(flow, catalog);
-    let mut section = |heading: &str, root: &Operator| {
+    let users = Users::of(catalog);
+    let (reader, flow) = users.as_run(flow);
+    let mut section = |heading: &str, root: &Operator, sharers: &dyn Fn(&Operator) -> Sharers| {
         text.push_str(heading);
-        write_tree(&mut text, root, catalog, &users, 1);
+        write_tree(&mut text, root, catalog, sharers, 1);
     };
-    match flow {
-        Flow::Keyed(root) => match gathered_tables(root, catalog) {
-            None => section("Partial: a key is filled when it is read\n", root),
-            Some(tables) => section(
-                &format!("Partial, with a part kept whole: what it reads of {tables}\n"),
-                root,
-            ),
-        },
+    match &flow {
+        Flow::Keyed(root) => {
+            let heading = match gathered_tables(root, catalog) {
+                None => "Partial: a key is filled when it is read\n".to_owned(),
+                Some(tables) => {
+                    format!("Partial, with a part kept whole: what it reads of {tables}\n")
+                }
+            };
+            section(&heading, root, &|operator| users.of_operator(operator, reader));
+        }
         Flow::Whole { partitions, merge } => {
-            section("Whole: merged from the partitions\n", merge);
+            section("Whole: merged from the partitions\n", merge, &|_| Sharers::new());
+            let sharers = users.of_partitions(partitions, reader);
             for (index, partition) in partitions.iter().enumerate() {
-                section(&format!("Partition {index}: whole for each shard\n"), partition);
+                let heading = format!("Partition {index}: whole for each shard\n");
+                section(&heading, partition, &|_| sharers.clone());
             }
         }
     }
     text
 }
 
-/// The views that run each operator.
-pub(crate) type Users<'a> = HashMap<&'a Operator, BTreeSet<&'a str>>;
-
-/// Who else runs in the same graphs as `flow`. A whole view has graphs of its own.
-pub(crate) fn users<'a>(flow: &Flow, catalog: &'a Catalog) -> Users<'a> {
-    let mut users = Users::default();
-    for view in catalog.views().filter(|_| matches!(flow, Flow::Keyed(_))) {
-        for reader in view.readers.iter().filter(|reader| !std::ptr::eq(&reader.flow, flow)) {
-            let Flow::Keyed(root) = &reader.flow else { continue };
-            for operator in root.operators() {
-                users.entry(operator).or_default().insert(&view.name);
-            }
-        }
-    }
-    users
-}
-
 fn write_tree(
     text: &mut String,
     operator: &Operator,
     catalog: &Catalog,
-    users: &Users,
+    sharers: &dyn Fn(&Operator) -> Sharers,
     depth: usize,
 ) {
     const NAMES_SHOWN: usize = 3;
-    let sharing = users.get(operator).map_or_else(String::new, |views| {
+    let sharing = Some(sharers(operator)).filter(|views| !views.is_empty());
+    let sharing = sharing.map_or_else(String::new, |views| {
         let more = if views.len() > NAMES_SHOWN { " and others" } else { "" };
         format!(" [shared with {}{more}]", list(views.iter().take(NAMES_SHOWN)))
     });
     text.push_str(&format!("{}{}{sharing}\n", "  ".repeat(depth), describe(operator, catalog)));
     for input in shown_inputs(operator) {
-        write_tree(text, input, catalog, users, depth + 1);
+        write_tree(text, input, catalog, sharers, depth + 1);
     }
 }
 
 pub(crate) fn shown_inputs(operator: &Operator) -> Vec<&Arc<Operator>> {
     match operator {
+        Operator::Shortcut(pooled) if pooled.order.is_empty() => vec![&pooled.short, &pooled.full],
         // Its other inputs are this one again, or a part of it.
         Operator::Shortcut(shortcut) => vec![&shortcut.short],
         _ => operator.inputs(),
@@ -114,6 +103,9 @@ pub(crate) fn describe(operator: &Operator, catalog: &Catalog) -> String {
             let coarse = list(coarse.iter().map(|column| format!("${column}")));
             let matches = matches.iter().map(|(key, column)| format!("#{column} = ${key}"));
             format!("Narrow from ({coarse}){}", clause("where", matches))
+        }
+        Operator::Shortcut(pooled) if pooled.order.is_empty() => {
+            format!("Pooled for a key of under {} rows, else alone", pooled.length)
         }
         Operator::Shortcut(shortcut) => {
             format!("Shortcut unless too few come of the first {} rows", shortcut.length)

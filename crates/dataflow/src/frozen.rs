@@ -15,7 +15,6 @@ use weir_types::{FixedState, HashMap, Key, PackedRow, Position, Row};
 
 use crate::eviction::{Clock, Ghosts, Plea, Standing};
 use crate::map::{Weigh, block_size};
-use crate::network::NodeId;
 use crate::output::{Holding, OutputId, share};
 use crate::routes::Tripwire;
 use crate::sieve::Sieve;
@@ -231,17 +230,17 @@ impl Frozen {
         old
     }
 
-    /// Makes holes of the keys that have a tripwire on `mark` at a leaf that a change `matters` to.
-    pub fn trip(&mut self, mark: u32, mut matters: impl FnMut(NodeId) -> bool) {
+    /// Makes holes of the keys that have a tripwire on `mark` in an output that a change `matters` to.
+    pub fn trip(&mut self, mark: u32, mut matters: impl FnMut(OutputId) -> bool) {
         if !self.marks.may_contain(mark) {
             return;
         }
-        let mut from = (Tripwire { mark, leaf: NodeId::default() }, 0);
+        let mut from = (Tripwire { mark, output: OutputId::default() }, 0);
         while let Some(&(tripwire, _)) = self.tripwires.range(from..).next()
             && tripwire.mark == mark
         {
             from = (tripwire, Place::MAX);
-            if matters(tripwire.leaf) {
+            if matters(tripwire.output) {
                 while let Some(&(_, place)) = self.tripwires.range((tripwire, 0)..from).next() {
                     let entry = &self.entries[place as usize];
                     let bytes = encode(entry.key(), Position(0), &[], &[]);

@@ -18,6 +18,9 @@ use crate::output::{Answer, Holding, OutputId, Outputs};
 use crate::routes::{Fingerprint, key_of, matters, unpack};
 use crate::upquery::{Upquery, UpqueryId};
 
+/// How many live keys are moved to a new root with each entry. Each may cost a fill.
+const STRAYS_PER_ENTRY: usize = 2;
+
 /// Operators, the keys that they hold, and the one position that those are true at.
 pub struct Graph {
     network: Network,
@@ -104,11 +107,7 @@ impl Graph {
     pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {
         let id = self.outputs.next_id();
         let root = self.network.attach(operator, Reader::Output(id));
-        // A gather stays live for the sake of the next miss, which would otherwise scan a table.
-        let can_freeze = !operator.operators().any(|operator| {
-            matches!(operator, Operator::Exchange(_) | Operator::Window(_) | Operator::Gather(_))
-        });
-        self.outputs.add(root, order.to_vec(), can_freeze);
+        self.outputs.add(operator, root, order.to_vec());
         if operator.operators().any(|operator| matches!(operator, Operator::Exchange(_))) {
             // All keys of a merge are narrowed from the same one, so holding any will do.
             let anchor = match &**operator {
@@ -120,6 +119,12 @@ impl Graph {
             self.check_fuse();
         }
         id
+    }
+
+    /// Has a keyed output computed by `operator`, which [`share`](crate::share) made of the one that
+    /// it was added with. It keeps its keys: the live ones move over, a few with each entry.
+    pub fn reroute(&mut self, output: OutputId, operator: &Arc<Operator>) {
+        self.outputs.reroute(output, operator, &mut self.network);
     }
 
     /// Drops an output with its keys, pinned or not, and the operators that only it used.
@@ -148,6 +153,10 @@ impl Graph {
         }
         self.network.settle(&mut self.outputs);
         self.check_fuse();
+        for _ in 0..STRAYS_PER_ENTRY {
+            self.outputs.move_stray(&mut self.network);
+            self.check_fuse();
+        }
     }
 
     /// Gives each row to the leaves that hold its keys, and trips the wires that it crosses.
@@ -165,13 +174,8 @@ impl Graph {
                         key_of(table, &rows.row(number).0, by, shards),
                     ));
                 }
-                self.outputs.frozen.trip(fingerprint.mark(), |leaf| {
-                    matters(
-                        &rows.change(number),
-                        table,
-                        self.network.get::<Leaf>(leaf).spec(),
-                        shards,
-                    )
+                self.outputs.trip(fingerprint.mark(), |leaf| {
+                    leaf.table == table.id && matters(&rows.change(number), table, leaf, shards)
                 });
             }
         }
@@ -321,7 +325,7 @@ impl Graph {
         key: &Key,
     ) -> impl Iterator<Item = (&weir_plan::Leaf, Key)> {
         let leaves = self.outputs.root(output).map(|root| self.network.leaves_under(root, key));
-        leaves.into_iter().flatten().map(|(_, leaf, key)| (leaf, key))
+        leaves.into_iter().flatten()
     }
 
     /// The part of [`Graph::stats`] that is due to `output`. Takes constant time.

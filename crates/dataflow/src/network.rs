@@ -190,7 +190,7 @@ impl Network {
     }
 
     /// The keys of leaves that a held key's contents depend on, each once.
-    pub fn leaves_under(&self, id: NodeId, key: &Key) -> Vec<(NodeId, &Leaf, Key)> {
+    pub fn leaves_under(&self, id: NodeId, key: &Key) -> Vec<(&Leaf, Key)> {
         let (mut leaves, mut seen) = (Vec::new(), HashSet::default());
         let mut pending = vec![(id, key.clone())];
         while let Some((id, key)) = pending.pop() {
@@ -198,7 +198,7 @@ impl Network {
                 continue;
             }
             match &*self.vertex(id).operator {
-                Operator::Leaf(leaf) => leaves.push((id, leaf, key)),
+                Operator::Leaf(leaf) => leaves.push((leaf, key)),
                 _ => self.node(id).consulted(&key, &mut pending),
             }
         }
@@ -250,7 +250,7 @@ impl Network {
         let count = self.vertex(id).readers.len();
         for index in 0..count {
             let reader = self.vertex(id).readers[index];
-            if !self.wanted(reader, key, outputs) {
+            if !self.wanted(id, reader, key, outputs) {
                 continue;
             }
             let update =
@@ -262,11 +262,11 @@ impl Network {
         }
     }
 
-    fn wanted(&self, reader: Reader, key: &Key, outputs: &Outputs) -> bool {
+    fn wanted(&self, from: NodeId, reader: Reader, key: &Key, outputs: &Outputs) -> bool {
         match reader {
-            Reader::Output(output) => outputs.wants(output, key),
+            Reader::Output(output) => outputs.wants(output, from, key),
             Reader::Node(id, port) => self.node(id).wants(port, key).unwrap_or_else(|| {
-                self.vertex(id).readers.iter().any(|&next| self.wanted(next, key, outputs))
+                self.vertex(id).readers.iter().any(|&next| self.wanted(id, next, key, outputs))
             }),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::SortKey;
-use weir_plan::total_order;
+use weir_plan::{Leaf, Operator, total_order};
 use weir_types::{Key, Position, Result, Row};
 
 use crate::cell::Cells;
@@ -19,7 +19,8 @@ use crate::delta::{Backlog, Delta, Update};
 use crate::eviction::{Clock, Ghosts, Plea, Standing};
 use crate::frozen::{self, Frozen};
 use crate::map::{BLOCK_OVERHEAD, Weigh};
-use crate::network::{Network, NodeId};
+use crate::network::{Network, NodeId, Reader};
+use crate::roots::Roots;
 use crate::routes::Tripwire;
 
 /// A backlog is merged as soon as it has an entry for each this many rows of the answer.
@@ -32,7 +33,9 @@ const LIVE_ON_PROBATION: usize = 4096;
 const LIVE_SHARE: usize = 8;
 
 /// Names an operator that was added to a graph. Never reused within it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct OutputId(u32);
 
 impl Weigh for OutputId {}
@@ -120,7 +123,9 @@ impl Weigh for Sorted {
 }
 
 struct Output {
-    root: NodeId,
+    roots: Roots,
+    /// The leaves that it would have if it shared none, which tell the changes that matter to it.
+    leaves: Vec<Leaf>,
     order: Vec<SortKey>,
     /// Whether only a change to a table can change its rows.
     can_freeze: bool,
@@ -178,6 +183,8 @@ pub(crate) struct Outputs {
     pub frozen: Frozen,
     ghosts: Ghosts,
     completed: BTreeSet<(OutputId, Key)>,
+    /// The outputs that may have keys at a former root.
+    moving: BTreeSet<OutputId>,
     outputs_weight: usize,
     /// The position that every complete key is true at.
     pub position: Position,
@@ -188,26 +195,73 @@ impl Outputs {
         OutputId(self.outputs.len().try_into().expect("fewer than 2^32 outputs"))
     }
 
-    pub fn add(&mut self, root: NodeId, order: Vec<SortKey>, can_freeze: bool) {
-        let output =
-            Output { root, order, can_freeze, answers: Cells::Empty, watches: Cells::Empty };
-        self.outputs.push(Some(Box::new(output)));
+    /// Adds an output that reads `operator`, which is running as `root`.
+    pub fn add(&mut self, operator: &Operator, root: NodeId, order: Vec<SortKey>) {
+        // A gather stays live for the sake of the next miss, which would otherwise scan a table.
+        let can_freeze = !operator.operators().any(|operator| {
+            matches!(operator, Operator::Exchange(_) | Operator::Window(_) | Operator::Gather(_))
+        });
+        let leaves = operator.operators().filter_map(|operator| match operator {
+            Operator::Leaf(leaf) if can_freeze => Some(leaf.clone()),
+            _ => None,
+        });
+        self.outputs.push(Some(Box::new(Output {
+            roots: Roots::new(Reader::Output(self.next_id()), root),
+            leaves: leaves.collect(),
+            order,
+            can_freeze,
+            answers: Cells::Empty,
+            watches: Cells::Empty,
+        })));
+    }
+
+    /// Has new keys filled from `operator`, and the live ones moved to it by and by.
+    pub fn reroute(&mut self, id: OutputId, operator: &Arc<Operator>, network: &mut Network) {
+        let Some(output) = self.outputs[id.0 as usize].as_deref_mut() else { return };
+        if network.find(operator) != Some(output.roots.current()) {
+            let root = network.attach(operator, Reader::Output(id));
+            output.roots.switch(root, output.answers.keys(), network);
+            self.moving.insert(id);
+        }
+    }
+
+    /// Moves a key from a former root to the current one, if there is any. It may have to be filled.
+    pub fn move_stray(&mut self, network: &mut Network) {
+        while let Some(&id) = self.moving.first() {
+            let output = self.outputs[id.0 as usize].as_deref_mut();
+            let Some((key, output)) = output.and_then(|o| Some((o.roots.any_stray()?, o))) else {
+                self.moving.pop_first();
+                continue;
+            };
+            let mut update = network.hold(output.roots.current(), &key);
+            update.subtract(network.contents(output.roots.of(&key), &key));
+            output.roots.release(&key, network);
+            return self.apply(id, &key, update);
+        }
+    }
+
+    /// Makes holes of the frozen keys that have a tripwire on `mark`, if a change `matters` to them.
+    pub fn trip(&mut self, mark: u32, matters: impl Fn(&Leaf) -> bool) {
+        self.frozen.trip(mark, |id| {
+            let output = self.outputs[id.0 as usize].as_ref().expect("an output with frozen keys");
+            output.leaves.iter().any(&matters)
+        });
     }
 
     /// Lets go of all the output's keys, and gives the node that it read.
     pub fn remove(&mut self, id: OutputId, network: &mut Network) -> Option<NodeId> {
-        let output = *self.outputs[id.0 as usize].take()?;
+        let mut output = *self.outputs[id.0 as usize].take()?;
         self.outputs_weight -= output.weight();
         self.clock.extract(|(owner, _)| *owner == id);
         self.frozen.forget(id);
         for key in output.answers.keys().chain(output.watches.keys()) {
-            network.release(output.root, key);
+            output.roots.release(key, network);
         }
-        Some(output.root)
+        Some(output.roots.current())
     }
 
     pub fn root(&self, id: OutputId) -> Option<NodeId> {
-        self.get(id).map(|output| output.root)
+        self.get(id).map(|output| output.roots.current())
     }
 
     /// Removes every output without a word to the network, which has been cleared.
@@ -276,7 +330,7 @@ impl Outputs {
                 }
             });
             if is_new {
-                output.change_answer(key, network.hold(output.root, key), position);
+                output.change_answer(key, network.hold(output.roots.current(), key), position);
             }
             is_new
         });
@@ -303,7 +357,7 @@ impl Outputs {
         self.change(id, |output| {
             if !output.watches.contains(key) {
                 output.watches.update(key, |cell| cell.hold());
-                output.change_watch(key, network.hold(output.root, key));
+                output.change_watch(key, network.hold(output.roots.current(), key));
             }
         });
         self.announce_if_complete(id, key);
@@ -313,7 +367,7 @@ impl Outputs {
         self.change(id, |output| {
             if output.watches.contains(key) {
                 output.watches.update(key, |cell| cell.release());
-                network.release(output.root, key);
+                output.roots.release(key, network);
             }
         });
     }
@@ -335,8 +389,11 @@ impl Outputs {
         completed.filter(stands).collect()
     }
 
-    pub fn wants(&self, id: OutputId, key: &Key) -> bool {
-        self.get(id).is_some_and(|o| o.answers.contains(key) || o.watches.contains(key))
+    pub fn wants(&self, id: OutputId, from: NodeId, key: &Key) -> bool {
+        self.get(id).is_some_and(|output| {
+            (output.answers.contains(key) || output.watches.contains(key))
+                && output.roots.of(key) == from
+        })
     }
 
     pub fn apply(&mut self, id: OutputId, key: &Key, update: Update) {
@@ -401,7 +458,8 @@ impl Outputs {
 
     /// Makes a frozen copy of a live key, if it can have one.
     fn freeze(&mut self, id: OutputId, key: &Key, standing: Standing, network: &Network) -> bool {
-        let Some(root) = self.get(id).filter(|output| output.can_freeze).map(|output| output.root)
+        let Some(root) =
+            self.get(id).filter(|output| output.can_freeze).map(|output| output.roots.of(key))
         else {
             return false;
         };
@@ -409,8 +467,10 @@ impl Outputs {
             return false;
         };
         let leaves = network.leaves_under(root, key).into_iter();
-        let tripwires: Vec<_> =
-            leaves.map(|(id, leaf, key)| Tripwire::on(id, leaf, &key)).collect();
+        let mut tripwires: Vec<_> =
+            leaves.map(|(leaf, key)| Tripwire::on(id, leaf, &key)).collect();
+        tripwires.sort_unstable();
+        tripwires.dedup();
         self.frozen.insert((id, key), (&rows, since), &tripwires, standing);
         true
     }
@@ -418,7 +478,7 @@ impl Outputs {
     fn release(&mut self, id: OutputId, key: &Key, network: &mut Network) {
         self.change(id, |output| {
             output.answers.update(key, |cell| cell.release());
-            network.release(output.root, key);
+            output.roots.release(key, network);
         });
     }
 

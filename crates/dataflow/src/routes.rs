@@ -12,6 +12,7 @@ use weir_types::{Change, Digest, FixedState, HashMap, Key, PackedRow, TableId, V
 
 use crate::map::{Bag, Map, Weigh};
 use crate::network::NodeId;
+use crate::output::OutputId;
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -69,16 +70,16 @@ impl Fingerprint {
     }
 }
 
-/// Stands for one key of one leaf, and for the few others that have the same mark.
+/// Stands for one key of a table as one output reads it, and for the few others with the same mark.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tripwire {
     pub mark: u32,
-    pub leaf: NodeId,
+    pub output: OutputId,
 }
 
 impl Tripwire {
-    pub fn on(id: NodeId, leaf: &Leaf, key: &Key) -> Tripwire {
-        Tripwire { mark: Fingerprint::of(leaf.table, &leaf.by, key).mark(), leaf: id }
+    pub fn on(output: OutputId, leaf: &Leaf, key: &Key) -> Tripwire {
+        Tripwire { mark: Fingerprint::of(leaf.table, &leaf.by, key).mark(), output }
     }
 }
 

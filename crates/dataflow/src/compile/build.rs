@@ -43,21 +43,26 @@ pub(super) fn project(input: Arc<Operator>, width: usize, exprs: Vec<Expr>) -> A
     if exprs == columns(width) { input } else { map(input, None, exprs) }
 }
 
-pub(super) fn columns(width: usize) -> Vec<Expr> {
+pub(crate) fn columns(width: usize) -> Vec<Expr> {
     (0..width).map(Expr::Column).collect()
 }
 
-pub(super) fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Operator> {
+/// A filter that passes what both do, in which the second fails only for rows that pass the first.
+pub(crate) fn in_turn(first: Option<Expr>, second: Option<Expr>) -> Option<Expr> {
+    match (first, second) {
+        // `AND` would let the second fail on a row for which the first is NULL.
+        (Some(first), Some(second)) if second.can_fail() => {
+            Some(Expr::when(first, second, Expr::FALSE))
+        }
+        (Some(first), Some(second)) => Some(Expr::and([first, second])),
+        (first, second) => first.or(second),
+    }
+}
+
+pub(crate) fn map(input: Arc<Operator>, filter: Option<Expr>, project: Vec<Expr>) -> Arc<Operator> {
     let after = |first: &Option<Expr>, columns: &[Expr]| {
         let second = filter.as_ref().map(|filter| filter.substitute(columns));
-        let filter = match (first.clone(), second) {
-            // `AND` would let the second fail on a row for which the first is NULL.
-            (Some(first), Some(second)) if second.can_fail() => {
-                Some(Expr::when(first, second, Expr::FALSE))
-            }
-            (Some(first), Some(second)) => Some(Expr::and([first, second])),
-            (first, second) => first.or(second),
-        };
+        let filter = in_turn(first.clone(), second);
         (filter, project.iter().map(|expr| expr.substitute(columns)).collect())
     };
     if let Some((leaf, columns)) = unreduced(&input).filter(|(_, c)| is_cheap(c, &filter, &project))

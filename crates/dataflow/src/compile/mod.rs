@@ -2,16 +2,17 @@
 //!
 //! The plan is checked (`clock`, `admit`) and reshaped so that the store can do the heavy reductions
 //! (`not_null`, `rewrite`). Then the view's key is traced down to indexes (`trace`, `chain`), if need
-//! be with some parts kept whole, and another view's operators are used if they serve (`share`). If
-//! the key cannot be traced, the plan is cut into partitions and a merge (`whole`), which never fails.
+//! be with some parts kept whole. If
+//! the key cannot be traced, the plan is cut into partitions and a merge (`whole`), which never fails,
+//! and another view's partitions are used if they serve (`borrow`).
 
 mod admit;
-mod build;
+mod borrow;
+pub(crate) mod build;
 mod chain;
 mod clock;
 mod not_null;
 mod rewrite;
-mod share;
 mod trace;
 mod unique;
 mod whole;
@@ -64,7 +65,7 @@ pub fn compile(
             notices.extend(gathered_tables(&root, catalog).map(|tables| {
                 Notice::new(format!("the view's key does not narrow down what it reads of {tables}, so that part is kept whole"))
             }));
-            return Ok(Compiled { flow: Flow::Keyed(share::reuse(root, catalog)), notices });
+            return Ok(Compiled { flow: Flow::Keyed(root), notices });
         }
         notices.push(Notice::new(
             "the view's key does not narrow down every table that it reads, so all of it is kept in memory",
@@ -74,7 +75,7 @@ pub fn compile(
     partitions.iter_mut().for_each(|partition| name_indexes(partition, index_for));
     let merge =
         build::narrow(all, key.len(), Vec::new(), key.iter().copied().enumerate().collect());
-    Ok(Compiled { flow: Flow::Whole { partitions, merge }, notices })
+    Ok(Compiled { flow: borrow::flow(partitions, merge, catalog), notices })
 }
 
 /// The names of the tables that a keyed flow reads all of, if there are any.

@@ -129,10 +129,6 @@ impl Leaf {
         Leaf { id, spec, question, shape, cells: Cells::Empty }
     }
 
-    pub fn spec(&self) -> &weir_plan::Leaf {
-        &self.spec
-    }
-
     /// What a changed row of the table, whose key is `key`, means to this leaf, if anything.
     pub fn select(&self, key: &Key, row: &[Value]) -> Option<Result<Row>> {
         let cell = self.cells.get(key)?;

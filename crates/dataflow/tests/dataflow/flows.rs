@@ -52,6 +52,11 @@ fn whole_views() {
 }
 
 #[test]
+fn views_that_share() {
+    check("shared");
+}
+
+#[test]
 fn a_long_chain_of_joins_does_not_take_exponential_time() {
     let joins = (1..30).map(|n| format!("JOIN users u{n} ON u{n}.id = u{}.karma", n - 1));
     let joins = joins.collect::<Vec<_>>().join(" ");

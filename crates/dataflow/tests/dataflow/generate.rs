@@ -148,6 +148,28 @@ impl Generator {
         plan.aggregate(group, vec![mean])
     }
 
+    /// `plan` with some filters added, and other columns, orders and aggregates here and there.
+    pub fn sibling(&mut self, plan: &Plan) -> Plan {
+        let mut plan = plan.clone();
+        for input in plan.children_mut() {
+            *input = self.sibling(input);
+        }
+        let width = plan.children().first().map_or(0, |input| input.width());
+        let is_changed = self.one_in(3);
+        match &mut plan {
+            Plan::Table { .. } if is_changed => return plan.filter(self.test(WIDTH)),
+            Plan::Project { exprs, .. } if is_changed => {
+                *exprs.last_mut().unwrap() = self.scalar(width)
+            }
+            Plan::TopK { top, .. } if is_changed => top.order = self.order(width),
+            Plan::Aggregate { aggregates, .. } if is_changed && !aggregates.is_empty() => {
+                aggregates[0] = self.aggregate(0..width);
+            }
+            _ => {}
+        }
+        plan
+    }
+
     fn source(&mut self) -> Plan {
         match self.below(15) {
             0 => {

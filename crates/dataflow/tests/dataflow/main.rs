@@ -8,6 +8,7 @@ mod generate;
 mod oracle;
 mod promises;
 mod random;
+mod sharing;
 mod site;
 mod store;
 mod summaries;

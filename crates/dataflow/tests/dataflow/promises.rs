@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use weir_dataflow::shared_roots;
 use weir_plan::{Flow, Operator, Target};
 use weir_types::{Key, Row, ShardId, Value};
 
@@ -184,13 +185,11 @@ fn siblings_fill_each_other_whichever_comes_first() {
         assert!(site.serve().is_empty(), "{second}");
         assert_eq!(site.hit(views[1], &[1]).len(), second_rows, "{second}");
 
-        let flows = site.store.catalog.views().map(|view| &view.readers[0].flow);
-        let below_map = |flow: &Flow| match flow {
-            Flow::Keyed(root) if let Operator::Map { input, .. } = &**root => input.clone(),
-            Flow::Keyed(root) => root.clone(),
-            Flow::Whole { .. } => panic!("the view is whole"),
+        let below_map = |root: Arc<Operator>| match &*root {
+            Operator::Map { input, .. } => input.clone(),
+            _ => root,
         };
-        let kept: Vec<_> = flows.map(below_map).collect();
+        let kept: Vec<_> = shared_roots(&site.store.catalog).into_values().map(below_map).collect();
         assert_eq!(kept[0], kept[1], "{second}");
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_dataflow::{Answer, Graph, OutputId, Upquery, explain};
+use weir_dataflow::{Answer, Graph, OutputId, Upquery, explain, share};
 use weir_expr::SortKey;
 use weir_plan::{Flow, Plan};
 use weir_types::{Key, Position, Row, ShardId};
@@ -26,6 +26,10 @@ struct View {
     key: Vec<usize>,
     order: Vec<SortKey>,
     flow: Flow,
+    /// What is run for it, which depends on the other views.
+    shared: Flow,
+    /// The outputs' keys move to a new root only by and by, so their failures may be an old flow's.
+    was_rerouted: bool,
     expected: BTreeMap<Position, Vec<Row>>,
     running: Running,
 }
@@ -109,14 +113,17 @@ impl View {
     fn check(&mut self, key: &Key, answer: &Answer, store: &Store) {
         let describe = |view: &View| {
             let (plan, flow) =
-                (view.plan.display(&store.catalog), explain(&view.flow, &store.catalog));
+                (view.plan.display(&store.catalog), explain(&view.shared, &store.catalog));
             format!("key {key:?} on {:?} of\n{plan}{flow}", view.key)
         };
         assert_eq!(answer.upto, store.position());
         let Ok(rows) = &answer.rows else {
+            if self.was_rerouted {
+                return;
+            }
             // Which failures a key sees depends on its flow, but never on its history.
             let mut graph = store.graph();
-            let mut fresh = Running::start(&self.flow, &self.order, &mut graph, store);
+            let mut fresh = Running::start(&self.shared, &self.order, &mut graph, store);
             fresh.read(key, &mut graph, store);
             store.serve(&mut graph);
             let fresh = fresh.read(key, &mut graph, store).unwrap();
@@ -137,6 +144,7 @@ struct Coverage {
     whole_answers: usize,
     failed_answers: usize,
     frozen_keys: usize,
+    reroutings: usize,
 }
 
 struct Run<'a> {
@@ -163,6 +171,7 @@ impl Run<'_> {
                 self.add_view();
                 let index = self.generator.below(self.views.len());
                 self.views.remove(index).running.stop(&mut self.graph);
+                self.share();
             }
         }
     }
@@ -175,13 +184,20 @@ impl Run<'_> {
     }
 
     fn add_view(&mut self) {
-        let plan = self.generator.view();
+        let like = self.generator.below(2 * self.views.len() + 1);
+        let like = self.views.get(like).map(|view| (view.plan.clone(), view.key.clone()));
+        let plan = match &like {
+            Some((plan, _)) => self.generator.sibling(plan),
+            None => self.generator.view(),
+        };
         let data = self.store.at(self.store.position());
         let inputs_first = Vec::from_iter(plan.operators()).into_iter().rev();
         if inputs_first.into_iter().any(|plan| oracle::evaluate(plan, data).len() > MAX_ROWS) {
             return self.add_view();
         }
-        let key = if self.generator.one_in(3) {
+        let key = if let Some((_, key)) = like {
+            key
+        } else if self.generator.one_in(3) {
             vec![0]
         } else {
             self.generator.columns(plan.width(), 2)
@@ -189,7 +205,37 @@ impl Run<'_> {
         let order = self.generator.order(plan.width());
         let flow = self.store.compile(&plan, &key).unwrap().flow;
         let running = Running::start(&flow, &order, &mut self.graph, &self.store);
-        self.views.push(View { plan, key, order, flow, expected: BTreeMap::new(), running });
+        let (shared, expected) = (flow.clone(), BTreeMap::new());
+        self.views.push(View {
+            plan,
+            key,
+            order,
+            flow,
+            shared,
+            was_rerouted: false,
+            expected,
+            running,
+        });
+        self.share();
+    }
+
+    fn share(&mut self) {
+        let root = |view: &View| {
+            if let Flow::Keyed(root) = &view.flow { Some(root.clone()) } else { None }
+        };
+        let mut roots: Vec<_> = self.views.iter().filter_map(root).collect();
+        share(&mut roots, &self.store.catalog);
+        let keyed = self.views.iter_mut().filter(|view| matches!(view.flow, Flow::Keyed(_)));
+        for (view, root) in keyed.zip(roots) {
+            let Running::Keyed { output, .. } = view.running else { unreachable!() };
+            self.graph.reroute(output, &root);
+            let shared = Flow::Keyed(root);
+            if view.shared != shared {
+                view.was_rerouted |= !self.graph.held_keys(output).is_empty();
+                self.coverage.reroutings += 1;
+                view.shared = shared;
+            }
+        }
     }
 
     fn write(&mut self, at_most: usize) {
@@ -336,7 +382,9 @@ fn random_views_agree_with_recomputation() {
     }
     println!("{coverage:?}");
     let runs = seeds.count();
-    let Coverage { keyed_answers, whole_answers, failed_answers, frozen_keys } = coverage;
+    let Coverage { keyed_answers, whole_answers, failed_answers, frozen_keys, reroutings } =
+        coverage;
+    assert!(runs < 100 || reroutings > runs);
     assert!(runs < 100 || frozen_keys > 5 * runs);
     assert!(runs < 100 || keyed_answers.min(whole_answers) > 5 * runs && failed_answers > runs / 5);
 }

@@ -1,9 +1,9 @@
 //! A small link-sharing site, with views written in SQL, for tests that tell one story each.
 
-use weir_dataflow::{Graph, OutputId, Upquery, compile};
+use weir_dataflow::{Graph, OutputId, Upquery, compile, shared_roots};
 use weir_plan::{Catalog, Edit, Flow, Index, Reader, View};
 use weir_sql::{Environment, Statement, bind, parse};
-use weir_types::{Key, Notice, Result, Row, Value};
+use weir_types::{Key, Notice, ReaderId, Result, Row, Value};
 
 use crate::store::Store;
 
@@ -65,13 +65,14 @@ pub fn key(values: &[i64]) -> Key {
 pub struct Site {
     pub store: Store,
     pub graph: Graph,
+    outputs: Vec<(ReaderId, OutputId)>,
 }
 
 impl Site {
     pub fn new() -> Site {
         let mut store = Store::new();
         migrate(&mut store.catalog, SCHEMA).unwrap();
-        Site { graph: store.graph(), store }
+        Site { graph: store.graph(), store, outputs: Vec::new() }
     }
 
     /// Creates a view, keyed by the columns `key` unless that is empty.
@@ -87,7 +88,25 @@ impl Site {
     pub fn view(&mut self, key: &str, query: &str) -> OutputId {
         let reader = self.reader(key, query).unwrap();
         let Flow::Keyed(root) = &reader.flow else { panic!("the view is whole") };
-        self.graph.add(root, &reader.order)
+        let output = self.graph.add(root, &reader.order);
+        self.outputs.push((reader.id, output));
+        self.share();
+        output
+    }
+
+    /// Drops a view that was started.
+    pub fn drop_view(&mut self, output: OutputId) {
+        let (reader, _) =
+            self.outputs.extract_if(.., |(_, known)| *known == output).next().unwrap();
+        let name = self.store.catalog.reader(reader).unwrap().0.name.clone();
+        migrate(&mut self.store.catalog, &format!("DROP MATERIALIZED VIEW {name}")).unwrap();
+        self.share();
+        self.graph.remove(output);
+    }
+
+    fn share(&mut self) {
+        let roots = shared_roots(&self.store.catalog);
+        self.outputs.iter().for_each(|(id, output)| self.graph.reroute(*output, &roots[id]));
     }
 
     /// Inserts or replaces some rows, at one position.

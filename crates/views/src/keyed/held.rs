@@ -94,11 +94,13 @@ impl Held {
     /// One that is not yet published holds nothing, and so asks for nothing, until it is warmed.
     fn adopt(&mut self, catalog: &Arc<Catalog>) {
         let mut old = std::mem::take(&mut self.outputs);
+        let roots = weir_dataflow::shared_roots(catalog);
         for reader in catalog.views().flat_map(|view| &view.readers) {
             if let Flow::Keyed(operator) = &reader.flow {
                 let output = old
                     .remove(&reader.id)
                     .unwrap_or_else(|| self.graph.add(operator, &reader.order));
+                self.graph.reroute(output, &roots[&reader.id]);
                 self.outputs.insert(reader.id, output);
             }
         }

@@ -145,7 +145,7 @@ pub(crate) fn serve(worker: &Worker) {
         let catalog = stream.head().state.catalog.clone();
         std::future::ready(catalog.reader(reader).map(|(view, reader)| Definition {
             sql: view.sql.clone(),
-            operators: weir_dataflow::diagram(&reader.flow, &catalog),
+            operators: weir_dataflow::Diagrams::of(&catalog).draw(&reader.flow),
         }))
     });
 }

@@ -44,8 +44,9 @@ pub(crate) async fn worker_activity(worker: &Worker, step: &Step) -> Vec<Row> {
 
 pub(crate) fn operators(step: &Step) -> Vec<Row> {
     let mut rows = Vec::new();
+    let diagrams = weir_dataflow::Diagrams::of(&step.state.catalog);
     for (view, reader) in readers(step) {
-        let diagram = weir_dataflow::diagram(&reader.flow, &step.state.catalog);
+        let diagram = diagrams.draw(&reader.flow);
         rows.extend((0..).zip(diagram).map(|(id, vertex)| {
             Row::from([
                 Value::text(&view.name),
