@@ -29,8 +29,10 @@ pub(super) fn flow(
         .collect();
     let is_small = partitions.iter().flat_map(|p| p.operators()).nth(MAX_OPERATORS).is_none();
     let borrow = |theirs: &Vec<Arc<Operator>>| {
-        let stand_in = |own| theirs.iter().enumerate().find_map(|(n, have)| stand_in(own, have, n));
-        partitions.iter().map(stand_in).collect::<Option<Vec<_>>>()
+        let stand_in = |(index, (own, have))| stand_in(own, have, index);
+        // A partition of no use to this view would tie it to tables that it does not name.
+        (theirs.len() == partitions.len()).then_some(())?;
+        partitions.iter().zip(theirs).enumerate().map(stand_in).collect::<Option<Vec<_>>>()
     };
     if is_small
         && !partitions.is_empty()

@@ -5,7 +5,7 @@
 //! what is *run* is worked out from all the flows together, and not from the order that they came in:
 //!
 //! 1. [`pool`]: siblings that want different rows of a key draw them from one leaf, while they are few.
-//! 2. [`widen`]: leaves that fetch the same rows become one, with the columns or the sums of all.
+//! 2. [`widen`]: their leaves that fetch the same rows become one, with the columns or the sums of all.
 //! 3. [`lift`]: filters and projections move above a join, where that makes it equal to another.
 //!
 //! A reshaped flow gives the same rows as the original, and consults every key of a table that the
@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Flow, Leaf, LeafKey, Operator, Reduce, Selection};
-use weir_types::ReaderId;
+use weir_types::{IndexId, ReaderId};
 
 pub(crate) use self::users::{Sharers, Users};
 use crate::compile::build;
@@ -48,9 +48,30 @@ pub fn shared_roots(catalog: &Catalog) -> BTreeMap<ReaderId, Arc<Operator>> {
 pub fn share(roots: &mut [Arc<Operator>], catalog: &Catalog) {
     let is_small = |root: &&mut Arc<Operator>| root.operators().nth(MAX_OPERATORS).is_none();
     let mut roots: Vec<_> = roots.iter_mut().filter(is_small).collect();
-    pool::apply(&mut roots, catalog);
-    widen::apply(&mut roots, catalog);
+    let families = families(&roots);
+    pool::apply(&mut roots, &families, catalog);
+    widen::apply(&mut roots, &families, catalog);
     lift::apply(&mut roots, catalog);
+}
+
+/// The places of some *siblings*: flows that read the same sources, and aggregate the same ones.
+type Family = Vec<usize>;
+
+/// Where a leaf's rows come from: an index, and the columns of the key.
+type Source = (IndexId, Vec<usize>);
+
+fn source(leaf: &Leaf) -> Source {
+    (leaf.index, key(leaf).to_vec())
+}
+
+fn families(roots: &[&mut Arc<Operator>]) -> Vec<Family> {
+    let is_summed = |leaf: &Leaf| matches!(leaf.selection.reduce, Reduce::Aggregate { .. });
+    let mut families = BTreeMap::<BTreeSet<_>, Family>::new();
+    for (index, root) in roots.iter().enumerate() {
+        let reads = leaves(root).map(|leaf| (source(leaf), is_summed(leaf)));
+        families.entry(reads.collect()).or_default().push(index);
+    }
+    families.into_values().filter(|family| family.len() > 1).collect()
 }
 
 /// `operator`, with what `f` makes of each of its inputs.

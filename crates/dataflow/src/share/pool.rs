@@ -8,35 +8,21 @@
 use std::sync::Arc;
 
 use weir_plan::{Catalog, Cut, Leaf, Operator, Reduce, Selection, Shortcut};
-use weir_types::{HashMap, IndexId};
+use weir_types::HashMap;
 
 use super::widen::{class, is_one_row};
-use super::{Cover, identifies, key, leaves, map_inputs, selecting, table_order};
+use super::{
+    Cover, Family, Source, identifies, leaves, map_inputs, selecting, source, table_order,
+};
 
 /// A key with this many rows is not pooled.
 const POOL_ROWS: usize = 32;
 
-/// Where a leaf's rows come from: an index, and the columns of the key.
-type Source = (IndexId, Vec<usize>);
-
-fn source(leaf: &Leaf) -> Source {
-    (leaf.index, key(leaf).to_vec())
-}
-
-pub(super) fn apply(roots: &mut [&mut Arc<Operator>], catalog: &Catalog) {
-    // Siblings read the same sources, and aggregate the same ones.
-    let mut families = HashMap::<_, Vec<usize>>::default();
-    for (index, root) in roots.iter().enumerate() {
-        let is_summed = |leaf: &Leaf| matches!(leaf.selection.reduce, Reduce::Aggregate { .. });
-        let mut reads: Vec<_> = leaves(root).map(|leaf| (source(leaf), is_summed(leaf))).collect();
-        reads.sort();
-        reads.dedup();
-        families.entry(reads).or_default().push(index);
-    }
-    for family in families.into_values().filter(|family| family.len() > 1) {
+pub(super) fn apply(roots: &mut [&mut Arc<Operator>], families: &[Family], catalog: &Catalog) {
+    for family in families {
         let siblings: Vec<_> = family.iter().map(|&index| roots[index].clone()).collect();
         let pools = Pools::of(&siblings, catalog);
-        for index in family {
+        for &index in family {
             *roots[index] = pools.guard(roots[index]);
         }
     }

@@ -1,4 +1,4 @@
-//! Makes one leaf of several that fetch the same rows, and each of them a map of that one.
+//! Makes one leaf of those with which siblings fetch the same rows, and each of them a map of that one.
 //!
 //! The shared leaf never yields more rows for a key than one of its members did, or than one. It has
 //! the columns of them all, or their sums and counts, each under the filter of its own member.
@@ -9,28 +9,44 @@ use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, SortKey};
 use weir_plan::{Catalog, Leaf, Operator, Reduce, Selection};
 use weir_types::{HashMap, Type};
 
-use super::{Cover, identifies, key, leaves, map, map_inputs, projection, selecting, table_order};
+use super::{
+    Cover, Family, identifies, key, leaves, map, map_inputs, projection, selecting, table_order,
+};
 use crate::compile::build;
 
 /// A shared leaf computes every aggregate for every row, so there may not be too many.
 const MAX_AGGREGATES: usize = 32;
 
-pub(super) fn apply(roots: &mut [&mut Arc<Operator>], catalog: &Catalog) {
+pub(super) fn apply(roots: &mut [&mut Arc<Operator>], families: &[Family], catalog: &Catalog) {
     let originals: Vec<_> = roots.iter().map(|root| Arc::clone(root)).collect();
-    let mut classes = HashMap::<Leaf, Vec<&Leaf>>::default();
-    for leaf in originals.iter().flat_map(|root| leaves(root)) {
-        if let Some(class) = class(leaf, catalog) {
-            let members = classes.entry(selecting(leaf, class)).or_default();
+    let mut classes = HashMap::<Leaf, Vec<Vec<&Leaf>>>::default();
+    for family in families {
+        let mut own = HashMap::<Leaf, Vec<&Leaf>>::default();
+        for leaf in family.iter().flat_map(|&index| leaves(&originals[index])) {
+            let Some(class) = class(leaf, catalog) else { continue };
+            let members = own.entry(selecting(leaf, class)).or_default();
             members.extend((!members.contains(&leaf)).then_some(leaf));
+        }
+        // Equal leaves stay equal, whoever has them. So sets with one in common become one set.
+        for (class, mut members) in own.into_iter().filter(|(_, members)| members.len() > 1) {
+            let sets = classes.entry(class).or_default();
+            let met: Vec<_> = sets
+                .extract_if(.., |set| set.iter().any(|l| members.contains(l)))
+                .flatten()
+                .collect();
+            members.retain(|leaf| !met.contains(leaf));
+            sets.push([met, members].concat());
         }
     }
     let mut replacements = HashMap::default();
-    for (class, members) in classes.into_iter().filter(|(_, members)| members.len() > 1) {
+    for (class, members) in
+        classes.iter().flat_map(|(class, sets)| sets.iter().map(move |set| (class, set)))
+    {
         let maps = match &class.selection.reduce {
-            Reduce::Aggregate { group, .. } => merge_sums(&members, group),
-            reduce => merge_rows(&members, reduce.clone()),
+            Reduce::Aggregate { group, .. } => merge_sums(members, group),
+            reduce => merge_rows(members, reduce.clone()),
         };
-        replacements.extend(members.into_iter().zip(maps));
+        replacements.extend(members.iter().copied().zip(maps));
     }
     for root in roots {
         **root = replace(root, &replacements);

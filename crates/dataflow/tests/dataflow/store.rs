@@ -194,6 +194,7 @@ fn new_index(
         unique,
         ready: true,
         implicit: !unique,
+        partial: None,
         constraint: false,
     }
     .into()
