@@ -16,6 +16,7 @@ mod keys;
 #[cfg(test)]
 mod measurements;
 mod messages;
+mod range;
 mod read;
 mod records;
 mod repair;

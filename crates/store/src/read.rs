@@ -13,6 +13,7 @@ use weir_types::{IndexId, ShardId};
 use crate::engine::EngineError;
 use crate::history::Version;
 use crate::keys;
+use crate::range::Range;
 
 /// Finding where to start costs about as much as stepping over this many rows.
 const SEEK_ROWS: usize = 16;
@@ -112,7 +113,12 @@ impl Version {
         let mut collector = lookup.selection.collector();
         let mut values = Vec::with_capacity(layout.table.columns.len());
         let (mut next, mut room) = (None, self.rows.rows_per_page());
+        let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, shard));
+        let start = range.as_mut().and_then(|range| range.start.take());
         let mut visit = |key: &[u8], row: &[u8]| {
+            if range.as_ref().is_some_and(|range| range.ends_before(key)) {
+                return ControlFlow::Break(());
+            }
             if budget.is_spent() || room == 0 {
                 next = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
@@ -121,11 +127,12 @@ impl Version {
             let held = collector.held();
             layout.unpack(row, &mut values);
             collector.push(&values);
+            range.iter_mut().for_each(|range| range.reach(&values, collector.held()));
             budget.charge_row(if collector.held() > held { row.len() } else { 0 });
             ControlFlow::Continue(())
         };
         if !is_whole_key {
-            self.rows.scan(&prefix, resume.unwrap_or(&prefix), &mut visit)?;
+            self.rows.scan(&prefix, resume.or(start.as_deref()).unwrap_or(&prefix), &mut visit)?;
         } else if let Some(row) = self.rows.get(&prefix)? {
             let _ = visit(&prefix, &row);
         }

@@ -1,7 +1,7 @@
 //! Views hold only some of their keys, and the work for a miss or a write is as small as promised.
 
 use postgres::{Client, NoTls};
-use weir_harness::{Cluster, Options};
+use weir_harness::{Cluster, Options, wait_for};
 
 const TABLES: &str = "
     CREATE TABLE stories (id bigint PRIMARY KEY, title text NOT NULL);
@@ -131,4 +131,53 @@ fn ten_thousand_reads_of_a_cold_key_cause_one_fill_per_worker_at_most() {
     // A fill is one lookup for the story and one for its votes.
     let fills = (total(&cluster, "weir_upqueries_total") - before) / 2;
     assert!((1..=cluster.workers.len() as u64).contains(&fills), "{fills} fills");
+}
+
+#[test]
+fn a_range_of_a_large_key_reads_only_its_own_rows() {
+    let (cluster, mut client) = start(options());
+    add_story(&mut client, 1, "popular", 5000);
+    let rows = "FROM votes WHERE story_id = 1 AND account_id >";
+    for sql in [
+        format!("SELECT * {rows} 4990"),
+        format!("SELECT * {rows} 10 ORDER BY account_id LIMIT 9"),
+        format!("DELETE {rows} 100 AND account_id < 110"),
+    ] {
+        let before = total(&cluster, ROWS_READ);
+        assert_eq!(client.execute(&sql, &[]).unwrap(), 9);
+        let read = total(&cluster, ROWS_READ) - before;
+        assert!(read < 100, "{read} rows for {sql}");
+    }
+}
+
+#[test]
+fn sibling_views_fill_each_other_and_outlive_each_other() {
+    let (cluster, mut client) = start(options());
+    add_story(&mut client, 1, "weirs", 3);
+    add_story(&mut client, 2, "locks", 5);
+    assert_eq!(read(&mut client, 1), ("weirs".to_owned(), 3));
+    let operators = |cluster: &Cluster| total(cluster, "weir_view_operators");
+    let alone = operators(&cluster);
+    let sibling = "
+        CREATE MATERIALIZED VIEW late_votes WITH (key = 'id') AS
+        SELECT s.id, s.title, sum(v.account_id)::bigint AS voters
+        FROM stories s LEFT JOIN votes v ON v.story_id = s.id WHERE s.title LIKE 'l%' GROUP BY s.id";
+    client.batch_execute(sibling).unwrap();
+
+    assert_eq!(read(&mut client, 2), ("locks".to_owned(), 5));
+    let late = |client: &mut Client| -> i64 {
+        client.query_one("SELECT voters FROM late_votes WHERE id = 2", &[]).unwrap().get(0)
+    };
+    let rows_read = total(&cluster, ROWS_READ);
+    assert_eq!(late(&mut client), 10);
+    assert_eq!(total(&cluster, ROWS_READ), rows_read);
+
+    client.batch_execute("DROP MATERIALIZED VIEW late_votes").unwrap();
+    client.batch_execute("INSERT INTO votes VALUES (9, 1), (9, 2)").unwrap();
+    assert_eq!([1, 2].map(|id| read(&mut client, id).1), [4, 6]);
+    wait_for("only the first view's operators to be left", || {
+        anyhow::ensure!(operators(&cluster) == alone);
+        Ok(())
+    })
+    .unwrap();
 }

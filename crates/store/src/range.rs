@@ -1,0 +1,97 @@
+//! The part of a lookup's rows that its selection can have any use for.
+//!
+//! Rows that share a key are stored in the order of the index's next column. So a filter that
+//! bounds that column says where to start and stop, and so does taking the first few by it. The
+//! selection still sees every row in the range: leaving out the others changes no answer.
+
+use weir_expr::{Comparison, Expr};
+use weir_plan::{Lookup, Reduce, Target};
+use weir_types::{Key, ShardId, Value};
+
+use crate::keys::{self, Layout};
+
+pub struct Range<'a> {
+    layout: &'a Layout,
+    shard: ShardId,
+    key: Key,
+    /// The engine's key to start at, if not the first.
+    pub start: Option<Vec<u8>>,
+    end: Option<Vec<u8>>,
+    /// The next column, and how many rows are wanted, if they are the first by it.
+    first: Option<(usize, usize)>,
+}
+
+impl<'a> Range<'a> {
+    /// For a lookup that does not give all of the index's columns.
+    pub fn of(lookup: &Lookup, layout: &'a Layout, shard: ShardId) -> Range<'a> {
+        let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
+        let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
+        let mut range = Range { layout, shard, key, start: None, end: None, first: None };
+        // A false test outweighs a failure, but a NULL one does not, and failures must be counted.
+        let filter_can_fail = selection.filter.iter().any(Expr::can_fail);
+        if filter_can_fail && !layout.table.columns[column].not_null {
+            return range;
+        }
+        let tests = selection.filter.iter().flat_map(Expr::conjuncts);
+        let bounds: Vec<_> = tests.filter_map(|test| bound(test, column)).collect();
+        let bound = |comparisons: [Comparison; 3]| {
+            bounds.iter().find(|(known, _)| comparisons.contains(known)).map(|(_, value)| *value)
+        };
+        let least = bound([Comparison::Gt, Comparison::Ge, Comparison::Eq]);
+        let most = bound([Comparison::Lt, Comparison::Le, Comparison::Eq]);
+        // A first column is stored by its length before its value. From these on, the two agree.
+        let is_in_order = matches!(
+            least,
+            Some(Value::Int(0..) | Value::Date(_) | Value::Timestamp(_) | Value::Uuid(_))
+        );
+        if range.key.is_empty() && !is_in_order {
+            return range;
+        }
+        range.start =
+            least.map(|value| keys::key_prefix(layout.index, shard, &range.key_with(value)));
+        range.end = most.map(|value| range.past(value));
+        if let Reduce::First { order, limit } = &selection.reduce
+            && let Some(by) = order.first().filter(|by| !by.descending)
+            && (!by.nulls_first || layout.table.columns[column].not_null)
+            && selection.project.as_ref().map_or(Some(by.column), |all| all[by.column].as_column())
+                == Some(column)
+            && !(filter_can_fail || selection.project.iter().flatten().any(Expr::can_fail))
+        {
+            range.first = Some((column, *limit));
+        }
+        range
+    }
+
+    fn key_with(&self, value: &Value) -> Key {
+        let mut key = self.key.clone();
+        key.push(value);
+        key
+    }
+
+    fn past(&self, value: &Value) -> Vec<u8> {
+        keys::past(self.layout.index, self.shard, &self.key_with(value))
+    }
+
+    /// Whether the row with this key of the engine's, and all later ones, are of no use.
+    pub fn ends_before(&self, key: &[u8]) -> bool {
+        self.end.as_ref().is_some_and(|end| key >= &end[..])
+    }
+
+    /// Takes note that `held` rows have been selected, up to `row`. Only its ties may yet be wanted.
+    pub fn reach(&mut self, row: &[Value], held: usize) {
+        if let Some((column, _)) = self.first.take_if(|(_, limit)| held >= (*limit).max(1)) {
+            self.end = Some(self.past(&row[column]));
+        }
+    }
+}
+
+/// How `test` compares `column` with a constant, if it does.
+fn bound(test: &Expr, column: usize) -> Option<(Comparison, &Value)> {
+    let Expr::Compare(comparison, a, b) = test else { return None };
+    let (comparison, value) = match (&**a, &**b) {
+        (&Expr::Column(c), Expr::Literal(value)) if c == column => (*comparison, value),
+        (Expr::Literal(value), &Expr::Column(c)) if c == column => (comparison.flipped(), value),
+        _ => return None,
+    };
+    (!value.is_null()).then_some((comparison, value))
+}
