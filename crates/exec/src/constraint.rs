@@ -48,8 +48,9 @@ impl Constraint {
             });
             added.extend(keys.map(|key| Constraint::ForeignKey(table.id, key.clone())));
         }
-        let unique =
-            after.indexes().filter(|index| index.unique && before.index(index.id).is_none());
+        let unique = after
+            .indexes()
+            .filter(|index| index.is_exclusive() && before.index(index.id).is_none());
         added.extend(unique.cloned().map(Constraint::Unique));
         added
     }
@@ -85,20 +86,13 @@ impl Transaction {
             Constraint::ForeignKey(_, key) => {
                 let index = self.scope.catalog.index(key.references).expect("it has a referent");
                 let parent = self.scope.table(index.table)?;
-                let pairs = key.columns.iter().zip(0..);
-                let on = pairs.map(|(&left, right)| JoinKey { left, right, null_safe: false });
-                let referents = Plan::Table { id: parent.id, width: parent.columns.len() };
-                let referents = referents.select(index.columns.iter().copied());
-                let orphans = rows.filter(complete(&key.columns)).join(
-                    JoinKind::Anti,
-                    referents,
-                    on.collect(),
-                    None,
-                );
+                let orphans = orphans(rows.filter(complete(&key.columns)), key, parent, index);
                 self.any(orphans, now).await?.map(|row| violation::orphan(table, key, parent, &row))
             }
             Constraint::Unique(index) => {
-                let filter = complete(&index.columns);
+                let filter = Expr::and(
+                    index.predicate().cloned().into_iter().chain([complete(&index.columns)]),
+                );
                 let stored = self.scope.shared.stored.index(index.id).is_some();
                 let key = if stored && self.scope.is_pristine(table) {
                     self.repeated_key(index, filter).await?
@@ -118,7 +112,7 @@ impl Transaction {
         failure.map_or(Ok(()), Err)
     }
 
-    async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
+    pub(crate) async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
         let step = Planner::new(&self.scope, &Context::at(now), None).root(&plan)?;
         let mut batches = run::run(&step, &self.scope, None);
         while let Some(mut rows) = batches.try_next().await? {
@@ -155,6 +149,21 @@ impl Transaction {
         }
         Ok(None)
     }
+}
+
+/// Those of `rows` whose reference by `key` is to no row of `parent`, whose `index` it names.
+pub(crate) fn orphans(rows: Plan, key: &ForeignKey, parent: &Table, index: &Index) -> Plan {
+    let referents = Plan::Table { id: parent.id, width: parent.columns.len() };
+    rows.join(JoinKind::Anti, referents.select(index.columns.iter().copied()), on(key), None)
+}
+
+/// Equates the referring columns with the columns of a key, in order.
+pub(crate) fn on(key: &ForeignKey) -> Vec<JoinKey> {
+    key.columns
+        .iter()
+        .zip(0..)
+        .map(|(&left, right)| JoinKey { left, right, null_safe: false })
+        .collect()
 }
 
 /// A row of `table` with the values of `key` in the columns of `index`.

@@ -5,6 +5,7 @@
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
 
 mod constraint;
+mod deferral;
 mod effects;
 mod memory;
 mod overlay;
@@ -20,6 +21,7 @@ mod violation;
 mod write;
 
 pub use constraint::Constraint;
+pub use deferral::Due;
 pub use effects::LastValues;
 pub use memory::MemorySnapshot;
 pub use planned::Planned;

@@ -10,6 +10,7 @@ use weir_expr::Context;
 use weir_plan::{Catalog, Query, Read};
 use weir_types::{Change, Lease, Result, Row, SequenceId};
 
+use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
 use crate::planner::Planner;
 use crate::scope::{Scope, Shared};
@@ -32,6 +33,7 @@ pub struct Written {
 pub struct Savepoint {
     writes: usize,
     catalog: Arc<Catalog>,
+    modes: Option<Modes>,
 }
 
 /// Reads and writes that take effect together or not at all.
@@ -39,7 +41,10 @@ pub struct Transaction {
     pub(crate) scope: Scope,
     /// Each version that a write replaced, oldest first.
     undo: Vec<(RowId, Option<Version>)>,
-    lease: Lease,
+    /// Absent if its only statement ends it, so that nothing need wait.
+    pub(crate) modes: Option<Modes>,
+    pub(crate) suspects: Suspects,
+    pub(crate) lease: Lease,
 }
 
 impl Transaction {
@@ -50,7 +55,7 @@ impl Transaction {
         let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
         let scope =
             Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
-        Transaction { scope, undo: Vec::new(), lease }
+        Transaction { scope, undo: Vec::new(), modes: None, suspects: Suspects::default(), lease }
     }
 
     /// The visible columns of a query, in order. Its views must have been inlined. Of `context`, here
@@ -84,12 +89,17 @@ impl Transaction {
 
     /// The present writes and catalog.
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { writes: self.undo.len(), catalog: self.scope.catalog.clone() }
+        Savepoint {
+            writes: self.undo.len(),
+            catalog: self.scope.catalog.clone(),
+            modes: self.modes.clone(),
+        }
     }
 
     /// Goes back to `savepoint`, which stays valid, as later ones do not.
     pub fn roll_back(&mut self, savepoint: &Savepoint) {
         self.set_catalog(savepoint.catalog.clone());
+        self.modes.clone_from(&savepoint.modes);
         let Scope { catalog, overlay, .. } = &mut self.scope;
         for (id, mut version) in self.undo.drain(savepoint.writes..).rev() {
             if let (Some(version), Some(table)) = (&mut version, catalog.table(id.0)) {

@@ -65,6 +65,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         unique: true,
         ready: true,
         implicit: false,
+        partial: None,
         constraint: false,
     };
     let commands = vec![Command::Declare {

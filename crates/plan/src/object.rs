@@ -1,7 +1,7 @@
 //! The things that a catalog holds. Each is plain data, and replaced whole when it changes.
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{Expr, SortKey};
+use weir_expr::{Context, Expr, SortKey};
 use weir_types::{
     Error, IndexId, ReaderId, Result, SequenceId, SqlState, TableId, Type, Value, ViewId,
 };
@@ -132,6 +132,19 @@ pub struct ForeignKey {
     pub on_delete: ReferentialAction,
     /// What changing a row's key does to those that refer to it.
     pub on_update: ReferentialAction,
+    /// When it is checked.
+    pub timing: Timing,
+}
+
+/// When a foreign key is checked. Its actions are always taken at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Timing {
+    /// After each statement.
+    NotDeferrable,
+    /// The same, unless `SET CONSTRAINTS` defers it.
+    InitiallyImmediate,
+    /// At the commit, unless `SET CONSTRAINTS` says otherwise.
+    InitiallyDeferred,
 }
 
 /// What happens to a row whose referent goes away.
@@ -168,9 +181,41 @@ pub struct Index {
     pub ready: bool,
     /// Whether Weir made it, for a view, rather than a user.
     pub implicit: bool,
+    /// Its `WHERE`, if it has one. It holds every row all the same, and is not `unique`.
+    pub partial: Option<Partial>,
+}
+
+/// The rows that a partial index is about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partial {
+    /// A condition on the table's row, which reads nothing else.
+    pub predicate: Expr,
+    /// Whether two rows that meet it may not share a key without NULLs.
+    pub unique: bool,
 }
 
 impl Index {
+    /// Whether two rows that it [covers](Index::covers) may not share a key without NULLs.
+    pub fn is_exclusive(&self) -> bool {
+        self.unique || self.partial.as_ref().is_some_and(|partial| partial.unique)
+    }
+
+    /// The condition for a row to be covered, if not all are.
+    pub fn predicate(&self) -> Option<&Expr> {
+        self.partial.as_ref().map(|partial| &partial.predicate)
+    }
+
+    /// Whether `row` meets its predicate.
+    pub fn covers(&self, row: &[Value]) -> Result<bool> {
+        self.predicate().map_or(Ok(true), |predicate| predicate.holds(row, &Context::default()))
+    }
+
+    /// Whether its key or its predicate has `column`.
+    pub fn reads(&self, column: usize) -> bool {
+        self.columns.contains(&column)
+            || self.predicate().is_some_and(|predicate| predicate.columns().contains(&column))
+    }
+
     /// Whether it starts with `columns`, in some order.
     pub fn leads_with(&self, columns: &[usize]) -> bool {
         let leading = self.columns.get(..columns.len());

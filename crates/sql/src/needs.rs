@@ -57,7 +57,7 @@ impl Needs {
             Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
             Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}
             Begin(_) | StartTransaction(_) | Commit { .. } | Rollback { .. } => {}
-            Savepoint(_) | Release(_) | RollbackTo(_) => {}
+            Savepoint(_) | Release(_) | RollbackTo(_) | SetConstraints { .. } => {}
             SetTransaction(_) | SetSessionCharacteristics(_) | Set { .. } | Reset(_) | Show(_) => {}
             Perform { effect: Effect::SetConfig, .. } | DiscardAll | DiscardSequences => {}
             // What these run is bound, and so checked, by itself.

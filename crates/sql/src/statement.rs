@@ -77,6 +77,13 @@ pub enum Statement {
     RollbackTo(String),
     /// `SET TRANSACTION`.
     SetTransaction(TransactionModes),
+    /// `SET CONSTRAINTS`.
+    SetConstraints {
+        /// The constraints, or none for all.
+        names: Vec<String>,
+        /// Whether they are to wait for the commit.
+        deferred: bool,
+    },
     /// `SET SESSION CHARACTERISTICS AS TRANSACTION`.
     SetSessionCharacteristics(TransactionModes),
     /// `SET`.

@@ -66,6 +66,7 @@ impl Bench {
                 unique: false,
                 ready: true,
                 implicit: false,
+                partial: None,
                 constraint: false,
             }
             .into()

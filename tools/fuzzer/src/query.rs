@@ -302,16 +302,18 @@ impl<'a> Generator<'a> {
         (item, columns)
     }
 
-    /// A query with one more column, `n`, which numbers the rows of each partition.
+    /// A query with one more column, `n`, from a window function over each partition.
     fn ranked(&self, shape: &[Type], outer: &[Column]) -> String {
         let (dice, all) = (self.dice, names(&numbered(shape)));
         let partition = dice.pick(&["PARTITION BY c0", "PARTITION BY c0", "PARTITION BY c1", ""]);
-        let (function, order) = match dice.pick(&["row_number", "row_number", "rank", "dense_rank"])
-        {
-            function @ "row_number" => (function, dice.order(all)),
-            function => (function, dice.order([dice.pick(&all)])),
+        let placed =
+            ["row_number()", "lag(c0::int8)", "lead(c0::int8, 2, 1)", "first_value(c0::int8)"];
+        let (function, order) = match dice.below(5) {
+            0 | 1 => ("row_number()", dice.order(all)),
+            2 => (dice.pick(&placed), dice.order(all)),
+            _ => (dice.pick(&["rank()", "dense_rank()"]), dice.order([dice.pick(&all)])),
         };
-        let number = format!("{function}() OVER ({partition} ORDER BY {order})");
+        let number = format!("{function} OVER ({partition} ORDER BY {order})");
         let cut = dice.pick(&["n <= 2", "n = 1", "n < 4", "n BETWEEN 2 AND 3", "n > 1"]);
         let rows = self.query(shape, outer);
         format!("SELECT * FROM (SELECT *, {number} AS n FROM ({rows}) s) s WHERE {cut}")

@@ -1,4 +1,4 @@
-//! Foreign keys. When a statement ends, every reference has its referent.
+//! Foreign keys. When a statement ends, every reference has its referent or is [suspect](crate::deferral).
 //!
 //! Both sides read what they rely on, the referent's presence or the referrers' absence, so of two
 //! transactions that would leave an orphan between them, the log refuses one.
@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_expr::Expr;
-use weir_plan::{ForeignKey, Index, JoinKey, JoinKind, Plan, ReferentialAction, Table, Top};
+use weir_plan::{ForeignKey, Index, JoinKind, Plan, ReferentialAction, Table, Top};
 use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
 
 use super::writer::{Edit, Writer};
+use crate::constraint::on;
 use crate::violation;
 
 /// Rounds of actions before a statement is taken to be going round in circles.
@@ -48,15 +49,19 @@ impl Writer<'_> {
         Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "foreign key actions cascade too deeply"))
     }
 
-    fn check_referents(&self, table: &Table, edits: &[Edit]) -> Result<()> {
-        let scope = &self.transaction.scope;
+    fn check_referents(&mut self, table: &Table, edits: &[Edit]) -> Result<()> {
+        let catalog = self.transaction.scope.catalog.clone();
         for key in &table.foreign_keys {
-            let index = scope.catalog.index(key.references).expect("a foreign key has a referent");
+            let index = catalog.index(key.references).expect("a foreign key has a referent");
             for edit in edits {
                 if let (Some(wanted), Some(row)) = (edit.gains(&key.columns), &edit.new)
                     && self.holder(index, &wanted).is_none()
                 {
-                    return Err(violation::orphan(table, key, scope.table(index.table)?, row));
+                    if !self.transaction.defers(key) {
+                        let parent = self.transaction.scope.table(index.table)?;
+                        return Err(violation::orphan(table, key, parent, row));
+                    }
+                    self.transaction.suspect((table.id, key), wanted, None)?;
                 }
             }
         }
@@ -135,6 +140,16 @@ impl Writer<'_> {
     /// A key may still be referred to if some other row has taken it meanwhile.
     async fn check_unreferenced(&mut self, unresolved: Vec<(Reference, Lost)>) -> Result<()> {
         for (reference, mut lost) in unresolved {
+            if self.transaction.defers(&reference.key) {
+                for (values, (old, _)) in lost {
+                    self.transaction.suspect(
+                        (reference.child.id, &reference.key),
+                        values,
+                        Some(old),
+                    )?;
+                }
+                continue;
+            }
             let scope = &self.transaction.scope;
             lost.retain(|key, _| {
                 scope.overlay.rows(&scope.catalog, &reference.index, key).is_empty()
@@ -159,10 +174,8 @@ fn referrers(Reference { child, key, index, .. }: &Reference, lost: &Lost) -> Pl
     };
     let keys =
         Plan::Constant { rows: lost.values().map(literals).collect(), width: key.columns.len() };
-    let on = key.columns.iter().enumerate();
-    let on = on.map(|(right, &left)| JoinKey { left, right, null_safe: false }).collect();
     let rows = Plan::Table { id: child.id, width: child.columns.len() };
-    rows.join(JoinKind::Semi, keys, on, None)
+    rows.join(JoinKind::Semi, keys, on(key), None)
 }
 
 fn still_referenced(Reference { child, key, parent, index }: &Reference, row: &Row) -> Error {

@@ -137,7 +137,8 @@ impl Writer<'_> {
         for (at, edit) in proposed.into_iter().enumerate() {
             let row = edit.new.as_ref().expect("an insert has a row");
             self.check_row(table, row)?;
-            let existing = arbiters.clone().find_map(|i| self.holder(i, &row.key(&i.columns)));
+            let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
+            let existing = covering.find_map(|i| self.holder(i, &row.key(&i.columns)));
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
                 (Some(_), ConflictAction::Nothing) => continue,

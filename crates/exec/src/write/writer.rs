@@ -49,6 +49,22 @@ impl Edit {
     pub fn loses(&self, columns: &[usize]) -> Option<Key> {
         only_in(self.old.as_ref()?, self.new.as_ref(), columns)
     }
+
+    /// The key that the row takes on among the rows that `index` covers.
+    fn enters(&self, index: &Index) -> Option<Key> {
+        only_in(covered(index, &self.new)?, covered(index, &self.old), &index.columns)
+    }
+
+    /// Whether the row gives up a key among the rows that `index` covers.
+    fn leaves(&self, index: &Index) -> bool {
+        let new = covered(index, &self.new);
+        covered(index, &self.old).is_some_and(|old| only_in(old, new, &index.columns).is_some())
+    }
+}
+
+/// A row for which the predicate fails is never stored.
+fn covered<'a>(index: &Index, row: &'a Option<Row>) -> Option<&'a Row> {
+    row.as_ref().filter(|row| index.covers(row) == Ok(true))
 }
 
 fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
@@ -94,9 +110,9 @@ impl<'a> Writer<'a> {
     pub async fn store(&mut self, table: &Table, edits: Vec<Edit>) -> Result<Vec<Edit>> {
         self.fetch_for(table, &edits).await?;
         let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
-        let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+        let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let id = |row: &Row| (table.id, row.key(&primary.columns));
-        let leaves = |edit: &Edit| unique().any(|index| edit.loses(&index.columns).is_some());
+        let leaves = |edit: &Edit| unique().any(|index| edit.leaves(index));
         for (at, edit) in edits.iter().enumerate() {
             if let Some(old) = edit.old.as_ref().filter(|_| leaves(edit)) {
                 self.transaction.put(id(old), Some(old), None)?;
@@ -107,8 +123,8 @@ impl<'a> Writer<'a> {
             let Some(new) = &edit.new else { continue };
             self.check_row(table, new)?;
             for index in unique() {
-                if edit.gains(&index.columns).is_some_and(|key| self.holder(index, &key).is_some())
-                {
+                index.covers(new)?;
+                if edit.enters(index).is_some_and(|key| self.holder(index, &key).is_some()) {
                     return Err(violation::duplicate(table, index, new));
                 }
             }
@@ -134,7 +150,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// The row that now has `key` in a unique index. Unless it has a NULL, it must have been fetched.
+    /// The row that now has `key` in an exclusive index. Unless it has a NULL, it must have been fetched.
     pub fn holder(&self, index: &Index, key: &Key) -> Option<Row> {
         if key.has_null() {
             return None;
@@ -142,21 +158,23 @@ impl<'a> Writer<'a> {
         let scope = &self.transaction.scope;
         let table = scope.catalog.table(index.table).expect("an index has a table");
         let primary = scope.catalog.primary_key(table);
-        let mut stored = self.fetched[&(index.id, key.clone())].iter();
-        let stored = stored.find(|row| !scope.overlay.hides(primary, row)).cloned();
-        let mut row = stored.or_else(|| scope.overlay.rows(&scope.catalog, index, key).pop())?;
-        fit(&mut row, &table.columns);
-        Some(row)
+        let stored = self.fetched[&(index.id, key.clone())].iter();
+        let holds = |mut row: Row| {
+            fit(&mut row, &table.columns);
+            (index.covers(&row) == Ok(true)).then_some(row)
+        };
+        let stored =
+            stored.filter(|row| !scope.overlay.hides(primary, row)).cloned().find_map(holds);
+        stored
+            .or_else(|| scope.overlay.rows(&scope.catalog, index, key).into_iter().find_map(holds))
     }
 
     /// Fetches each key that `edits` take on, in a unique index or as a reference.
     pub async fn fetch_for(&mut self, table: &Table, edits: &[Edit]) -> Result<()> {
         let catalog = self.transaction.scope.catalog.clone();
         let mut wanted = Vec::new();
-        for index in catalog.indexes_of(table.id).iter().filter(|index| index.unique) {
-            wanted.extend(
-                edits.iter().filter_map(|edit| Some((&**index, edit.gains(&index.columns)?))),
-            );
+        for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
+            wanted.extend(edits.iter().filter_map(|edit| Some((&**index, edit.enters(index)?))));
         }
         for key in &table.foreign_keys {
             let index = &**catalog.index(key.references).expect("a foreign key has a referent");

@@ -124,7 +124,7 @@ fn what_cannot_be_done_is_refused() {
         ("CREATE TEMP TABLE t (a int PRIMARY KEY)", "0A000"),
         ("CREATE TABLE t (a int PRIMARY KEY, b int UNIQUE DEFERRABLE)", "0A000"),
         ("CREATE TABLE t AS SELECT 1", "0A000"),
-        ("CREATE INDEX ON votes (story) WHERE weight > 0", "0A000"),
+        ("CREATE INDEX ON votes (abs(story))", "0A000"),
         ("CREATE UNIQUE INDEX ON tally (story)", "0A000"),
         ("ALTER TABLE votes ADD id serial", "0A000"),
         ("ALTER TABLE votes ALTER weight TYPE smallint", "0A000"),

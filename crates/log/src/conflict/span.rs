@@ -88,7 +88,8 @@ impl Span {
         self.catalog = self.last;
         let mut altered = Vec::new();
         altered.extend(before.tables().filter(|t| after.table(t.id) != Some(t)).map(|t| t.id));
-        let new_unique = after.indexes().filter(|i| i.unique && before.index(i.id) != Some(i));
+        let new_unique =
+            after.indexes().filter(|i| i.is_exclusive() && before.index(i.id) != Some(i));
         altered.extend(new_unique.map(|index| index.table));
         for table in after.tables() {
             let old = before.table(table.id).map_or(&[][..], |old| &old.foreign_keys);
@@ -107,7 +108,8 @@ impl Span {
         for command in commands {
             let mut unheld = state.migrations.values().filter(|m| m.migration.holder.is_none());
             if let Command::Backfill(index, Backfill { done: true, .. }) = command
-                && let Some(index) = state.catalog.index(*index).filter(|index| index.unique)
+                && let Some(index) =
+                    state.catalog.index(*index).filter(|index| index.is_exclusive())
                 && unheld.any(|running| running.backfills.contains_key(&index.id))
             {
                 self.schemas.insert(index.table, self.last);

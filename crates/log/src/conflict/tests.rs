@@ -35,8 +35,18 @@ fn table(id: TableId, primary: IndexId) -> Table {
 
 fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
     let (name, columns) = (format!("i{id}"), columns.to_vec());
-    Index { id, name, table, columns, unique, ready: true, implicit: false, constraint: false }
-        .into()
+    Index {
+        id,
+        name,
+        table,
+        columns,
+        unique,
+        ready: true,
+        implicit: false,
+        partial: None,
+        constraint: false,
+    }
+    .into()
 }
 
 fn row(values: [i64; 3]) -> PackedRow {
@@ -281,6 +291,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         columns,
         references: PRIMARY,
         on_delete,
+        timing: weir_plan::Timing::NotDeferrable,
         on_update,
     });
     let dropped = [ObjectId::Table(VOTES), ObjectId::Index(PRIMARY), ObjectId::Index(BY_STORY)];

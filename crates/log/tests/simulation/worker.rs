@@ -187,6 +187,7 @@ fn schema() -> Vec<Edit> {
         unique: true,
         ready: true,
         implicit: false,
+        partial: None,
         constraint: false,
     };
     vec![table.into(), primary.into()]

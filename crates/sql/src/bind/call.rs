@@ -3,22 +3,22 @@
 
 use pg_query::Node;
 use pg_query::protobuf::{
-    FuncCall, SortBy, SortByDir, SortByNulls, SqlValueFunction, SqlValueFunctionOp, WindowDef,
+    FuncCall, SortBy, SortByDir, SortByNulls, SqlValueFunction, SqlValueFunctionOp,
 };
 use weir_expr::{Aggregate, CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::ObjectId;
-use weir_plan::{Numbering, TableFunctionKind};
+use weir_plan::TableFunctionKind;
 use weir_types::{Error, Result, SequenceId, Type, Value};
 
-use super::deferred::{Kind, WindowFunction};
+use super::deferred::Kind;
 use super::introspect::{internal, search};
+use super::scope::WholeRow;
 use super::session::unknown_setting;
+use super::spread::Spread;
+use super::window::is_window_function;
 use super::{Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
 use crate::symbol::Symbol;
-
-/// The bit of a window's frame options that says that a frame was written.
-const FRAME_GIVEN: i32 = 1;
 
 /// Set-returning functions whose rows the resolver can compute as an array.
 const ARRAY_BACKED: [&str; 6] = [
@@ -39,18 +39,28 @@ impl Binder<'_> {
         }
         refuse(call.agg_within_group, "WITHIN GROUP")?;
         refuse(call.func_variadic, "VARIADIC")?;
+        if let Some(spread) = Spread::named(name) {
+            return self.spread(spread, name, call);
+        }
+        if Resolver::is_aggregate(name) {
+            let operands = self.arguments(name, &call.args)?;
+            return self.aggregate_call(name, operands, call);
+        }
         if let Some(window) = &call.over {
             return self.window_call(name, call, window);
         }
-        if Resolver::is_aggregate(name) {
-            return self.aggregate_call(name, call);
-        }
-        if numbering(name).is_some() {
+        if is_window_function(name) {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
+        }
+        if let ("row_to_json", [row]) = (name, &call.args[..])
+            && let Some(document) = self.row_as_document("json_build_object", row)?
+        {
+            reject_aggregate_syntax(name, call)?;
+            return Ok(document);
         }
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
-        let mut args = self.exprs(&call.args)?;
+        let mut args = self.arguments(name, &call.args)?;
         // Only its subscripts set an `int2vector` apart from an array.
         for (_, ty) in args.iter_mut().filter(|(_, ty)| *ty == Type::Int2Vector) {
             if name != "generate_subscripts" {
@@ -69,8 +79,37 @@ impl Binder<'_> {
         }
     }
 
-    fn aggregate_call(&mut self, name: &str, call: &FuncCall) -> Result<Typed> {
-        let (aggregate, args, ty) = self.aggregate(name, call)?;
+    /// A function that makes documents may be given a whole row.
+    fn arguments(&mut self, name: &str, nodes: &[Node]) -> Result<Vec<Typed>> {
+        let builder = match name {
+            "to_json" | "json_agg" => "json_build_object",
+            "to_jsonb" | "jsonb_agg" => "jsonb_build_object",
+            _ => return self.exprs(nodes),
+        };
+        let argument =
+            |node| self.row_as_document(builder, node)?.map_or_else(|| self.expr(node), Ok);
+        nodes.iter().map(argument).collect()
+    }
+
+    fn row_as_document(&mut self, builder: &str, node: &Node) -> Result<Option<Typed>> {
+        let Some(WholeRow { fields, exists }) = self.whole_row(node)? else { return Ok(None) };
+        let pairs =
+            fields.into_iter().flat_map(|(name, value)| [(Expr::literal(name), Type::Text), value]);
+        let (document, ty) = self.resolver.function(builder, pairs.collect())?;
+        Ok(Some((Expr::when(exists, document, Expr::NULL), ty)))
+    }
+
+    /// The aggregate `name` of `operands`, with the clauses that `call` has.
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        operands: Vec<Typed>,
+        call: &FuncCall,
+    ) -> Result<Typed> {
+        let (aggregate, args, ty) = self.aggregate(name, operands, call)?;
+        if let Some(window) = &call.over {
+            return Ok((self.window_aggregate(aggregate, args, window)?, ty));
+        }
         for arg in &args {
             if self.has(arg, Kind::is_aggregate) {
                 bail!(GROUPING_ERROR, "aggregate function calls cannot be nested");
@@ -91,14 +130,18 @@ impl Binder<'_> {
     }
 
     /// An aggregate over the columns of a row of arguments, those arguments, and the result's type.
-    fn aggregate(&mut self, name: &str, call: &FuncCall) -> Result<(Aggregate, Vec<Expr>, Type)> {
+    fn aggregate(
+        &mut self,
+        name: &str,
+        operands: Vec<Typed>,
+        call: &FuncCall,
+    ) -> Result<(Aggregate, Vec<Expr>, Type)> {
         if name == "count" && call.args.is_empty() && !call.agg_star {
             bail!(
                 WRONG_OBJECT_TYPE,
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        let operands = self.exprs(&call.args)?;
         let written: Vec<Expr> = operands.iter().map(|(expr, _)| expr.clone()).collect();
         let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
         aggregate.distinct = call.agg_distinct;
@@ -125,39 +168,12 @@ impl Binder<'_> {
         Ok((aggregate, args, ty))
     }
 
-    fn window_call(&mut self, name: &str, call: &FuncCall, window: &WindowDef) -> Result<Typed> {
-        refuse(!window.name.is_empty() || !window.refname.is_empty(), "a named window")?;
-        refuse(window.frame_options & FRAME_GIVEN != 0, "a window frame")?;
-        let (function, mut args, ty) = if let Some(numbering) = numbering(name) {
-            reject_aggregate_syntax(name, call)?;
-            if !call.args.is_empty() {
-                bail!(UNDEFINED_FUNCTION, "function {name} takes no arguments");
-            }
-            let mut args = Vec::new();
-            let order = self.sort_keys(&window.order_clause, &mut args)?;
-            (WindowFunction::Numbering(numbering, order), args, Type::Int8)
-        } else if Resolver::is_aggregate(name) {
-            refuse(!window.order_clause.is_empty(), "an aggregate over a window with ORDER BY")?;
-            refuse(call.agg_distinct, "DISTINCT in a window function")?;
-            let (aggregate, args, ty) = self.aggregate(name, call)?;
-            (WindowFunction::Aggregate(aggregate), args, ty)
-        } else {
-            return Err(Error::unsupported(format!("the window function {name}"))
-                .with_hint("Use row_number, rank, dense_rank or an aggregate."));
-        };
-        let mut partition = Vec::new();
-        for node in &window.partition_clause {
-            partition.push(args.len());
-            args.push(self.settled(node)?.0);
-        }
-        for arg in &args {
-            self.require_per_group(arg, "window definitions")?;
-        }
-        Ok((self.defer(Kind::Window { partition, function }, args)?, ty))
-    }
-
     /// An `ORDER BY` whose expressions are appended to `args`, and are its columns.
-    fn sort_keys(&mut self, nodes: &[Node], args: &mut Vec<Expr>) -> Result<Vec<SortKey>> {
+    pub(super) fn sort_keys(
+        &mut self,
+        nodes: &[Node],
+        args: &mut Vec<Expr>,
+    ) -> Result<Vec<SortKey>> {
         let mut keys = Vec::new();
         for node in nodes {
             let by = cast!(node, SortBy);
@@ -339,16 +355,7 @@ pub(super) fn sort_key(by: &SortBy, column: usize) -> Result<SortKey> {
     Ok(SortKey { column, descending, nulls_first })
 }
 
-fn numbering(name: &str) -> Option<Numbering> {
-    match name {
-        "row_number" => Some(Numbering::RowNumber),
-        "rank" => Some(Numbering::Rank),
-        "dense_rank" => Some(Numbering::DenseRank),
-        _ => None,
-    }
-}
-
-fn reject_aggregate_syntax(name: &str, call: &FuncCall) -> Result<()> {
+pub(super) fn reject_aggregate_syntax(name: &str, call: &FuncCall) -> Result<()> {
     let clauses = [
         (call.agg_star, "(*)"),
         (call.agg_distinct, "DISTINCT"),

@@ -48,6 +48,11 @@ pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
         NodeEnum::ClosePortalStmt(close) => {
             Statement::Close(Some(close.portalname.clone()).filter(|name| !name.is_empty()))
         }
+        NodeEnum::ConstraintsSetStmt(set) => {
+            let name = |node: &Node| Ok(super::relation_name(cast!(node, RangeVar))?.to_owned());
+            let names = set.constraints.iter().map(name).collect::<Result<_>>()?;
+            Statement::SetConstraints { names, deferred: set.deferred }
+        }
         NodeEnum::UnlistenStmt(_) => Statement::Nothing("UNLISTEN"),
         NodeEnum::PrepareStmt(prepare) => {
             let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName)));

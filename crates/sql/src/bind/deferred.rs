@@ -5,12 +5,13 @@
 //! the clause knows which rows the expression is for, a [`Stage`] adds the operator to their plan
 //! and puts the resulting column where the symbol was.
 
-use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{JoinKey, JoinKind, Numbering, Plan, TableFunction, TableFunctionKind, Top};
+use weir_expr::{Aggregate, Expr};
+use weir_plan::{Plan, TableFunction, TableFunctionKind};
 use weir_types::{Error, HashMap, Result, SqlState};
 
 use super::Binder;
 use super::subquery::Subquery;
+use super::window::WindowFunction;
 use crate::algebra::extend;
 use crate::ast::{bail, refuse};
 use crate::limits;
@@ -36,13 +37,6 @@ pub(super) enum Kind {
     },
     SetFunction(TableFunctionKind),
     Subquery(Subquery),
-}
-
-/// Column `i` is argument `i`.
-#[derive(Clone, PartialEq)]
-pub(super) enum WindowFunction {
-    Numbering(Numbering, Vec<SortKey>),
-    Aggregate(Aggregate),
 }
 
 impl Kind {
@@ -224,28 +218,5 @@ impl Binder<'_> {
             }
         }
         Ok(Expr::Column(stage.plan.width() - 1))
-    }
-
-    /// `plan` with the function's value as its last column.
-    fn window(
-        &mut self,
-        plan: Plan,
-        partition: Vec<usize>,
-        function: WindowFunction,
-        columns: &[usize],
-    ) -> Result<Plan> {
-        Ok(match function {
-            WindowFunction::Numbering(numbering, mut order) => {
-                order.iter_mut().for_each(|key| key.column = columns[key.column]);
-                plan.top_k(Top { partition, order, numbering: Some(numbering), ..Top::default() })
-            }
-            WindowFunction::Aggregate(aggregate) => {
-                let key = |(right, &left)| JoinKey { left, right, null_safe: true };
-                let on = partition.iter().enumerate().map(key).collect();
-                let aggregate = aggregate.map_columns(|arg| columns[arg]);
-                let totals = self.budget.repeat(&plan)?.aggregate(partition, vec![aggregate]);
-                plan.join(JoinKind::Inner, totals, on, None)
-            }
-        })
     }
 }

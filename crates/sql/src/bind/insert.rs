@@ -179,10 +179,12 @@ impl Binder<'_> {
     }
 
     fn arbiters(&self, table: &Table, infer: Option<&InferClause>) -> Result<Vec<IndexId>> {
-        let mut unique = self.catalog.indexes_of(table.id).iter().filter(|index| index.unique);
+        let mut unique =
+            self.catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let Some(infer) = infer else { return Ok(unique.map(|index| index.id).collect()) };
         if !infer.conname.is_empty() {
-            let Some(index) = unique.find(|index| index.name == infer.conname) else {
+            let Some(index) = unique.find(|index| index.unique && index.name == infer.conname)
+            else {
                 let (name, table) = (&infer.conname, &table.name);
                 bail!(
                     UNDEFINED_OBJECT,
@@ -191,7 +193,11 @@ impl Binder<'_> {
             };
             return Ok(vec![index.id]);
         }
-        refuse(infer.where_clause.is_some(), "a predicate in the target of ON CONFLICT")?;
+        let given = infer.where_clause.as_deref();
+        let given = given.map(|node| super::predicate(node, table, self.catalog)).transpose()?;
+        let given = Vec::from_iter(given.iter().flat_map(Expr::conjuncts));
+        let is_implied =
+            |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
         let mut wanted = std::collections::BTreeSet::new();
         for element in &infer.index_elems {
             let element = cast!(element, IndexElem);
@@ -202,7 +208,10 @@ impl Binder<'_> {
             };
             wanted.insert(column);
         }
-        let matching = unique.filter(|index| wanted == index.columns.iter().copied().collect());
+        let matching = unique.filter(|index| {
+            wanted == index.columns.iter().copied().collect()
+                && index.predicate().is_none_or(is_implied)
+        });
         let arbiters: Vec<IndexId> = matching.map(|index| index.id).collect();
         if arbiters.is_empty() {
             bail!(

@@ -17,12 +17,15 @@ mod query;
 mod scope;
 mod select;
 mod session;
+mod spread;
 mod subquery;
 mod types;
 mod update;
+mod window;
 
 use std::collections::BTreeSet;
 
+use pg_query::protobuf::WindowDef;
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver};
 use weir_plan::{Catalog, Column, ObjectId, Query, Table};
@@ -112,6 +115,18 @@ pub(crate) fn check(node: &Node, table: &Table, catalog: &Catalog) -> Result<Exp
     Ok(condition)
 }
 
+/// The `WHERE` of an index on `table`.
+pub(crate) fn predicate(node: &Node, table: &Table, catalog: &Catalog) -> Result<Expr> {
+    let mut binder = Binder::new(catalog, None);
+    let scope = Scope::of(scope::Relation::of_table(table));
+    let condition = binder.within(scope, |binder| binder.condition(node, "WHERE"))?;
+    binder.require_simple(&condition, "index predicates")?;
+    if condition.uses_now() || condition.is_volatile() {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in index predicate must be marked IMMUTABLE");
+    }
+    Ok(condition)
+}
+
 /// A view's query. Plain views that it names are inlined, and materialized ones are not.
 pub(crate) fn view(node: &Node, catalog: &Catalog) -> Result<ViewQuery> {
     let mut binder = Binder::new(catalog, None);
@@ -138,6 +153,8 @@ struct Binder<'a> {
     scopes: Vec<Scope>,
     /// The `WITH` queries in reach, outermost first.
     ctes: Vec<Cte>,
+    /// The `WINDOW` clause of the `SELECT` being bound.
+    windows: Vec<WindowDef>,
     deferred: Vec<Deferred>,
     uses: BTreeSet<ObjectId>,
     locking: bool,
@@ -153,6 +170,7 @@ impl<'a> Binder<'a> {
             budget: Budget::default(),
             scopes: Vec::new(),
             ctes: Vec::new(),
+            windows: Vec::new(),
             deferred: Vec::new(),
             uses: BTreeSet::new(),
             locking: false,

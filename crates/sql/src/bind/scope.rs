@@ -5,6 +5,7 @@
 //! correlated.
 
 use pg_query::protobuf::Alias;
+use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
 use weir_plan::Table;
 use weir_types::{Error, Result, SqlState, Type};
@@ -65,6 +66,13 @@ impl Relation {
         }
         Ok(self)
     }
+}
+
+/// A relation's row, taken as one value.
+pub(super) struct WholeRow {
+    pub fields: Vec<(String, Typed)>,
+    /// False where an outer join found none.
+    pub exists: Expr,
 }
 
 /// The names for one row.
@@ -171,6 +179,25 @@ impl Binder<'_> {
                 .with_hint("Name the columns, as in jsonb_build_object('id', t.id).")),
             Err(_) => bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
         }
+    }
+
+    /// The row that `node` stands for, if it is `t` or `t.*`, and it can be told from an outer
+    /// join's padding.
+    pub(super) fn whole_row(&self, node: &Node) -> Result<Option<WholeRow>> {
+        let NodeEnum::ColumnRef(reference) = ast::node(node)? else { return Ok(None) };
+        let starred = super::expr::star_qualifier(reference);
+        let name = ast::names(starred.unwrap_or(&reference.fields))?;
+        let is_column = starred.is_none() && self.column(&name).is_ok();
+        let (false, Ok((level, relation))) = (is_column, self.qualifier(&name)) else {
+            return Ok(None);
+        };
+        let key = relation.fields.iter().find(|field| relation.key.contains(&field.column));
+        let exists = match key {
+            _ if self.scopes[level.0].relations.len() == 1 => Expr::TRUE,
+            Some(key) => !self.reference(level, key).0.is_null(),
+            None => return Ok(None),
+        };
+        Ok(Some(WholeRow { fields: self.star(&name)?, exists }))
     }
 
     /// The columns of `*` or `qualifier.*`.

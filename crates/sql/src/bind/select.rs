@@ -10,9 +10,10 @@ use super::call::sort_key;
 use super::deferred::{Kind, Stage};
 use super::expr::star_qualifier;
 use super::query::{Output, Rows};
+use super::window::named_windows;
 use super::{Binder, name, scope};
 use crate::algebra::distinct;
-use crate::ast::{self, bail, cast, refuse};
+use crate::ast::{self, bail, cast};
 use crate::symbol::Symbol;
 
 /// PostgreSQL's limit.
@@ -64,9 +65,12 @@ enum Distinct {
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &SelectStmt) -> Result<Rows> {
-        refuse(!select.window_clause.is_empty(), "a named window")?;
         let source = self.product_of(None, &select.from_clause)?;
-        self.within(source.scope, |binder| binder.clauses(select, source.plan, source.order))
+        let outer = std::mem::replace(&mut self.windows, named_windows(&select.window_clause)?);
+        let rows =
+            self.within(source.scope, |binder| binder.clauses(select, source.plan, source.order));
+        self.windows = outer;
+        rows
     }
 
     fn clauses(&mut self, select: &SelectStmt, plan: Plan, given: Vec<SortKey>) -> Result<Rows> {

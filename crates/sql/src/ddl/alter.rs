@@ -107,9 +107,7 @@ impl Editor {
         });
         // An index that merely ends with the column may be all that a view or a foreign key has.
         let lost = |index| {
-            self.catalog
-                .index(index)
-                .is_some_and(|i| i.table == table.id && i.columns.contains(&number))
+            self.catalog.index(index).is_some_and(|i| i.table == table.id && i.reads(number))
         };
         let stranded = self.catalog.views().filter(|view| {
             view.readers.iter().any(|reader| reader.flow.indexes().into_iter().any(lost))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
-use weir_plan::{Check, ForeignKey, Index, Object, ReferentialAction, Table};
+use weir_plan::{Check, ForeignKey, Index, Object, ReferentialAction, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, choose_name, name_parts, subject, wrong_kind};
@@ -16,15 +16,28 @@ use crate::bind;
 pub(super) struct Declared<'a> {
     node: &'a Constraint,
     column: Option<usize>,
+    timing: Timing,
 }
 
 impl<'a> Declared<'a> {
     pub fn on_table(node: &'a Constraint) -> Self {
-        Declared { node, column: None }
+        let timing = match (node.deferrable, node.initdeferred) {
+            (_, true) => Timing::InitiallyDeferred,
+            (true, false) => Timing::InitiallyImmediate,
+            (false, false) => Timing::NotDeferrable,
+        };
+        Declared { node, column: None, timing }
     }
 
     pub fn on_column(node: &'a Constraint, column: usize) -> Self {
-        Declared { node, column: Some(column) }
+        Declared { column: Some(column), ..Declared::on_table(node) }
+    }
+
+    /// On a column, `DEFERRABLE` and `INITIALLY DEFERRED` are written as constraints of their own.
+    pub fn defer(&mut self, timing: Timing) {
+        if self.timing != Timing::InitiallyDeferred {
+            self.timing = timing;
+        }
     }
 
     /// The columns that it constrains: its own, or else those `listed`.
@@ -47,7 +60,11 @@ impl Editor {
     fn add_constraint(&mut self, table: &Table, declared: &Declared) -> Result<()> {
         use ConstrType::*;
         let node = declared.node;
-        refuse(node.deferrable, "a DEFERRABLE constraint")?;
+        let is_deferrable = declared.timing != Timing::NotDeferrable;
+        refuse(
+            is_deferrable && node.contype() != ConstrForeign,
+            "a DEFERRABLE constraint other than a foreign key",
+        )?;
         refuse(node.skip_validation, "a constraint that is NOT VALID or NOT ENFORCED")?;
         self.check_constraint_name(table, &node.conname)?;
         match node.contype() {
@@ -60,7 +77,7 @@ impl Editor {
             }
             ConstrAttrNotDeferrable | ConstrAttrImmediate | ConstrAttrEnforced => Ok(()),
             ConstrAttrDeferrable | ConstrAttrDeferred => {
-                Err(Error::unsupported("a DEFERRABLE constraint"))
+                Err(Error::new(SqlState::SYNTAX_ERROR, "misplaced DEFERRABLE clause"))
             }
             ConstrAttrNotEnforced => Err(Error::unsupported("a constraint that is NOT ENFORCED")),
             ConstrGenerated => Err(Error::unsupported("a generated column")),
@@ -105,6 +122,7 @@ impl Editor {
             unique: true,
             ready: true,
             implicit: false,
+            partial: None,
             constraint: true,
         });
         Ok(())
@@ -150,7 +168,14 @@ impl Editor {
         let columns: Vec<usize> = pairs.into_iter().map(|(ours, _)| ours).collect();
         self.index_references(table.id, &columns);
         let (on_delete, on_update) = (action(&node.fk_del_action), action(&node.fk_upd_action));
-        let key = ForeignKey { name, columns, references: index.id, on_delete, on_update };
+        let key = ForeignKey {
+            name,
+            columns,
+            references: index.id,
+            on_delete,
+            on_update,
+            timing: declared.timing,
+        };
         self.edit_table(table.id, |table| table.foreign_keys.push(key));
         Ok(())
     }

@@ -87,7 +87,7 @@ impl Editor {
     fn parts(&self, table: TableId, column: Option<usize>) -> Vec<Object> {
         let involved = |number: &usize| column.is_none_or(|column| column == *number);
         let indexes = self.catalog.indexes_of(table).iter();
-        let indexes = indexes.filter(|index| index.columns.iter().any(involved));
+        let indexes = indexes.filter(|index| column.is_none_or(|column| index.reads(column)));
         let sequences = self.catalog.sequences().filter(|sequence| {
             sequence.owner.is_some_and(|(owner, number)| owner == table && involved(&number))
         });

@@ -7,17 +7,18 @@ use std::collections::BTreeSet;
 
 use pg_query::Node;
 use pg_query::protobuf::{IndexElem, IndexStmt};
-use weir_plan::{Catalog, Index, Object, Table};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Index, Object, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, name_parts, subject, wrong_kind};
-use crate::ast::{cast, refuse};
+use crate::ast::{self, cast, refuse};
+use crate::bind;
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
         let method = &create.access_method;
         refuse(!matches!(method.as_str(), "btree" | "hash"), &format!("an index USING {method}"))?;
-        refuse(create.where_clause.is_some(), "a partial index")?;
         refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         refuse(!create.options.is_empty(), "a storage parameter")?;
         refuse(!create.table_space.is_empty(), "TABLESPACE")?;
@@ -36,10 +37,13 @@ impl Editor {
             Object::Table(table) => {
                 numbers(&included, |name| table.column_named(name))?;
                 let columns = numbers(&columns, |name| table.column_named(name))?;
-                self.index_table(&table, name, columns, create.unique)
+                let predicate = create.where_clause.as_deref();
+                let predicate = predicate.map(|node| bind::predicate(node, &table, &self.catalog));
+                self.index_table(&table, name, columns, create.unique, predicate.transpose()?)
             }
             Object::View(view) if view.materialized => {
                 refuse(create.unique, "a unique index on a materialized view")?;
+                refuse(create.where_clause.is_some(), "a partial index on a materialized view")?;
                 self.index_view(&view, name, &columns, &included)
             }
             other => Err(wrong_kind(other.name(), "table or materialized view")),
@@ -52,6 +56,7 @@ impl Editor {
         name: String,
         columns: Vec<usize>,
         unique: bool,
+        predicate: Option<Expr>,
     ) -> Result<()> {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let mut existing = self.catalog.indexes_of(table.id).iter();
@@ -62,9 +67,10 @@ impl Editor {
             name,
             table: table.id,
             columns,
-            unique,
+            unique: unique && predicate.is_none(),
             ready: true,
             implicit: false,
+            partial: predicate.map(|predicate| Partial { predicate, unique }),
             constraint: false,
         });
         Ok(())
@@ -103,6 +109,7 @@ impl Editor {
             unique: false,
             ready: true,
             implicit: true,
+            partial: None,
             constraint: false,
         });
     }
@@ -124,13 +131,16 @@ pub fn unused_indexes(catalog: &Catalog) -> Vec<IndexId> {
     unused.map(|index| index.id).collect()
 }
 
-/// The columns of an index. Their directions do not matter, since lookups are by equality.
+/// The columns of an index. Their directions change no result, and are not kept.
 fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for element in elements {
         let element: &IndexElem = cast!(element, IndexElem);
         refuse(element.expr.is_some(), "an index on an expression")?;
-        refuse(!element.opclass.is_empty(), "an operator class")?;
+        // Under collation C, the classes for patterns order text as the default one does.
+        let class = ast::names(&element.opclass)?;
+        let is_default = matches!(class[..], [] | ["text_pattern_ops" | "varchar_pattern_ops"]);
+        refuse(!is_default, "an operator class")?;
         refuse(!element.collation.is_empty(), "COLLATE in an index")?;
         names.push(element.name.as_str());
     }

@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, TypeName};
-use weir_plan::{Column, Identity, Table};
+use weir_plan::{Column, Identity, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::constraint::Declared;
@@ -72,7 +72,7 @@ impl Editor {
         if serial.is_some() {
             self.generate(&table, &mut column, &[])?;
         }
-        let (mut others, mut nullable) = (Vec::new(), false);
+        let (mut others, mut nullable) = (Vec::<Declared>::new(), false);
         for constraint in &definition.constraints {
             let constraint: &Constraint = cast!(constraint, Constraint);
             match constraint.contype() {
@@ -96,6 +96,12 @@ impl Editor {
                     let always = constraint.generated_when == "a";
                     column.identity =
                         Some(if always { Identity::Always } else { Identity::ByDefault });
+                }
+                ConstrType::ConstrAttrDeferrable if let Some(last) = others.last_mut() => {
+                    last.defer(Timing::InitiallyImmediate);
+                }
+                ConstrType::ConstrAttrDeferred if let Some(last) = others.last_mut() => {
+                    last.defer(Timing::InitiallyDeferred);
                 }
                 _ => others.push(Declared::on_column(constraint, number)),
             }

@@ -43,6 +43,8 @@ pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: boo
                 text += &format!(" ON {event} {}", action(what).1);
             }
         }
+        let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
+        text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
     }
     text
 }
@@ -60,13 +62,16 @@ pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) 
 
 pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
     let columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
+    let predicate =
+        key.predicate.as_ref().map(|text| format!(" WHERE {}", text[usize::from(pretty)]));
     format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({})",
+        "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
         if pretty { "" } else { "public." },
         quote_ident(key.on.name()),
-        columns.join(", ")
+        columns.join(", "),
+        predicate.unwrap_or_default()
     )
 }
 

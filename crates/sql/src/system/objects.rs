@@ -3,7 +3,7 @@
 //! Only what a user made and can use is shown. A tool that compares schemas would otherwise try to
 //! drop the indexes that Weir builds for itself.
 
-use weir_plan::{Catalog, Check, Column, ForeignKey, Index, Object, Table, View};
+use weir_plan::{Catalog, Check, Column, ForeignKey, Index, Object, Table, Timing, View};
 use weir_types::Type;
 
 use super::{Schema, TABLES};
@@ -34,6 +34,8 @@ pub(crate) struct Key<'a> {
     pub columns: &'a [usize],
     pub unique: bool,
     pub primary: bool,
+    /// The `WHERE` of a partial index, as SQL: in full, and pretty.
+    pub predicate: Option<[String; 2]>,
 }
 
 impl Key<'_> {
@@ -97,15 +99,31 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                 let on = catalog.object(weir_plan::ObjectId::Table(index.table));
                 let on = on.expect("an index has a table");
                 let primary = matches!(on, Object::Table(table) if table.primary == index.id);
-                let key = Key { on, columns: &index.columns, unique: index.unique, primary };
+                let predicate =
+                    index.predicate().zip(catalog.table(index.table)).map(|(test, table)| {
+                        [false, true]
+                            .map(|pretty| super::definitions::check(test, table, catalog, pretty))
+                    });
+                let key = Key {
+                    on,
+                    columns: &index.columns,
+                    unique: index.is_exclusive(),
+                    primary,
+                    predicate,
+                };
                 add(oid, name, Kind::Index(key), None);
             }
             Object::View(view) if view.ready => {
                 add(oid, name, Kind::View(view), view.comment.as_deref());
                 for reader in &view.readers {
                     let Some(name) = &reader.name else { continue };
-                    let key =
-                        Key { on: object, columns: &reader.key, unique: false, primary: false };
+                    let key = Key {
+                        on: object,
+                        columns: &reader.key,
+                        unique: false,
+                        primary: false,
+                        predicate: None,
+                    };
                     add(reader.id.0, name, Kind::Index(key), None);
                 }
             }
@@ -138,6 +156,12 @@ pub(crate) enum Rule<'a> {
 }
 
 impl Constraint<'_> {
+    /// Whether it is deferrable, and whether it is initially deferred.
+    pub fn deferral(&self) -> [bool; 2] {
+        let Rule::Foreign { key, .. } = self.rule else { return [false; 2] };
+        [key.timing != Timing::NotDeferrable, key.timing == Timing::InitiallyDeferred]
+    }
+
     /// Its `contype`, and its kind in the standard's words.
     pub fn kind(&self) -> (&'static str, &'static str) {
         match self.rule {

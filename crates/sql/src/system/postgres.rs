@@ -35,9 +35,9 @@ pub(super) static TABLES: &[Declaration] = &[
         indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t
         indisclustered:bool=f indisvalid:bool=t indisready:bool=t indislive:bool=t indisreplident:bool=f
         indkey:int2vector indcollation:oid[] indclass:oid[] indoption:int2vector indexprs:text=NULL
-        indpred:text=NULL", Source::Catalog(indexes)),
+        indpred:text", Source::Catalog(indexes)),
     Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid=2200 contype:char
-        condeferrable:bool=f condeferred:bool=f conenforced:bool=t convalidated:bool=t conrelid:oid
+        condeferrable:bool condeferred:bool conenforced:bool=t convalidated:bool=t conrelid:oid
         contypid:oid=0 conindid:oid conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char
         confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool=f conperiod:bool=f
         conkey:int2[] confkey:int2[] conbin:text", Source::Catalog(constraint_rows)),
@@ -241,6 +241,7 @@ fn indexes(catalog: &Catalog) -> Vec<Vec<Value>> {
             collations.collect::<Vec<Value>>(),
             zeros.clone(),
             zeros,
+            key.predicate.map(|[full, _]| full),
         ])
     });
     rows.collect()
@@ -263,7 +264,9 @@ fn constraint_rows(catalog: &Catalog) -> Vec<Vec<Value>> {
                 referenced = Some(numbers(&index.columns));
             }
         }
-        let mut row = row![constraint.oid, constraint.name, constraint.kind().0, table.id.0];
+        let mut row = row![constraint.oid, constraint.name, constraint.kind().0];
+        row.extend(constraint.deferral().map(Value::from));
+        row.push(table.id.0.into());
         row.extend(row![index_oid, parent_oid, letters[0], letters[1], letters[2]]);
         row.extend(row![numbers(&constraint.columns()), referenced, condition]);
         row

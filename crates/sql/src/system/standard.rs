@@ -24,7 +24,7 @@ pub(super) static TABLES: &[Declaration] = &[
         is_generated:varchar=NEVER generation_expression:varchar=NULL", Source::Catalog(columns)),
     Declaration(13005, "table_constraints", "constraint_catalog:name=weir constraint_schema:name=public
         constraint_name:name table_catalog:name=weir table_schema:name=public table_name:name
-        constraint_type:varchar is_deferrable:varchar=NO initially_deferred:varchar=NO enforced:varchar=YES",
+        constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES",
         Source::Catalog(table_constraints)),
     Declaration(13006, "key_column_usage", "constraint_catalog:name=weir constraint_schema:name=public
         constraint_name:name table_catalog:name=weir table_schema:name=public table_name:name column_name:name
@@ -110,7 +110,11 @@ fn type_description(column: &Column) -> Vec<Value> {
 }
 
 fn table_constraints(catalog: &Catalog) -> Vec<Vec<Value>> {
-    constraints(catalog).iter().map(|c| row![c.name, &*c.table.name, c.kind().1]).collect()
+    let rows = constraints(catalog).into_iter().map(|c| {
+        let [deferrable, deferred] = c.deferral().map(|is| if is { "YES" } else { "NO" });
+        row![c.name, &*c.table.name, c.kind().1, deferrable, deferred]
+    });
+    rows.collect()
 }
 
 fn key_columns(catalog: &Catalog) -> Vec<Vec<Value>> {

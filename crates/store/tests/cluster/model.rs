@@ -216,6 +216,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         unique: id == BY_ID,
         ready,
         implicit: false,
+        partial: None,
         constraint: false,
     }
     .into()

@@ -130,7 +130,7 @@ fn extends(new: &Object, old: &Object) -> bool {
         (Object::View(new), Object::View(old)) => {
             new.query == old.query && new.readers.starts_with(&old.readers)
         }
-        (Object::Index(new), Object::Index(old)) => new.unique == old.unique,
+        (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,
     }
 }

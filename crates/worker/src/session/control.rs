@@ -22,6 +22,9 @@ impl Session {
             Statement::RollbackTo(name) => ("ROLLBACK", self.roll_back_to(name)),
             Statement::SetTransaction(modes) => ("SET", self.set_modes(*modes)),
             Statement::SetSessionCharacteristics(modes) => ("SET", self.set_default_modes(*modes)),
+            Statement::SetConstraints { names, deferred } => {
+                ("SET CONSTRAINTS", Box::pin(self.set_constraints(names, *deferred)).await)
+            }
             Statement::Set { name, value, local } => {
                 ("SET", self.set(name, value.as_deref(), *local))
             }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::Instant;
+use weir_exec::Due;
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Read};
@@ -90,7 +91,8 @@ fn depends_on_rows(error: &Error) -> bool {
 }
 
 impl Data {
-    fn new(workspace: Workspace) -> Data {
+    fn new(mut workspace: Workspace) -> Data {
+        workspace.transaction.allow_deferral();
         Data {
             origin: workspace.transaction.savepoint(),
             workspace,
@@ -318,7 +320,32 @@ impl Session {
                 }
             }
         };
-        match guard.run(write).await {
+        let result = guard.run(write).await;
+        self.confirm(result).await
+    }
+
+    pub(super) async fn set_constraints(&mut self, names: &[String], deferred: bool) -> Result<()> {
+        if self.transaction.is_none() {
+            self.warn_outside_block("SET CONSTRAINTS");
+            return Ok(());
+        }
+        self.ensure_snapshot().await?;
+        self.data().workspace.transaction.set_constraints(names, deferred)?;
+        self.check_references(Due::Now).await
+    }
+
+    /// Checks the deferred foreign keys that are `due`.
+    async fn check_references(&mut self, due: Due) -> Result<()> {
+        let guard = self.guard.clone();
+        let result = guard.run(self.data().workspace.transaction.check_references(due)).await;
+        self.confirm(result).await
+    }
+
+    /// `result`, unless it is an error that a newer snapshot might not have given.
+    async fn confirm<T>(&mut self, result: Result<T>) -> Result<T> {
+        let guard = self.guard.clone();
+        let data = self.data();
+        match result {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) && data.draft.is_none() => {
                 let (validation, step) =
@@ -347,6 +374,11 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
+        if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
+            Box::pin(self.check_references(Due::AtCommit))
+                .await
+                .inspect_err(|_| self.roll_back())?;
+        }
         let data = self.transaction.as_mut().and_then(|open| open.data.take());
         if let Some(data) = data.filter(Data::has_written) {
             match self.commit_data(data).await {

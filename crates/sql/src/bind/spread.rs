@@ -1,0 +1,79 @@
+//! Variances and standard deviations, as formulas over a count and two exact sums.
+//!
+//! Those can be retracted, split and left to the store, so nothing past the binder knows of these.
+
+use pg_query::protobuf::FuncCall;
+use weir_expr::{CastContext, Expr, Typed};
+use weir_types::{Result, Type};
+
+use super::Binder;
+use crate::ast::{bail, refuse};
+
+#[derive(Clone, Copy)]
+pub(super) struct Spread {
+    is_root: bool,
+    is_sample: bool,
+}
+
+impl Spread {
+    pub fn named(name: &str) -> Option<Spread> {
+        let (is_root, is_sample) = match name {
+            "stddev" | "stddev_samp" => (true, true),
+            "stddev_pop" => (true, false),
+            "variance" | "var_samp" => (false, true),
+            "var_pop" => (false, false),
+            _ => return None,
+        };
+        Some(Spread { is_root, is_sample })
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn spread(&mut self, spread: Spread, name: &str, call: &FuncCall) -> Result<Typed> {
+        const EXACT: Type = Type::Numeric(None);
+        refuse(call.agg_distinct, &format!("DISTINCT in {name}"))?;
+        let mut operands = self.exprs(&call.args)?;
+        let (value, ty) = match (operands.pop(), operands.is_empty()) {
+            (Some(value @ (_, Type::Float4 | Type::Float8 | Type::Unknown)), true) => (
+                self.cast(value, &Type::Float8, CastContext::Implicit)
+                    .map(|e| (e, Type::Float8))?,
+                Type::Float8,
+            ),
+            (Some(value), true) if value.1.is_integer() || value.1.base() == EXACT => {
+                (value, EXACT)
+            }
+            (Some((_, ty)), true) => {
+                bail!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", ty.base())
+            }
+            _ => bail!(UNDEFINED_FUNCTION, "function {name} takes one argument"),
+        };
+        let value = (self.cast(value, &EXACT, CastContext::Explicit)?, EXACT);
+        let twice = vec![self.repeat(&value)?, value.clone()];
+        let square = self.resolver.operator("*", twice)?;
+        let count = self.aggregate_call("count", vec![value.clone()], call)?;
+        let count = (self.cast(count, &EXACT, CastContext::Implicit)?, EXACT);
+        let sum = self.aggregate_call("sum", vec![value], call)?;
+        let squares = self.aggregate_call("sum", vec![square], call)?;
+
+        let number = |n: i32| (Expr::literal(n), Type::Int4);
+        let zero = self.cast(number(0), &EXACT, CastContext::Implicit)?;
+        let mut apply = |a: &Typed, symbol, b: &Typed| {
+            self.resolver.operator(symbol, vec![a.clone(), b.clone()])
+        };
+        let freedom = apply(&count, "-", &number(spread.is_sample.into()))?;
+        let (scaled, squared) = (apply(&count, "*", &squares)?, apply(&sum, "*", &sum)?);
+        let (excess, divisor) = (apply(&scaled, "-", &squared)?, apply(&count, "*", &freedom)?);
+        let (is_defined, varies) =
+            (apply(&freedom, ">", &number(0))?.0, apply(&excess, ">", &number(0))?.0);
+        let mut result = apply(&excess, "/", &divisor)?;
+        if spread.is_root {
+            let scale = self.resolver.function("scale", vec![result.clone()])?;
+            // Only a NaN has no scale.
+            let scale = (Expr::Coalesce(vec![scale.0, Expr::literal(0)]), scale.1);
+            let root = self.resolver.function("sqrt", vec![result])?;
+            result = self.resolver.function("round", vec![root, scale])?;
+        }
+        let result = Expr::when(is_defined, Expr::when(varies, result.0, zero), Expr::NULL);
+        Ok((self.cast((result, EXACT), &ty, CastContext::Explicit)?, ty))
+    }
+}
