@@ -40,7 +40,7 @@ simulate: build
 SIZES ?= 10 50 200 1000
 .PHONY: simulate-sizes
 simulate-sizes: build
-	@for workers in $(SIZES); do target/release/simulate 1 --log warn --workers $$workers $(ARGS) || exit; done
+	@for workers in $(SIZES); do target/release/simulate 1 --log warn,openraft=off --workers $$workers $(ARGS) || exit; done
 
 bench: build
 	@scripts/prerequisites postgres redis

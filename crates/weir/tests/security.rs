@@ -249,6 +249,7 @@ async fn a_role_can_do_only_what_it_was_granted() {
     assert_eq!(code(connect(cluster.workers[1].sql(), "web", "wrong").await), "28P01");
     let web = connect(cluster.workers[1].sql(), "web", "correct horse").await.unwrap();
     let neighbour = connect(cluster.workers[1].sql(), "weir", "").await.unwrap();
+    web.batch_execute("SELECT * FROM weir_homes").await.unwrap();
     for sql in [
         "SELECT secret FROM users",
         "SELECT (SELECT max(secret) FROM users) FROM names WHERE id = 1",

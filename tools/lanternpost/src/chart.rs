@@ -90,7 +90,7 @@ impl Chart<'_> {
                 f,
                 r##"<rect x="{from:.1}" y="{RATES_TOP}" width="{width:.1}" height="{height}" fill="#f3eedf" stroke="white"/>"##
             )?;
-            let at = ((from + to) / 2.0, 40.0 + 14.0 * (nth % 2) as f64);
+            let at = ((from + to) / 2.0, 32.0 + 13.0 * (nth % 3) as f64);
             text(f, at, "middle", "black", &phase.what.join(", "))?;
         }
         let step = round_step(self.0.seconds as f64 / 12.0) as usize;

@@ -218,7 +218,7 @@ impl<'a> Driver<'a> {
                 let read = stage.draw_read(due, &mut self.rng);
                 if let Destination::Ours(server) = router.route(read, &mut self.rng) {
                     let (request, reads) = (Request::new(read, due), &mut self.lanes[READS]);
-                    if let Some((connection, depth)) = reads.pool.preferring(server) {
+                    if let Some((connection, depth)) = reads.pool.preferring(server, now) {
                         stage.execute(read, connection);
                         request.finish(connection, depth, now);
                     } else {

@@ -14,6 +14,8 @@ use crate::wire::{Connection, Protocol};
 
 /// A server that owes an answer and says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(5);
+/// After this long, it is passed over even for its own keys.
+const HICCUP: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 struct Slot<T> {
@@ -78,14 +80,17 @@ impl<'a, T> Pool<'a, T> {
         Some((self.slots[best?].connection.as_mut()?, best_depth))
     }
 
-    /// Like `least_busy`, but to `server` if it has a connection with room.
+    /// Like `least_busy`, but to `server` if it is answering, however busy: any other would only
+    /// forward the request there.
     pub(crate) fn preferring(
         &mut self,
         server: Option<usize>,
+        now: Instant,
     ) -> Option<(&mut Connection<T>, usize)> {
         let open = self.slots.iter().enumerate().filter_map(|(index, slot)| {
             let connection = slot.connection.as_ref().filter(|open| Some(open.server) == server)?;
-            Some((connection.depth().filter(|&depth| depth < self.max_depth)?, index))
+            let is_answering = connection.silent_since().is_none_or(|since| now < since + HICCUP);
+            Some((connection.depth().filter(|_| is_answering)?, index))
         });
         match open.min() {
             Some((depth, index)) => Some((self.slots[index].connection.as_mut()?, depth)),

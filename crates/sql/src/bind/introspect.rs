@@ -63,7 +63,7 @@ impl Binder<'_> {
         let name = &relation.relname;
         let table = SystemTable::named(&relation.schemaname, name);
         // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
-        let private = table.filter(|table| table.is_of_worker());
+        let private = table.filter(|table| table.is_for_operators());
         self.uses.extend(private.map(|table| weir_plan::ObjectId::Table(table.id)));
         let (plan, columns): (_, Vec<_>) = match table {
             Some(table) => (

@@ -171,9 +171,10 @@ impl SystemTable {
         self.name
     }
 
-    /// Whether it tells of the running cluster, rather than of the catalog.
-    pub(crate) fn is_of_worker(&self) -> bool {
-        matches!(self.source, Source::Worker)
+    /// Whether it tells of the running cluster, rather than of the catalog. The homes of keys are
+    /// for applications, and give away no address.
+    pub(crate) fn is_for_operators(&self) -> bool {
+        matches!(self.source, Source::Worker) && self.name != "weir_homes"
     }
 
     /// Its rows, unless only a worker knows them.
