@@ -17,6 +17,11 @@ use crate::{Placement, Replica, WorkerId};
 /// The most shards that are sent to one worker at a time.
 const MAX_INCOMING: usize = 4;
 
+/// Planning holds the leader up, so one draft stops after so many shards have found no room, or so
+/// many replicas have been moved for balance. The next draft goes on from there.
+const MAX_WAITING: usize = 256;
+const MAX_GIFTS: usize = 32;
+
 /// Among equally good workers, only so many are compared by the shards that they have in common.
 const FINALISTS: usize = 32;
 
@@ -76,9 +81,12 @@ impl<'a> Layout<'a> {
         // The shards nearest to being lost get the first of the room.
         let mut order: Vec<usize> = (0..layout.shards.len()).collect();
         order.sort_by_cached_key(|&shard| layout.sources(shard));
-        let mut whole = true;
+        let (mut whole, mut waiting) = (true, 0);
         for shard in order {
-            whole &= layout.repair(shard);
+            if waiting < MAX_WAITING && !layout.repair(shard) {
+                whole = false;
+                waiting += usize::from(layout.sources(shard) > 0);
+            }
         }
         if whole {
             layout.spread_over_zones();
@@ -154,11 +162,14 @@ impl<'a> Layout<'a> {
         by_load.sort_by_key(|worker| self.hosts[worker].load);
         let fullest = by_load.last().map_or(0, |worker| self.hosts[worker].load);
         // With only the emptiest taking part, nobody takes a shard that it must later pass on.
-        let mut emptiest_taker = usize::MAX;
+        let (mut emptiest_taker, mut gifts) = (usize::MAX, 0);
         for to in by_load {
             let load = self.hosts[&to].load;
-            if load + 2 > fullest || load > emptiest_taker {
+            if load + 2 > fullest || load > emptiest_taker || gifts >= MAX_GIFTS {
                 break;
+            }
+            if load == emptiest_taker && !self.hosts[&to].has_room() {
+                continue;
             }
             while let Some((shard, from)) = self.hosts[&to].up.then(|| self.best_gift(to)).flatten()
             {
@@ -167,6 +178,7 @@ impl<'a> Layout<'a> {
                     break;
                 }
                 self.replace(shard, from, to);
+                gifts += 1;
             }
         }
     }

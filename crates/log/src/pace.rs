@@ -11,7 +11,9 @@ use tokio::time::Instant;
 /// A timer cannot wait less than this.
 pub const MIN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(10);
-const INTERVAL_PER_WORKER: Duration = Duration::from_micros(50);
+/// Each worker beyond so many adds this much.
+const FEW_WORKERS: u32 = 10;
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(300);
 
 /// Between these shares of busy time, the interval grows to [`BUSY_INTERVAL`].
 const AT_EASE: f32 = 0.4;
@@ -24,7 +26,8 @@ const MEMORY: Duration = Duration::from_millis(300);
 /// The least time between two entries, for so many workers that are so busy on average.
 pub fn interval(workers: u32, busy: f32) -> Duration {
     let pressure = ((busy - AT_EASE) / (PRESSED - AT_EASE)).clamp(0.0, 1.0);
-    let wanted = BUSY_INTERVAL.mul_f32(pressure).max(INTERVAL_PER_WORKER * workers);
+    let for_size = INTERVAL_PER_WORKER * workers.saturating_sub(FEW_WORKERS);
+    let wanted = BUSY_INTERVAL.mul_f32(pressure).max(for_size);
     wanted.clamp(MIN_INTERVAL, MAX_INTERVAL)
 }
 

@@ -63,6 +63,11 @@ impl<P: Ord + Clone> Promptness<P> {
         self.0.lock().paces.get(peer).is_some_and(Pace::is_shunned)
     }
 
+    /// How long the median peer takes.
+    pub fn usual(&self) -> Duration {
+        self.0.lock().median
+    }
+
     /// Whether `peer` is shunned, and it is time to probe it.
     pub fn is_due(&self, peer: &P) -> bool {
         let is_due = |pace: &Pace| pace.is_shunned() && pace.called.elapsed() >= INTERVAL;

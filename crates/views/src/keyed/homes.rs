@@ -18,6 +18,9 @@ use crate::{ReadError, context::Context, paging::Paging};
 
 /// A home that owes an answer, and has given none to any read for this long, is silent.
 const SILENCE: Duration = Duration::from_millis(25);
+/// Or for this many times as long as homes usually take. Among many homes each is seldom asked, and on
+/// a slow network one ordinary answer would otherwise count as silence.
+const SILENCE_FACTOR: u32 = 6;
 /// How long one read waits for a home that is answering others.
 const PATIENCE: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -77,13 +80,14 @@ impl Homes {
         here: impl Future<Output = Outcome>,
     ) -> Outcome {
         self.context.metrics.forwards.inc();
-        let sent = Instant::now();
+        let (sent, silence) =
+            (Instant::now(), SILENCE.max(self.promptness.usual() * SILENCE_FACTOR));
         let mut there = pin!(self.call(&home, forward));
         loop {
-            match timeout(SILENCE, &mut there).await {
+            match timeout(silence, &mut there).await {
                 Ok(Some(outcome)) => return outcome,
                 Ok(None) => return here.await,
-                Err(_) if self.promptness.is_silent(&home.worker, SILENCE) => break,
+                Err(_) if self.promptness.is_silent(&home.worker, silence) => break,
                 Err(_) if sent.elapsed() > PATIENCE => break,
                 Err(_) => {}
             }
