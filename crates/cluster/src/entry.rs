@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Changes, Edit, Read};
+use weir_plan::{Amendment, Changes, Edit, Read};
 use weir_types::{Change, Error, IndexId, Position, SequenceId};
 
 use crate::{Adjustment, Backfill, Migration, MigrationId, Setting};
@@ -50,6 +50,8 @@ pub struct Submission {
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
     pub changes: Vec<Change>,
+    /// The rows whose changes the leader may redo, if they are all that has changed.
+    pub amendments: Vec<Amendment>,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
 }
@@ -66,7 +68,15 @@ pub struct Precedence {
 impl Submission {
     /// A submission that reads and does nothing yet.
     pub fn new(id: SubmissionId, snapshot: Position) -> Self {
-        Self { id, snapshot, reads: vec![], commands: vec![], changes: vec![], precedence: None }
+        Self {
+            id,
+            snapshot,
+            reads: vec![],
+            commands: vec![],
+            changes: vec![],
+            amendments: vec![],
+            precedence: None,
+        }
     }
 }
 

@@ -1,22 +1,28 @@
 //! What a transaction has read. It may say more than was read, which costs a retry, but never less.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Index, Read};
-use weir_types::{Key, TableId};
+use weir_plan::{Amendment, Catalog, Index, Read, Revision};
+use weir_types::{IndexId, Key, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
 const MAX_QUERY_KEYS: usize = 20_000;
+/// The most that one transaction may ask the leader to redo.
+const MAX_REVISIONS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Reads {
-    reads: BTreeSet<Read>,
+    /// Each, with how often it was made.
+    reads: BTreeMap<Read, u32>,
     query_keys: usize,
+    /// The statements that each account for one read of a row by its primary key.
+    revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
+    revision_count: usize,
 }
 
 impl Reads {
     pub fn table(&mut self, table: TableId) {
-        self.reads.insert(Read::Table(table));
+        self.reads.insert(Read::Table(table), 1);
     }
 
     /// Keys that a query looked up.
@@ -32,12 +38,58 @@ impl Reads {
     /// A key that a constraint looked up. These are as few as the writes, and stay exact so that
     /// bulk loads into one table do not conflict with each other.
     pub fn key(&mut self, index: &Index, key: &Key) {
-        if !self.reads.contains(&Read::Table(index.table)) {
-            self.reads.insert(Read::Key(index.id, key.clone()));
+        if !self.reads.contains_key(&Read::Table(index.table)) {
+            let count = self.reads.entry(Read::Key(index.id, key.clone())).or_default();
+            *count = count.saturating_add(1);
         }
     }
 
     pub fn list(&self) -> Vec<Read> {
-        self.reads.iter().cloned().collect()
+        self.reads.keys().cloned().collect()
+    }
+
+    /// How often a key has been read.
+    pub fn count(&self, index: IndexId, key: &Key) -> u32 {
+        self.reads.get(&Read::Key(index, key.clone())).copied().unwrap_or(0)
+    }
+
+    pub fn revise(&mut self, table: TableId, key: Key, revision: Revision) {
+        if self.revision_count < MAX_REVISIONS {
+            self.revision_count += 1;
+            self.revisions.entry((table, key)).or_default().push(revision);
+        }
+    }
+
+    /// Leaves the reads that revisions accounted for as ordinary ones.
+    pub fn forget_revisions(&mut self) {
+        self.revisions.clear();
+    }
+
+    /// The rows that nothing but their revisions can have seen or changed.
+    pub fn take_amendments(&mut self, catalog: &Catalog) -> Vec<Amendment> {
+        if self.revisions.is_empty() {
+            return Vec::new();
+        }
+        // The tables in which some read may have met a row without naming it.
+        let searched = BTreeSet::from_iter(self.reads.keys().filter_map(|read| match read {
+            Read::Table(table) => Some(*table),
+            Read::Schema(_) => None,
+            Read::Key(index, key) => {
+                let index = catalog.index(*index)?;
+                let names_a_row = catalog.table(index.table)?.primary == index.id
+                    && key.columns().count() == index.columns.len();
+                (!names_a_row).then_some(index.table)
+            }
+        }));
+        let revisions = std::mem::take(&mut self.revisions).into_iter();
+        let amendment = |((table, key), revisions): ((TableId, Key), Vec<Revision>)| {
+            let reads = self.count(catalog.table(table)?.primary, &key) as usize;
+            (reads == revisions.len() && !searched.contains(&table)).then_some(Amendment {
+                table,
+                key,
+                revisions,
+            })
+        };
+        revisions.filter_map(amendment).collect()
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Catalog, Query, Read};
+use weir_plan::{Amendment, Catalog, Query, Read};
 use weir_types::{Change, Lease, Result, Row, SequenceId};
 
 use crate::deferral::{Modes, Suspects};
@@ -100,6 +100,7 @@ impl Transaction {
     pub fn roll_back(&mut self, savepoint: &Savepoint) {
         self.set_catalog(savepoint.catalog.clone());
         self.modes.clone_from(&savepoint.modes);
+        self.scope.shared.reads.lock().forget_revisions();
         let Scope { catalog, overlay, .. } = &mut self.scope;
         for (id, mut version) in self.undo.drain(savepoint.writes..).rev() {
             if let (Some(version), Some(table)) = (&mut version, catalog.table(id.0)) {
@@ -142,6 +143,15 @@ impl Transaction {
     /// What has been read so far.
     pub fn reads(&self) -> Vec<Read> {
         self.scope.shared.reads.lock().list()
+    }
+
+    /// The rows that the log may update afresh if they have changed. No statement may follow.
+    pub fn take_amendments(&mut self) -> Vec<Amendment> {
+        let Scope { shared, catalog, .. } = &self.scope;
+        match Arc::ptr_eq(catalog, &shared.stored) {
+            true => shared.reads.lock().take_amendments(catalog),
+            false => Vec::new(),
+        }
     }
 
     /// What must be unchanged since the snapshot, and the net change to each row.

@@ -3,6 +3,7 @@
 //! This is the vocabulary that the binder, the dataflow, the executor and the store share. It knows
 //! nothing of SQL text, and nothing of how a plan is run.
 
+mod amendment;
 mod catalog;
 mod changes;
 mod display;
@@ -15,6 +16,7 @@ mod role;
 mod table_function;
 mod write;
 
+pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use excerpt::Excerpt;

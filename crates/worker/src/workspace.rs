@@ -109,9 +109,10 @@ impl Workspace {
     }
 
     /// Asks the log to commit the writes.
-    pub(crate) fn submission(self) -> Submission {
+    pub(crate) fn submission(mut self) -> Submission {
+        let amendments = self.transaction.take_amendments();
         let (reads, changes) = self.transaction.finish();
-        Submission { reads, changes, ..self.snapshot.submission() }
+        Submission { reads, changes, amendments, ..self.snapshot.submission() }
     }
 }
 

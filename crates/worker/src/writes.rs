@@ -4,7 +4,8 @@
 //! it read. It is run again until the log finds those reads current. Only then is its result
 //! reported, even if that is an error or no rows.
 //!
-//! Writers of one row would nearly all lose that race, so they take turns instead. The first claims
+//! Writers of one row would nearly all lose that race. Simple updates are redone by the leader; the
+//! others take turns. The first claims
 //! the rows that it changes. Those that come while it is at the log join its line, and then run one
 //! after another in a single transaction. A hot row thus takes a whole line's updates per round trip.
 
@@ -32,6 +33,8 @@ use crate::workspace::{Purpose, Workspace};
 
 /// A statement that changes more rows than this neither claims them nor waits for them.
 const MAX_CLAIMED_ROWS: usize = 16;
+/// A statement that the leader can redo joins a line only when that has failed it this often.
+const LOSSES_BEFORE_A_LINE: u32 = 2;
 /// A transaction takes no more of a line's statements once it has this many, or has run this long.
 const MAX_COMBINED: usize = 1024;
 const MAX_COMBINING_TIME: Duration = Duration::from_millis(20);
@@ -144,7 +147,9 @@ impl Worker {
                 Ok(attempt) => attempt,
                 Err(error) => return Verdict::failed(error),
             };
-            let rows = attempt.rows();
+            let will_be_redone =
+                !attempt.submission.amendments.is_empty() && losses.count() < LOSSES_BEFORE_A_LINE;
+            let rows = if will_be_redone { Vec::new() } else { attempt.rows() };
             if !rows.is_empty() {
                 job = match self.claims().claim(&rows, job) {
                     Ok(job) => job,

@@ -1,5 +1,6 @@
 //! Write statements. Each reads all of its source, and only then changes rows.
 
+mod amend;
 mod foreign;
 mod writer;
 
@@ -11,6 +12,7 @@ use weir_plan::{
 };
 use weir_types::{HashSet, Result, Row, TableId};
 
+use self::amend::Candidate;
 use self::writer::{Edit, Writer};
 use crate::planner::Planner;
 use crate::run::{self, evaluate};
@@ -22,6 +24,11 @@ impl Transaction {
         let mut writer = Writer::new(self, context);
         let table = writer.table(insert.table)?;
         let rows = writer.read(&insert.source).await?;
+        let scope = &writer.transaction.scope;
+        let candidate = match &rows[..] {
+            [only] => Candidate::upsert(scope, &table, insert, only, context),
+            _ => None,
+        };
         let proposed: Vec<Edit> =
             rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
         let edits = match &insert.on_conflict {
@@ -29,6 +36,9 @@ impl Transaction {
             None => writer.store(&table, proposed).await?,
         };
         writer.settle(&table, &edits).await?;
+        if let Some(candidate) = candidate.filter(|_| edits.iter().all(|edit| edit.old.is_some())) {
+            candidate.conclude(&writer.transaction.scope, &table, !edits.is_empty());
+        }
         let rows = edits.into_iter().filter_map(|edit| edit.new).collect();
         writer.conclude(rows, insert.returning.as_ref()).await
     }
@@ -53,10 +63,14 @@ impl Transaction {
     pub async fn update(&mut self, update: &Update, context: &Context<'_>) -> Result<Written> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(update.table)?;
+        let candidate = Candidate::update(&writer.transaction.scope, &table, update, context);
         let (rows, width) = (writer.targets(&table, &update.source).await?, table.columns.len());
         let edit =
             |row: &Row| Edit::new(&table, Some(row[..width].into()), row[width..][..width].into());
         writer.apply(&table, rows.iter().map(edit).collect()).await?;
+        if let Some(candidate) = candidate {
+            candidate.conclude(&writer.transaction.scope, &table, !rows.is_empty());
+        }
         writer.conclude(rows, update.returning.as_ref()).await
     }
 

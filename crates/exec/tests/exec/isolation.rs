@@ -84,3 +84,76 @@ fn a_failed_statement_leaves_no_write_and_changes_are_net() {
     let (_, changes) = open.transaction.finish();
     assert!(matches!(&changes[..], [Change { before: None, after: Some(_), .. }]), "{changes:?}");
 }
+
+const COUNTERS: &str = "
+    CREATE TABLE counter (id int PRIMARY KEY, n int NOT NULL CHECK (n < 20), m int, tag int UNIQUE, open bool);
+    CREATE UNIQUE INDEX ON counter (tag) WHERE open;
+    CREATE INDEX ON counter (m);
+    CREATE TABLE flag (id int PRIMARY KEY);
+    INSERT INTO counter VALUES (1, 0, 0, 1);
+    INSERT INTO flag VALUES (1)";
+
+/// Each with whether it is an amendment when it is alone.
+const UPDATES: [(&str, bool); 17] = [
+    ("UPDATE counter SET n = n + 1 WHERE id = 1", true),
+    ("UPDATE counter SET n = n + 12, m = n WHERE 1 = id", true),
+    ("UPDATE counter SET n = 5 WHERE id = 1 AND n < 5", true),
+    ("UPDATE counter SET m = m + 1 WHERE id = 1 AND n > 0", true),
+    ("UPDATE counter SET n = 10 / (1 - n) WHERE id = 1", true),
+    ("UPDATE counter SET n = CASE WHEN n <> 5 THEN n + 2 END WHERE id = 1", true),
+    ("UPDATE counter SET m = 2 WHERE id = 1 AND EXISTS (SELECT 1 FROM flag WHERE id = 1)", true),
+    (
+        "INSERT INTO counter VALUES (1, 3) ON CONFLICT (id) DO UPDATE SET n = counter.n + excluded.n",
+        true,
+    ),
+    ("UPDATE counter SET m = 2 WHERE id = 1 AND EXISTS (SELECT 1 FROM flag WHERE id = 2)", false),
+    (
+        "UPDATE counter SET m = 3 WHERE id = 1 AND EXISTS (SELECT 1 FROM counter WHERE id = 1 AND n = 0)",
+        false,
+    ),
+    ("UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n", false),
+    ("UPDATE counter SET n = n + 1 WHERE m = 1", false),
+    ("UPDATE counter SET tag = tag + 1 WHERE id = 1", false),
+    ("UPDATE counter SET n = length(repeat('x', n)) WHERE id = 1", false),
+    ("UPDATE counter SET open = false WHERE id = 1", false),
+    ("SELECT n FROM counter WHERE id = 1", false),
+    ("SELECT n FROM counter WHERE m = 2", false),
+];
+
+#[test]
+fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
+    let run = |database: &Database, statements: &[&str]| {
+        let mut open = database.begin();
+        let outcomes = Vec::from_iter(statements.iter().map(|sql| format!("{:?}", open.run(sql))));
+        (outcomes, open.transaction.take_amendments(), open.transaction.finish().1)
+    };
+    let start = Database::after(COUNTERS);
+    for (sql, is_amendment) in UPDATES {
+        assert_eq!(run(&start, &[sql]).1.len(), usize::from(is_amendment), "{sql}");
+    }
+    let (mut redone, mut refused) = (0, 0);
+    for (theirs, _) in UPDATES {
+        let mut later = Database::after(COUNTERS);
+        let rival = run(&later, &[theirs]).2;
+        let [Change { table, after: Some(row), .. }] = &rival[..] else { continue };
+        later.snapshot.apply(&rival);
+        let table = later.snapshot.catalog().table(*table).unwrap();
+        for ((first, _), (second, _)) in itertools::iproduct!(UPDATES, UPDATES) {
+            let (outcomes, amendments, _) = run(&start, &[first, second]);
+            let Some(amendment) = amendments.first() else { continue };
+            let Some(amended) = amendment.redo(table, &row.unpack()) else {
+                refused += 1;
+                continue;
+            };
+            let (again, _, changes) = run(&later, &[first, second]);
+            let expected = changes.first().and_then(|change| change.after.as_ref()).unwrap_or(row);
+            assert_eq!(
+                (outcomes, amended),
+                (again, expected.unpack()),
+                "{first}; {second} after {theirs}"
+            );
+            redone += 1;
+        }
+    }
+    assert!(redone > 200 && refused > 50, "{redone} redone, {refused} refused");
+}

@@ -14,6 +14,7 @@ use weir_planted::Bug;
 use weir_types::{Change, Position, TableId};
 
 use super::History;
+use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::span::{Span, Token};
 use crate::encoded::Encoded;
@@ -44,6 +45,7 @@ pub struct Checker {
     /// One span for each proposal that the history lacks, oldest first.
     proposed: VecDeque<Span>,
     reservations: Reservations,
+    latest: LatestRows,
 }
 
 /// An entry being filled.
@@ -66,6 +68,7 @@ impl Checker {
             time,
             proposed: VecDeque::new(),
             reservations: Reservations::default(),
+            latest: LatestRows::default(),
         }
     }
 
@@ -127,7 +130,16 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
-        let conflict = self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        let mut conflict =
+            self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        if conflict.is_some()
+            && let Some(amended) =
+                self.checker.latest.amend(&submission, &self.checker.state.catalog)
+            && self.conflict(&amended).is_none()
+        {
+            // Should it be deferred, what it reserves is still what it read.
+            (submission.changes, conflict) = (amended.changes, None);
+        }
         let Checker { reservations, state, position, .. } = &mut *self.checker;
         if conflict.is_some()
             || reservations.obstruct(&submission, born, &state.catalog, self.history.max_tokens())
@@ -146,6 +158,7 @@ impl Batch<'_> {
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
         self.span.write(&submission.changes, &state.catalog, self.history.max_tokens());
+        self.checker.latest.record(&submission, &state.catalog);
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
         self.changes.append(&mut submission.changes);

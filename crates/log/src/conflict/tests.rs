@@ -6,7 +6,10 @@ use weir_cluster::{
     Adjustment, Backfill, ClusterState, Command, Entry, Migration, Precedence, Submission,
     SubmissionId,
 };
-use weir_plan::{Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Table};
+use weir_expr::Expr;
+use weir_plan::{
+    Amendment, Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Revision, Table,
+};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
 
 use super::{Checker, History, Proposal};
@@ -395,4 +398,43 @@ fn precedence_that_is_not_used_lapses_whichever_way_the_clock_goes() {
         log.time += jump;
         assert!(log.submit(&rival).is_ok());
     }
+}
+
+#[test]
+fn an_amendment_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
+    let update = |from: i64, to: Option<i64>| Change {
+        table: OTHER,
+        before: Some(row([1, 0, from])),
+        after: to.map(|to| row([1, 0, to])),
+    };
+    let increment = |log: &mut Log, from: i64| {
+        let assignments = Some(vec![(2, Expr::Column(2).plus(Expr::literal(1_i64)))]);
+        let revisions = vec![Revision { filter: Expr::TRUE, assignments }];
+        let amendments = vec![Amendment { table: OTHER, key: Key::of([Value::Int(1)]), revisions }];
+        let reads = vec![key(OTHER_PRIMARY, &[1]), key(PRIMARY, &[7, 7])];
+        Submission { amendments, ..log.begin(reads, vec![update(from, Some(from + 1))]) }
+    };
+    let is_conflict = |verdict| matches!(verdict, Err(Refusal::Conflict { .. }));
+    let mut log = Log::new(PLENTY);
+    log.write(vec![insert(OTHER, [1, 0, 0])]);
+    let [a, b, c, d] = [0; 4].map(|from| increment(&mut log, from));
+    assert!(log.propose(&[&a, &b, &b, &c]).iter().all(Result::is_ok));
+    log.commit();
+    assert_eq!(
+        Vec::from_iter(log.last_entry.changes.iter()),
+        [0, 1, 2].map(|n| update(n, Some(n + 1)))
+    );
+
+    log.write(vec![insert(VOTES, [7, 7, 7])]);
+    assert!(is_conflict(log.submit(&d)), "its other read has changed");
+
+    let late = increment(&mut log, 3);
+    log.write(vec![update(3, Some(10))]);
+    log.fail_over();
+    assert!(is_conflict(log.submit(&late)), "the new leader has not seen the row");
+
+    let late = increment(&mut log, 10);
+    log.write(vec![update(10, Some(11))]);
+    log.write(vec![update(11, None)]);
+    assert!(is_conflict(log.submit(&late)), "the row is gone");
 }

@@ -1,0 +1,146 @@
+//! Tells which statements are [amendments](weir_plan::Amendment): those that change one row, named by
+//! its primary key, in a way that depends on nothing else in it than their own expressions do.
+
+use weir_expr::{Context, Expr};
+use weir_plan::{ConflictAction, Insert, JoinKind, Plan, Revision, Table, Update};
+use weir_types::{Key, Row};
+
+use crate::scope::Scope;
+
+/// A statement that is about to run, and will be an amendment if it reads its row just once.
+pub(super) struct Candidate {
+    key: Key,
+    /// How often the key had been read before.
+    reads: u32,
+    filter: Expr,
+    assignments: Vec<(usize, Expr)>,
+    /// Whether it may fail to match for some reason other than its filter.
+    has_other_conditions: bool,
+}
+
+/// The rows of a plan, in terms of those of the one table that they come from.
+struct Traced {
+    columns: Vec<Expr>,
+    filter: Vec<Expr>,
+    has_other_conditions: bool,
+}
+
+impl Candidate {
+    pub fn update(
+        scope: &Scope,
+        table: &Table,
+        update: &Update,
+        context: &Context,
+    ) -> Option<Self> {
+        let traced =
+            trace(&update.source, table, context).filter(|_| update.returning.is_none())?;
+        let value_of = |&column: &usize| {
+            traced.filter.iter().filter_map(Expr::as_equality).find_map(|(a, b)| {
+                let (_, value) =
+                    [(a, b), (b, a)].into_iter().find(|(c, _)| c.as_column() == Some(column))?;
+                value.as_literal()
+            })
+        };
+        let key = scope.catalog.primary_key(table).columns.iter().map(value_of);
+        let key = Key::of(key.collect::<Option<Vec<_>>>()?);
+        let new = traced.columns.into_iter().skip(table.columns.len());
+        let candidate = Self::new(scope, table, key, Expr::and(traced.filter), new)?;
+        Some(Self { has_other_conditions: traced.has_other_conditions, ..candidate })
+    }
+
+    /// For an `INSERT` of the one row `proposed`. It is an amendment only if it finds the key taken.
+    pub fn upsert(
+        scope: &Scope,
+        table: &Table,
+        insert: &Insert,
+        proposed: &Row,
+        context: &Context,
+    ) -> Option<Self> {
+        let on_conflict = insert.on_conflict.as_ref().filter(|_| insert.returning.is_none())?;
+        let ConflictAction::Update { row, filter } = &on_conflict.action else { return None };
+        if on_conflict.arbiters != [table.primary] {
+            return None;
+        }
+        let existing = (0..table.columns.len()).map(Expr::Column);
+        let both = Vec::from_iter(existing.chain(proposed.iter().cloned().map(Expr::Literal)));
+        let close = |expr: &Expr| expr.substitute(&both).bind(context);
+        let key = proposed.key(&scope.catalog.primary_key(table).columns);
+        Self::new(
+            scope,
+            table,
+            key,
+            filter.as_ref().map_or(Expr::TRUE, close),
+            row.iter().map(close),
+        )
+    }
+
+    fn new(
+        scope: &Scope,
+        table: &Table,
+        key: Key,
+        filter: Expr,
+        new: impl Iterator<Item = Expr>,
+    ) -> Option<Self> {
+        let assignments =
+            Vec::from_iter(new.enumerate().filter(|(c, expr)| expr.as_column() != Some(*c)));
+        // Such a column's new value would have to be looked up elsewhere.
+        let is_constrained = |column: usize| {
+            let mut indexes = scope.catalog.indexes_of(table.id).iter();
+            indexes.any(|index| index.reads(column) && (index.unique || index.partial.is_some()))
+                || table.foreign_keys.iter().any(|key| key.columns.contains(&column))
+        };
+        if assignments.iter().any(|&(column, _)| is_constrained(column))
+            || table.columns.iter().any(|column| column.dropped && !column.missing.is_null())
+        {
+            return None;
+        }
+        let reads = scope.shared.reads.lock().count(table.primary, &key);
+        Some(Self { key, reads, filter, assignments, has_other_conditions: false })
+    }
+
+    /// Records the statement, which has succeeded, and has `matched` the row or not.
+    pub fn conclude(self, scope: &Scope, table: &Table, matched: bool) {
+        let revision =
+            Revision { filter: self.filter, assignments: matched.then_some(self.assignments) };
+        let mut reads = scope.shared.reads.lock();
+        if (matched || !self.has_other_conditions)
+            && reads.count(table.primary, &self.key) == self.reads + 1
+            && revision.is_cheap(table)
+        {
+            reads.revise(table.id, self.key, revision);
+        }
+    }
+}
+
+fn trace(plan: &Plan, table: &Table, context: &Context) -> Option<Traced> {
+    // Substituting computed columns into one another could multiply the work without bound.
+    let plain = |input| {
+        trace(input, table, context)
+            .filter(|traced| traced.columns.iter().all(|c| c.children().len() == 0))
+    };
+    match plan {
+        &Plan::Table { id, width } if id == table.id && width == table.columns.len() => {
+            let columns = (0..width).map(Expr::Column).collect();
+            Some(Traced { columns, filter: Vec::new(), has_other_conditions: false })
+        }
+        Plan::Filter { input, predicate } => {
+            let mut traced = plain(input)?;
+            traced
+                .filter
+                .extend(predicate.substitute(&traced.columns).bind(context).into_conjuncts());
+            Some(traced)
+        }
+        Plan::Project { input, exprs } => {
+            let traced = plain(input)?;
+            let columns = exprs.iter().map(|expr| expr.substitute(&traced.columns).bind(context));
+            Some(Traced { columns: columns.collect(), ..traced })
+        }
+        // An `EXISTS` that does not mention the row. What it reads is checked as usual.
+        Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, left, on, residual: None, .. }
+            if on.is_empty() =>
+        {
+            Some(Traced { has_other_conditions: true, ..trace(left, table, context)? })
+        }
+        _ => None,
+    }
+}
