@@ -3,7 +3,8 @@
 //! The messages that answer every read are written straight into the buffer, without allocating.
 //! The rest go through `pgwire`'s encoders.
 
-use bytes::{BufMut, BytesMut};
+// `extend_from_slice` is used throughout because, unlike `put_*`, it is inlined.
+use bytes::BytesMut;
 use pgwire::messages::Message;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -41,7 +42,7 @@ impl Output {
 
     /// Writes a message whose length is known only once `body` has written it.
     pub(crate) fn frame(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
-        self.0.put_slice(&[tag, 0, 0, 0, 0]);
+        self.0.extend_from_slice(&[tag, 0, 0, 0, 0]);
         let start = self.0.len() - 4;
         body(&mut self.0);
         let length = (self.0.len() - start) as u32;
@@ -49,7 +50,7 @@ impl Output {
     }
 
     pub(crate) fn signal(&mut self, signal: Signal) {
-        self.0.put_slice(&[signal as u8, 0, 0, 0, 4]);
+        self.0.extend_from_slice(&[signal as u8, 0, 0, 0, 4]);
     }
 
     pub(crate) fn ready(&mut self, status: TransactionStatus) {
@@ -58,17 +59,17 @@ impl Output {
             TransactionStatus::Open => b'T',
             TransactionStatus::Failed => b'E',
         };
-        self.0.put_slice(&[b'Z', 0, 0, 0, 5, status]);
+        self.0.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
     }
 
     pub(crate) fn complete(&mut self, tag: Tag) {
         self.frame(b'C', |body| {
-            body.put_slice(tag.verb.as_bytes());
+            body.extend_from_slice(tag.verb.as_bytes());
             if let Some(count) = tag.count {
-                body.put_u8(b' ');
-                Value::Int(count as i64).write_text(&Type::Int8, body);
+                body.extend_from_slice(b" ");
+                body.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
             }
-            body.put_u8(0);
+            body.extend_from_slice(&[0]);
         });
     }
 
@@ -80,15 +81,15 @@ impl Output {
     pub(crate) fn describe_rows(&mut self, columns: Option<&[OutputColumn]>, formats: &Formats) {
         let Some(columns) = columns else { return self.signal(Signal::NoData) };
         self.frame(b'T', |body| {
-            body.put_u16(columns.len() as u16);
+            body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (index, OutputColumn { name, ty }) in columns.iter().enumerate() {
-                body.put_slice(name.as_bytes());
+                body.extend_from_slice(name.as_bytes());
                 // The name's terminator; then the table and column that it came from, left unsaid.
-                body.put_slice(&[0; 7]);
-                body.put_u32(ty.oid());
-                body.put_i16(ty.len());
-                body.put_i32(ty.typmod());
-                body.put_i16(formats.get(index) as i16);
+                body.extend_from_slice(&[0; 7]);
+                body.extend_from_slice(&ty.oid().to_be_bytes());
+                body.extend_from_slice(&ty.len().to_be_bytes());
+                body.extend_from_slice(&ty.typmod().to_be_bytes());
+                body.extend_from_slice(&(formats.get(index) as i16).to_be_bytes());
             }
         });
     }
@@ -103,7 +104,7 @@ impl Output {
     ) -> bool {
         let Some(row) = rows.next_row() else { return false };
         self.frame(b'D', |body| {
-            body.put_u16(columns.len() as u16);
+            body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (index, column) in columns.iter().enumerate() {
                 put_field(body, row.get(index), |value, body| match formats.get(index) {
                     Format::Text => value.write_text_in(&column.ty, zone, body),
@@ -139,7 +140,7 @@ pub(crate) fn put_field(
     value: &Value,
     write: impl FnOnce(&Value, &mut BytesMut),
 ) {
-    body.put_i32(-1);
+    body.extend_from_slice(&(-1_i32).to_be_bytes());
     if value.is_null() {
         return;
     }

@@ -91,6 +91,20 @@ impl Connection {
         self.wire.output.message(BackendKeyData::new(key.process, SecretKey::I32(key.secret)));
         self.ready();
         loop {
+            if !self.skipping
+                && let Some(mut hit) = self.take_hit()
+            {
+                let request =
+                    Request { statement: &hit.statement, params: &[], formats: &hit.formats };
+                self.send_rows(request, &mut hit.rows, None).await?;
+                if hit.is_last {
+                    self.ready();
+                }
+                if self.wire.is_full() {
+                    self.wire.flush().await?;
+                }
+                continue;
+            }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
                 self.wire.flush().await?;
@@ -289,7 +303,10 @@ impl Connection {
         match outcome {
             Outcome::Empty => self.wire.output.signal(Signal::EmptyQuery),
             Outcome::Done(tag) => self.wire.output.complete(tag),
-            Outcome::Rows(rows) => rest = self.send_rows(request, rows, max_rows).await?,
+            Outcome::Rows(mut rows) => {
+                let is_finished = self.send_rows(request, &mut rows, max_rows).await?;
+                rest = (!is_finished).then_some(rows);
+            }
             Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
         }
         if self.session.in_implicit_transaction() {
@@ -300,28 +317,29 @@ impl Connection {
         Ok(rest)
     }
 
+    /// Says whether `max_rows` was enough for all.
     async fn send_rows(
         &mut self,
         request: Request<'_>,
-        mut rows: Rows,
+        rows: &mut Rows,
         max_rows: Option<usize>,
-    ) -> Result<Option<Rows>> {
+    ) -> Result<bool> {
         let columns = request.statement.columns().expect("it has returned rows");
         let mut count = 0;
         while Some(count) != max_rows {
-            if self.wire.output.row(&mut rows, columns, request.formats, self.session.zone()) {
+            if self.wire.output.row(rows, columns, request.formats, self.session.zone()) {
                 count += 1;
                 if self.wire.is_full() {
                     self.wire.flush().await?;
                 }
             } else if rows.is_finished() {
                 self.wire.output.complete(rows.tag(count as u64));
-                return Ok(None);
+                return Ok(true);
             } else {
-                Box::pin(self.wire.meanwhile(self.session.fetch(&mut rows))).await?;
+                Box::pin(self.wire.meanwhile(self.session.fetch(rows))).await?;
             }
         }
         self.wire.output.signal(Signal::PortalSuspended);
-        Ok(Some(rows))
+        Ok(false)
     }
 }

@@ -19,11 +19,13 @@ pub(crate) fn violation(message: impl Into<String>) -> Error {
 /// The length of the frame that `input` starts with, once all of it is there.
 ///
 /// After an error the next frame cannot be found, so the connection must end.
+#[inline]
 pub(crate) fn frame_length(input: &[u8]) -> Result<Option<usize>> {
     Ok(announced_length(input)?.filter(|&length| input.len() >= length))
 }
 
 /// Like [`frame_length`], as soon as the frame's header is there.
+#[inline]
 pub(crate) fn announced_length(input: &[u8]) -> Result<Option<usize>> {
     let Some(&[tag, a, b, c, d]) = input.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let limit = match tag {
@@ -115,6 +117,15 @@ pub(crate) struct Bind<'a> {
 }
 
 impl<'a> Bind<'a> {
+    /// Decodes a frame that has this message's tag.
+    #[inline]
+    pub(crate) fn of_frame(frame: &'a [u8]) -> Result<Self> {
+        let mut body = Fields(&frame[HEADER_BYTES..]);
+        let bind = Bind::decode(&mut body)?;
+        body.finish().map(|()| bind)
+    }
+
+    #[inline]
     fn decode(body: &mut Fields<'a>) -> Result<Self> {
         let (portal, statement) = (body.string()?, body.string()?);
         let parameter_formats = Formats::decode(body)?;
@@ -162,6 +173,7 @@ impl Formats {
     pub(crate) const TEXT: Formats =
         Formats { count: None, first: Format::Text, mixed: Vec::new() };
 
+    #[inline]
     fn decode(body: &mut Fields) -> Result<Formats> {
         let format = |code: &[u8; 2]| match i16::from_be_bytes(*code) {
             0 => Ok(Format::Text),
@@ -205,6 +217,7 @@ impl Formats {
 pub(crate) struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
+    #[inline]
     fn bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         self.0.split_off(..length).ok_or_else(|| violation("insufficient data left in message"))
     }
@@ -213,10 +226,12 @@ impl<'a> Fields<'a> {
         Ok(self.bytes(N)?.try_into().expect("N bytes were taken"))
     }
 
+    #[inline]
     pub(crate) fn i32(&mut self) -> Result<i32> {
         self.chunk().map(i32::from_be_bytes)
     }
 
+    #[inline]
     fn count(&mut self) -> Result<usize> {
         Ok(u16::from_be_bytes(self.chunk()?).into())
     }
@@ -226,6 +241,7 @@ impl<'a> Fields<'a> {
         Ok(self.bytes(count * N)?.as_chunks().0)
     }
 
+    #[inline]
     fn nullable(&mut self) -> Result<Option<&'a [u8]>> {
         match self.i32()? {
             -1 => Ok(None),
@@ -233,10 +249,12 @@ impl<'a> Fields<'a> {
         }
     }
 
+    #[inline]
     pub(crate) fn string(&mut self) -> Result<&'a str> {
         let end = self.0.iter().position(|&byte| byte == 0);
         let end = end.ok_or_else(|| violation("invalid string in message"))?;
-        utf8(&self.bytes(end + 1)?[..end])
+        let text = &self.bytes(end + 1)?[..end];
+        if text.is_empty() { Ok("") } else { utf8(text) }
     }
 
     fn target(&mut self) -> Result<Target<'a>> {

@@ -1,14 +1,16 @@
 //! The PostgreSQL wire protocol, version 3.0, on top of a worker's sessions.
 //!
-//! Each connection is one task. Whatever a client sends, the worst that follows is an error and the
+//! Each connection is one future. Whatever a client sends, the worst that follows is an error and the
 //! end of that client's connection. What statements mean is for [`weir_worker::Session`] to know.
 
 mod backend;
+mod benches;
 mod cancel;
 mod connection;
 mod copy;
 mod extended;
 mod frontend;
+mod hit;
 mod implicit;
 mod login;
 mod pipeline;
@@ -21,6 +23,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use weir_net::Listener;
 use weir_worker::Worker;
 
+use crate::benches::Benches;
 use crate::cancel::Sessions;
 use crate::connection::Connection;
 use crate::wire::Wire;
@@ -36,6 +39,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
     let sessions = Sessions::new(max_connections);
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
+    let mut benches = Benches::new(worker.threads());
     loop {
         match listener.accept().await {
             Ok(_) if (open.get() as usize).saturating_sub(SPARE_CONNECTIONS) >= max_connections => {
@@ -43,11 +47,11 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
             Ok(socket) => {
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
-                tokio::spawn(async move {
+                benches.seat(Box::pin(async move {
                     let wire = Wire::new(socket, worker.session_budget().lease());
                     Connection::serve(wire, worker, &sessions).await;
                     open.dec();
-                });
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a SQL connection");

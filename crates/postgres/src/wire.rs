@@ -6,7 +6,7 @@
 use std::pin::pin;
 use std::task::Poll;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use weir_net::{Socket, Tls, Trust};
 use weir_types::{Error, Result, SqlState};
@@ -99,6 +99,12 @@ impl Wire {
         let length = frame_length(&self.input).inspect_err(|_| self.broken = true)?;
         self.admitted &= length.is_none();
         Ok(length.map(|length| self.input.split_to(length)))
+    }
+
+    /// Drops whole frames that have been handled where they lay.
+    pub(crate) fn consume(&mut self, bytes: usize) {
+        self.admitted = false;
+        self.input.advance(bytes);
     }
 
     /// The length of the frame that is arriving, if that is a large one.

@@ -10,6 +10,7 @@
 
 mod census;
 mod context;
+mod copies;
 mod keyed;
 mod metrics;
 mod paging;
@@ -29,7 +30,7 @@ use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
 pub use crate::paging::Paging;
 pub use crate::usage::{Condition, Meter, Sampler, Usage};
-use crate::{context::Context, keyed::Keyed, metrics::Metrics, whole::Whole};
+use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, whole::Whole};
 
 /// How much of a worker the views may use.
 #[derive(Clone)]
@@ -91,6 +92,7 @@ pub struct Views {
     context: Context,
     keyed: Arc<Keyed>,
     whole: Arc<Whole>,
+    copies: Arc<Copies>,
 }
 
 impl Views {
@@ -105,14 +107,23 @@ impl Views {
         let metrics = Arc::new(Metrics::register(&host));
         let context = Context { host, endpoint, stream, shards, metrics, config };
         let whole = Whole::start(context.clone());
-        Views { keyed: Keyed::start(context.clone(), whole.clone()), whole, context }
+        Views {
+            keyed: Keyed::start(context.clone(), whole.clone()),
+            whole,
+            copies: Arc::default(),
+            context,
+        }
     }
 
     /// The answer for `key`, if this worker has it at hand.
     pub fn try_read(&self, reader: ReaderId, key: &Key, floor: Position) -> Option<Answer> {
-        let answer = match key.is_empty() {
+        let read = || match key.is_empty() {
             true => self.whole.try_read(reader, floor),
             false => self.keyed.try_read(reader, key, floor),
+        };
+        let answer = match self.context.config.lanes {
+            1 => read(),
+            _ => self.copies.read((reader, key), (floor, self.keyed.position()), read),
         }?;
         self.context.metrics.hits.inc();
         Some(answer)

@@ -5,14 +5,18 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use prometheus_client::metrics::counter::Atomic;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use thread_local::ThreadLocal;
 use weir_net::Host;
 use weir_types::ReaderId;
 
 use crate::usage::Meter;
 
 pub struct Metrics {
-    pub hits: Counter,
+    pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub forwards: Counter,
     pub shed: Counter,
@@ -84,5 +88,27 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+/// A count that every thread adds to at once, each in a cache line of its own.
+#[derive(Debug, Default)]
+pub struct PerThread(ThreadLocal<Count>);
+
+#[derive(Debug, Default)]
+#[repr(align(128))]
+struct Count(AtomicU64);
+
+impl Atomic<u64> for PerThread {
+    fn inc(&self) -> u64 {
+        self.inc_by(1)
+    }
+
+    fn inc_by(&self, count: u64) -> u64 {
+        self.0.get_or_default().0.fetch_add(count, Ordering::Relaxed)
+    }
+
+    fn get(&self) -> u64 {
+        self.0.iter().map(|count| count.0.load(Ordering::Relaxed)).sum()
     }
 }

@@ -4,7 +4,10 @@
 //! a parameter of the type that the literal has, so the statement means the same. Text with
 //! anything that this scan could misread is left alone.
 
-use weir_types::Type;
+use std::fmt::Write;
+
+use weir_types::datetime::Zone;
+use weir_types::{Type, Value};
 
 /// A text with parameters where another had literals.
 #[derive(Debug, Default, PartialEq)]
@@ -14,14 +17,30 @@ pub(crate) struct Template<'a> {
     pub literals: Vec<&'a str>,
 }
 
+impl Template<'_> {
+    /// The literals as values of the `types` that their parameters were bound to.
+    pub fn values(&self, types: &[Type], zone: &Zone) -> Option<Vec<Value>> {
+        let typed = types.iter().zip(&self.literals);
+        typed.map(|(ty, literal)| Value::parse_text_in(ty, literal, zone).ok()).collect()
+    }
+}
+
+pub(crate) fn is_select(text: &str) -> bool {
+    text.trim_start().get(..6).is_some_and(|word| word.eq_ignore_ascii_case("select"))
+}
+
 pub(crate) fn lift(text: &str) -> Option<Template<'_>> {
-    let is_select = text.trim_start().get(..6)?.eq_ignore_ascii_case("select");
-    if !is_select || text.contains(['$', '\\']) || text.contains("--") || text.contains("/*") {
+    if !is_select(text)
+        || ['$', '\\'].iter().any(|&mark| text.contains(mark))
+        || text.contains("--")
+        || text.contains("/*")
+    {
         return None;
     }
-    let mut template = Template { text: String::with_capacity(text.len()), ..Template::default() };
+    let mut template =
+        Template { text: String::with_capacity(text.len() + 8), ..Template::default() };
     let mut rest = text;
-    while let Some(at) = rest.find(['=', '\'', '"']) {
+    while let Some(at) = rest.bytes().position(|byte| matches!(byte, b'=' | b'\'' | b'"')) {
         let mark = rest.as_bytes()[at] as char;
         // A doubled quote reads as two quoted stretches in a row, which comes to the same.
         let end = if mark == '=' { at + 1 } else { at + 2 + rest[at + 1..].find(mark)? };
@@ -32,7 +51,7 @@ pub(crate) fn lift(text: &str) -> Option<Template<'_>> {
         {
             template.literals.push(literal);
             template.types.push(ty);
-            template.text.push_str(&format!(" ${}", template.types.len()));
+            write!(template.text, " ${}", template.types.len()).expect("strings grow");
             rest = after;
         }
     }

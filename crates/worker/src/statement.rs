@@ -28,7 +28,7 @@ pub type Script = Arc<[Arc<Source>]>;
 /// A parsed statement, with the parameter types that its client declared.
 pub struct Source {
     pub(crate) parsed: Parsed,
-    declared: Vec<Type>,
+    pub(crate) declared: Vec<Type>,
     latest: Mutex<Option<Arc<Binding>>>,
     /// Its memory, from when a session first keeps it under a name.
     kept: OnceLock<Lease>,

@@ -18,6 +18,7 @@ use crate::metrics::Metrics;
 use crate::migration::{Migrations, Traffic};
 use crate::pins::Pins;
 use crate::sequences::Sequences;
+use crate::session::Recalled;
 use crate::statement::ScriptCache;
 use crate::writes::Claims;
 
@@ -58,8 +59,10 @@ struct Parts {
     sequences: Sequences,
     shares: Shares,
     scripts: ScriptCache,
+    recalled: Recalled,
     claims: Claims,
     pins: Pins,
+    threads: usize,
     metrics: Metrics,
     traffic: Arc<Traffic>,
     /// The newest version of the catalog that a session has used, and where it was first seen.
@@ -110,6 +113,8 @@ impl Worker {
             sequences: Sequences::default(),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
+            recalled: Recalled::default(),
+            threads,
             claims: Claims::default(),
             pins,
             metrics,
@@ -149,6 +154,11 @@ impl Worker {
         &self.0.host
     }
 
+    /// How many threads its runtime has.
+    pub fn threads(&self) -> usize {
+        self.0.threads
+    }
+
     /// Its connection to the log.
     pub fn stream(&self) -> &Stream {
         &self.0.stream
@@ -177,6 +187,10 @@ impl Worker {
 
     pub(crate) fn scripts(&self) -> &ScriptCache {
         &self.0.scripts
+    }
+
+    pub(crate) fn recalled(&self) -> &Recalled {
+        &self.0.recalled
     }
 
     pub(crate) fn claims(&self) -> &Claims {

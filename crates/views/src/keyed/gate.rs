@@ -5,6 +5,7 @@
 //! exchange, and its pipeline with it. So they run a little behind, all at one position. The gate
 //! opens regardless for a read whose floor lies beyond it, and when a whole view is slow.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{sync::Arc, time::Duration};
 
 use tokio::sync::watch;
@@ -23,12 +24,15 @@ const BULK: usize = 1000;
 pub struct Gate {
     stream: Stream,
     open_to: watch::Sender<Position>,
+    /// The same, for every read to look at without taking a lock.
+    position: AtomicU64,
 }
 
 impl Gate {
     pub fn start(stream: Stream, whole: Arc<Whole>) -> Arc<Self> {
         let open_to = watch::Sender::new(stream.head().position);
-        let gate = Arc::new(Self { stream, open_to });
+        let position = AtomicU64::new(open_to.borrow().0);
+        let gate = Arc::new(Self { stream, open_to, position });
         tokio::spawn(gate.clone().follow(whole));
         gate
     }
@@ -59,7 +63,7 @@ impl Gate {
 
     /// Where the lanes are, or are about to be.
     pub fn position(&self) -> Position {
-        *self.open_to.borrow()
+        Position(self.position.load(Ordering::Acquire))
     }
 
     /// Lets the lanes go on to `position`, if they may not already.
@@ -67,6 +71,7 @@ impl Gate {
         self.open_to.send_if_modified(|open_to| {
             let is_further = position > *open_to;
             *open_to = position.max(*open_to);
+            self.position.store(open_to.0, Ordering::Release);
             is_further
         });
     }

@@ -65,6 +65,11 @@ impl Keyed {
         }
     }
 
+    /// Where the lanes are, or are about to be.
+    pub fn position(&self) -> Position {
+        self.gate.position()
+    }
+
     pub fn lanes(&self) -> &[Arc<Lane>] {
         &self.lanes
     }

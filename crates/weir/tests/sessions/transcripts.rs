@@ -266,3 +266,31 @@ fn copy_in_and_out() {
     );
     pair.finish();
 }
+
+/// Each shape is sent three times, so that it is both a miss and a hit.
+#[test]
+fn a_hit_is_answered_like_any_other_read() {
+    const READ: &str = "SELECT id, name FROM v WHERE grp = $1 AND id = 2";
+    let mut pair = Pair::start();
+    pair.both(&[parse("read", READ), sync()], 1);
+    let (all, one) = (|| execute("", 0), |name| bind("", name, &["1"], 0));
+    let shapes = [
+        vec![one("read"), all(), sync()],
+        vec![bind("", "read", &["1"], 1), describe(b'P', ""), all(), sync()],
+        vec![one("read"), all(), one("read"), all(), parse("", READ), one(""), all(), sync()],
+        vec![one("read"), all(), all(), sync()],
+        vec![one("read"), all(), describe(b'P', ""), sync()],
+        vec![one("read"), all(), bind("", "read", &["x"], 0), all(), one("read"), all(), sync()],
+        vec![bind("named", "read", &["1"], 0), all(), sync()],
+        vec![parse("", READ), one(""), describe(b'S', ""), all(), sync()],
+        vec![parse("", READ), one(""), describe(b'P', ""), all(), sync()],
+        vec![bind("", "", &["2"], 0), all(), sync()],
+        vec![query("SELECT id, name FROM v WHERE grp = 1 AND id = 2")],
+        vec![one(""), all(), sync()],
+        vec![query(READ)],
+    ];
+    for shape in shapes.iter().flat_map(|shape| [shape; 3]) {
+        pair.both(shape, 1);
+    }
+    pair.finish();
+}

@@ -39,7 +39,26 @@ impl Keys {
     }
 
     /// The keys for these parameters, unless there are too many.
+    #[inline]
     pub(crate) fn list(&self, context: &Context) -> Result<Option<KeyList>> {
+        match self.only_key(context) {
+            Some(key) => Ok(Some(KeyList::from_buf([key]))),
+            None => self.combinations(context),
+        }
+    }
+
+    /// The common case: one value for each column.
+    #[inline]
+    fn only_key(&self, context: &Context) -> Option<Key> {
+        let ([product], mut key) = (&self.0[..], Key::EMPTY) else { return None };
+        for offers in product {
+            let [Offer::One(value)] = &offers[..] else { return None };
+            key.push(&value.eval(&[], context).ok().filter(|value| !value.is_null())?);
+        }
+        Some(key)
+    }
+
+    fn combinations(&self, context: &Context) -> Result<Option<KeyList>> {
         let mut all = KeyList::new();
         for product in &self.0 {
             let mut keys: KeyList = smallvec![Key::EMPTY];

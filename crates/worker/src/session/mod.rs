@@ -13,6 +13,7 @@ mod identity;
 mod load;
 mod prepare;
 mod read;
+mod recall;
 mod transaction;
 mod write;
 
@@ -29,6 +30,7 @@ use weir_views::Sampler;
 use self::ahead::ReadsAhead;
 pub use self::load::Gathered;
 use self::read::Horizon;
+pub(crate) use self::recall::Recalled;
 use self::transaction::Transaction;
 use crate::interrupt::{Guard, Interrupt};
 use crate::losses::Losses;

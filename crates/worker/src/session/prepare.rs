@@ -49,10 +49,7 @@ impl Session {
         let [source] = &*script else { return None };
         let binding = self.bind_source(source, &self.catalog()).await.ok()?;
         binding.view_read.as_ref()?;
-        let values = binding.params.iter().zip(template.literals);
-        let values =
-            values.map(|(ty, literal)| Value::parse_text_in(ty, literal, self.zone()).ok());
-        Some((source.clone(), values.collect::<Option<_>>()?))
+        Some((source.clone(), template.values(&binding.params, self.zone())?))
     }
 
     /// Resolves a statement's names, and so fixes its parameters and columns.

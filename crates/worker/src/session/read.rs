@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use weir_expr::Context;
 use weir_log::Step;
+use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Error, Position, Result, Row, SqlState, Value};
@@ -31,6 +32,12 @@ pub(super) struct Horizon {
     /// The latest step seen, which tells the catalog in force up to there.
     step: Arc<Step>,
     now: i64,
+}
+
+impl Horizon {
+    pub(super) fn catalog(&self) -> &Arc<Catalog> {
+        &self.step.state.catalog
+    }
 }
 
 /// A read of a view that is ready to be made.
@@ -76,20 +83,24 @@ impl Session {
         params: &[Value],
     ) -> Option<Wanted<'a>> {
         let read = binding.view_read.as_ref()?;
-        if self.transaction.is_some()
-            || !matches!(binding.statement, Statement::Query { locking: false, .. })
-        {
+        if !matches!(binding.statement, Statement::Query { locking: false, .. }) {
             return None;
         }
-        if self.horizon.is_none() {
-            self.horizon = self.horizon_at_hand();
-        }
+        self.find_horizon()?;
         let horizon = self
             .horizon
             .as_ref()
-            .filter(|horizon| binding.suits(&horizon.step.state.catalog, self.zone()))?;
+            .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
         let keys = read.keys.list(&Context::new(params, horizon.now)).ok()??;
         Some(Wanted { read, keys, floor: self.floor_for(horizon.fresh).max(binding.since) })
+    }
+
+    /// Finds the horizon, if a read could be served now, and outside a transaction.
+    pub(super) fn find_horizon(&mut self) -> Option<()> {
+        if self.transaction.is_none() && self.horizon.is_none() {
+            self.horizon = self.horizon_at_hand();
+        }
+        (self.transaction.is_none() && self.horizon.is_some()).then_some(())
     }
 
     fn horizon_at_hand(&self) -> Option<Horizon> {
