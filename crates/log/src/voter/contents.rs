@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, io, ops::Range};
 
-use super::record::{HEADER, Record, check_header, damaged};
+use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
 use super::types::{Checkpoint, LogId, Vote};
 use crate::LogDisk;
 
@@ -39,7 +39,8 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Reads a disk, cutting off a torn tail.
+    /// Reads a disk, cutting off a torn tail. Damage in the last segment is cut off too if there are
+    /// other voters, since a voter that starts trusts them and not its disk.
     pub async fn recover(disk: &dyn LogDisk) -> io::Result<Self> {
         let segments = disk.list().await?;
         let first_segment = segments.first().map_or(0, |&(number, _)| number);
@@ -48,11 +49,14 @@ impl Contents {
             if segment != expected {
                 return Err(damaged(expected));
             }
-            contents.replay(segment, &disk.read(segment, 0..length).await?)?;
+            let bytes = disk.read(segment, 0..length).await?;
+            contents.replay(segment, &bytes)?;
             let (intact, is_last) =
                 (contents.end.offset, segments.last() == Some(&(segment, length)));
             if intact < length && !is_last {
                 return Err(damaged(segment));
+            } else if !contents.has_peers() && was_synced(&bytes, intact as usize) {
+                return Err(irreplaceable(segment, intact));
             } else if intact < length {
                 tracing::warn!("cutting {} torn bytes from the end of the log", length - intact);
             }
@@ -65,6 +69,10 @@ impl Contents {
             |purged: LogId| contents.slots.front().is_none_or(|s| s.id.index == purged.index + 1);
         let is_whole = contents.purged.map_or(contents.slots.is_empty(), follows);
         if is_whole { Ok(contents) } else { Err(damaged(first_segment.saturating_sub(1))) }
+    }
+
+    fn has_peers(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.voters.len() > 1)
     }
 
     fn replay(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
@@ -96,6 +104,7 @@ impl Contents {
                 self.slots.drain(..self.count_before(id.index + 1));
                 self.purged = Some(*id);
             }
+            Record::Synced(_) => {}
         }
         self.end.offset += length as u64;
     }

@@ -23,6 +23,9 @@ pub enum Record {
     Base(Checkpoint),
     /// The entries up to this one are dropped.
     Purge(LogId),
+    /// All before it was durable when it was written. It holds its own offset, so that it can be found
+    /// beyond damage, where the bounds of records are lost.
+    Synced([u8; 8]),
 }
 
 impl Record {
@@ -51,6 +54,14 @@ impl Record {
     }
 }
 
+/// Whether the bytes of a segment at `offset` were once durable, so that no crash can have torn them.
+pub fn was_synced(segment: &[u8], offset: usize) -> bool {
+    let mark = |at: usize| Record::Synced((at as u64).to_le_bytes()).encode();
+    let length = mark(0).len();
+    let mut later = segment.windows(length).enumerate().skip(offset + 1);
+    later.any(|(at, bytes)| bytes.ends_with(&(at as u64).to_le_bytes()) && bytes == mark(at))
+}
+
 /// Whether a segment's header is whole, as opposed to torn.
 pub fn check_header(segment: &[u8]) -> io::Result<bool> {
     let could_be_ours =
@@ -60,6 +71,14 @@ pub fn check_header(segment: &[u8]) -> io::Result<bool> {
 
 fn unknown_format() -> io::Error {
     let message = "the log is in a format that this version of Weir does not know";
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+pub fn irreplaceable(segment: u64, offset: u64) -> io::Error {
+    let message = format!(
+        "segment {segment} of the log is damaged at byte {offset}, and no other voter is known to \
+         have the writes that follow; restore the file, or give them up by cutting it to that length"
+    );
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 

@@ -208,6 +208,12 @@ impl State {
         if end.offset == 0 {
             self.queue(HEADER.to_vec());
             self.contents.end.offset = HEADER.len() as u64;
+        } else if self.jobs.is_empty() {
+            // This begins an append, which is made only once the last is durable.
+            let mark = Record::Synced(end.offset.to_le_bytes()).encode();
+            let length = mark.len() as u64;
+            self.queue(mark);
+            self.contents.end.offset += length;
         }
         let (place, length) = (self.contents.end, bytes.len());
         self.queue(bytes);

@@ -135,6 +135,32 @@ async fn damage_before_the_tail_and_unknown_formats_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lone_voter_does_not_take_damage_for_a_torn_tail() {
+    for voters in [1, 3] {
+        let disk = SimulatedDisk::new(0);
+        let storage = Storage::open(Box::new(disk.clone())).await.unwrap();
+        let addresses = (1..=voters).map(|n| format!("voter{n}:1").parse().unwrap());
+        storage.start_from(&Checkpoint::founding(1, addresses.collect()));
+        let mut ends = Vec::new();
+        for indexes in [1..=2, 3..=4, 5..=8] {
+            append(&storage, 1, indexes);
+            storage.flush().await;
+            ends.push(disk.bytes());
+        }
+        let kept_after_damage_at = async |offset: usize| {
+            let mut bytes = disk.read(0, 0..disk.bytes() as u64).await.unwrap();
+            bytes[offset] ^= 1;
+            let damaged = SimulatedDisk::new(0);
+            damaged.append(0, 0, bytes.into()).await.unwrap();
+            Some(ids(&Storage::open(Box::new(damaged)).await.ok()?).await.len())
+        };
+        assert_eq!(kept_after_damage_at(ends[0] + 100).await, (voters > 1).then_some(2));
+        // The pages of the last append may have reached the disk in any order.
+        assert_eq!(kept_after_damage_at(ends[1] + 100).await, Some(4));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the log's disk has failed")]
 async fn nothing_is_called_durable_after_a_failed_sync() {
     let disk = SimulatedDisk::new(0);
