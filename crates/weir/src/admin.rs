@@ -128,6 +128,8 @@ impl Status {
             true => println!("{}", serde_json::to_string_pretty(&status)?),
             false => print!("{}", Overview(&status)),
         }
+        // Whoever asks for JSON reads the verdict there, and may take failure to mean no answer.
+        ensure!(self.json || status.healthy, "the cluster is not healthy");
         Ok(())
     }
 }

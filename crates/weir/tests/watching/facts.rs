@@ -100,6 +100,9 @@ fn status_advises_force_recovery_when_a_voter_is_gone_for_good_and_it_works() {
         Ok(())
     })
     .unwrap();
+    let succeeds =
+        |flags: &[&str]| cluster.command("status").args(flags).output().unwrap().status.success();
+    assert_eq!([succeeds(&[]), succeeds(&["--json"])], [false, true]);
     assert!(cluster.command("force-recovery").arg(&restarted).status().unwrap().success());
     let mut client = cluster.workers[0].connect().unwrap();
     let vote = "INSERT INTO votes VALUES (0, 0) ON CONFLICT DO NOTHING";
