@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use weir_expr::SortKey;
 use weir_plan::{Catalog, ChangedRows, Changes, Found, Operator};
-use weir_types::{HashMap, HashSet, Key, Position, Value};
+use weir_types::{HashMap, Key, Position, Value};
 
 use crate::delta::Delta;
 use crate::fuse::Fuse;
@@ -29,8 +29,7 @@ pub struct Graph {
     anchors: HashMap<OutputId, (NodeId, Key)>,
     fed: Vec<(usize, Delta)>,
     evictions: u64,
-    /// Present once it has overflowed: the watched keys that have been told so.
-    overflowed: Option<HashSet<(OutputId, Key)>>,
+    overflowed: bool,
 }
 
 /// How big a [`Graph`] is, and how busy.
@@ -66,7 +65,7 @@ impl Graph {
             anchors: HashMap::default(),
             fed: Vec::new(),
             evictions: 0,
-            overflowed: None,
+            overflowed: false,
         }
     }
 
@@ -79,12 +78,12 @@ impl Graph {
 
     /// Whether it has overflowed, and not recovered.
     pub fn has_overflowed(&self) -> bool {
-        self.overflowed.is_some()
+        self.overflowed
     }
 
     /// Says whether the graph has overflowed, and if so leaves it empty and fit for new outputs.
     pub fn recover(&mut self) -> bool {
-        self.overflowed.take().is_some()
+        std::mem::take(&mut self.overflowed)
     }
 
     /// Ends a call that may have made rows.
@@ -93,7 +92,7 @@ impl Graph {
             self.network.clear();
             self.outputs.clear();
             self.anchors.clear();
-            self.overflowed = Some(HashSet::default());
+            self.overflowed = true;
         }
     }
 
@@ -194,7 +193,7 @@ impl Graph {
 
     /// The answer for `key`, if it is held and complete.
     pub fn read(&mut self, output: OutputId, key: &Key) -> Option<Answer> {
-        if self.overflowed.is_some() {
+        if self.overflowed {
             return Some(Answer {
                 rows: Err(Fuse::error()),
                 since: self.position(),
@@ -224,7 +223,7 @@ impl Graph {
 
     /// Whether `key` is held or watched, and waits for nothing.
     pub fn is_complete(&self, output: OutputId, key: &Key) -> bool {
-        self.overflowed.is_some() || self.outputs.is_complete(output, key)
+        self.overflowed || self.outputs.is_complete(output, key)
     }
 
     /// The pinned or watched keys that are complete now and, since the last call, have become so or
@@ -301,11 +300,9 @@ impl Graph {
     }
 
     /// How a watched key has changed since the last call, or since it was empty. The deltas taken
-    /// add up to the key's query whenever the last was taken while [`Graph::is_complete`].
+    /// add up to the key's query whenever the last was taken while [`Graph::is_complete`], unless
+    /// the graph [has overflowed](Graph::has_overflowed).
     pub fn take_delta(&mut self, output: OutputId, key: &Key) -> Delta {
-        if self.overflowed.as_mut().is_some_and(|told| told.insert((output, key.clone()))) {
-            return Delta { rows: Vec::new(), errors: vec![(Fuse::error(), 1)] };
-        }
         self.outputs.take_delta(output, key)
     }
 

@@ -415,3 +415,23 @@ fn a_failure_in_a_half_filled_key_is_never_seen() {
     site.reply(votes[0]);
     assert_eq!(site.hit(view, &[1]), [[1, 10]]);
 }
+
+/// A view that has grown a pair at a time must also be able to be built again in one step.
+#[test]
+fn a_join_is_charged_for_the_rows_that_it_keeps_and_not_for_those_that_it_tries() {
+    let overflows = |condition: &str| {
+        let mut site = Site::new();
+        site.graph = site.store.graph().with_fuse(2 << 20);
+        let query = format!(
+            "SELECT a.author, a.id, b.id AS other
+             FROM stories a JOIN stories b ON b.author = a.author AND {condition}"
+        );
+        let view = site.view("author", &query);
+        site.put("stories", (0..200).map(|id| [id, 1, 0]));
+        site.graph.pin(view, &key(&[1]));
+        site.serve();
+        site.graph.has_overflowed()
+    };
+    assert!(!overflows("b.id BETWEEN a.id AND a.id + 1"));
+    assert!(overflows("b.id <> a.id"));
+}
