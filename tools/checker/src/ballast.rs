@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -16,6 +17,8 @@ use crate::model::Reply;
 use crate::report::Kind;
 
 const BATCH_ROWS: i64 = 200;
+/// The rows of so many batches are also in a whole view, which is too long to be sent to every worker.
+const LISTED_BATCHES: usize = 6;
 /// A row for each batch.
 pub const SUMMARY: &str = "SELECT batch, count(*) AS n, min(version) AS low, max(version) AS high FROM ballast GROUP BY batch";
 
@@ -28,7 +31,7 @@ impl Ballast {
     }
 
     /// The statements that create it. Each may be run again.
-    pub fn schema(&self) -> Vec<String> {
+    pub fn schema(&self, padding_bytes: usize) -> Vec<String> {
         let create = "CREATE MATERIALIZED VIEW IF NOT EXISTS";
         let mut schema = vec![
             "CREATE TABLE IF NOT EXISTS ballast \
@@ -36,11 +39,16 @@ impl Ballast {
                 .to_owned(),
             format!("{create} keyed_ballast WITH (key = 'batch') AS {SUMMARY}"),
             format!("{create} whole_ballast AS {SUMMARY}"),
+            format!(
+                "{create} listed_ballast AS \
+                 SELECT id, batch, version FROM ballast WHERE batch < {LISTED_BATCHES}"
+            ),
         ];
         schema.extend((0..self.0.borrow().len()).map(|batch| {
             format!(
                 "INSERT INTO ballast SELECT {batch} * {BATCH_ROWS} + n, {batch}, 0, \
-                 repeat(md5(n::text), 16) FROM generate_series(1, {BATCH_ROWS}) n ON CONFLICT DO NOTHING"
+                 lpad('', {padding_bytes}, md5(n::text)) FROM generate_series(1, {BATCH_ROWS}) n \
+                 ON CONFLICT DO NOTHING"
             )
         }));
         schema
@@ -67,6 +75,9 @@ impl Ballast {
             let batch =
                 if rng.random() { batch } else { rng.random_range(0..self.0.borrow().len()) };
             self.verify(run, &connection, from.expect("there is a choice"), batch).await;
+            if rng.random_ratio(1, 4) {
+                self.verify_listing(run, &connection).await;
+            }
         }
     }
 
@@ -87,6 +98,27 @@ impl Ballast {
                 run.violated(Kind::WrongAnswer, detail);
             }
         }
+    }
+
+    async fn verify_listing<C: Connect>(&self, run: &Run<C>, connection: &Connection) {
+        let select = "SELECT batch, version FROM listed_ballast";
+        let detail = match connection.command(select).await {
+            Ok(Reply::Rows(rows)) => {
+                let runs = rows.iter().dedup_with_count().collect_vec();
+                let allows = |(batch, (count, row)): (usize, &(usize, &Vec<i64>))| {
+                    let summary = Reply::Rows(vec![vec![*count as i64, row[1], row[1]]]);
+                    row[0] == batch as i64 && self.allows(batch, &summary)
+                };
+                let batches = self.0.borrow().len().min(LISTED_BATCHES);
+                if runs.len() == batches && runs.iter().enumerate().all(allows) {
+                    return run.count(|counts| &mut counts.reads);
+                }
+                format!("{runs:?}")
+            }
+            Err(Failure::Unknown | Failure::Refused) => return,
+            other => format!("{other:?}"),
+        };
+        run.violated(Kind::WrongAnswer, format!("{detail} for {select}, at {:?}", self.0.borrow()));
     }
 
     /// Whether this is a right answer to [`SUMMARY`].

@@ -20,6 +20,7 @@ mod script;
 mod search;
 mod sql;
 mod tickets;
+mod tide;
 mod workload;
 
 pub use crate::connection::Connect;

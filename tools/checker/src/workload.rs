@@ -7,8 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join4};
-use itertools::Itertools;
+use futures::future::{join, join_all, join5};
+use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -23,7 +23,7 @@ use crate::model::{Query, Reply, Shape, Source, Statement};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
 use crate::tickets::Tickets;
-use crate::{recipes, search, sql};
+use crate::{recipes, search, sql, tide};
 
 // These keep a round small enough to search. Each writer leaves at most two writes in doubt.
 const WRITERS: usize = 3;
@@ -52,8 +52,12 @@ pub struct Config {
     pub timeout: Duration,
     /// How many finished rounds each group keeps.
     pub kept_rounds: usize,
-    /// How many batches of ballast there are. Each is 100 KB, and one is rewritten every few pauses.
+    /// How many batches of ballast there are. Each is 200 rows, and one is rewritten at a time.
     pub ballast: usize,
+    /// How many bytes of padding each of those rows has.
+    pub ballast_padding: usize,
+    /// The pause between two rewrites.
+    pub ballast_pause: Duration,
     /// How many further queries are drawn, beside the eight that every run has. At least one.
     pub recipes: usize,
     /// How long a cluster without faults may take to serve.
@@ -71,6 +75,8 @@ impl Config {
             timeout: Duration::from_secs(5),
             kept_rounds: 32,
             ballast: 0,
+            ballast_padding: 512,
+            ballast_pause: Duration::from_millis(120),
             recipes: 4,
             patience: Duration::from_secs(120),
         }
@@ -122,7 +128,8 @@ impl<C: Connect> Workload<C> {
     /// Creates the tables and views, waiting for the cluster if need be.
     pub async fn set_up(&self) -> Result<(), Violation> {
         let schema = sql::schema(self.config.groups, &self.drawn);
-        for text in schema.into_iter().chain(self.ballast.schema()).chain(Tickets::schema()) {
+        let ballast = self.ballast.schema(self.config.ballast_padding);
+        for text in chain!(schema, ballast, Tickets::schema(), tide::schema()) {
             self.insist(&text).await?;
         }
         let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
@@ -142,7 +149,7 @@ impl<C: Connect> Workload<C> {
         let churn = async {
             while self.config.ballast > 0 && !stop() {
                 self.ballast.churn(&self.run, self.config.timeout).await;
-                sleep(self.config.pause * 2).await;
+                sleep(self.config.ballast_pause).await;
             }
         };
         let tickets = Tickets::default();
@@ -152,7 +159,13 @@ impl<C: Connect> Workload<C> {
                 self.keep_time(self.config.pause * 8).await;
             }
         });
-        join4(join_all(groups), migrations, churn, join_all(clerks)).await;
+        let tide = async {
+            while !stop() {
+                tide::watch(&self.run, self.config.timeout).await;
+                sleep(self.config.pause * 5).await;
+            }
+        };
+        join5(join_all(groups), migrations, churn, join_all(clerks), tide).await;
     }
 
     /// Sleeps until the next multiple of `beat`, so that those who do wake together, and race.

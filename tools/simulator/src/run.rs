@@ -1,7 +1,7 @@
 //! One seed from start to finish: a cluster, clients under faults, then calm, and the verdict.
 
 use std::cell::{Cell, RefCell};
-use std::{io, rc::Rc};
+use std::{io, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -64,6 +64,10 @@ fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
     let config = Config {
         groups: one_of(&mut world.random, &[1, 1, 2]),
         kept_rounds: one_of(&mut world.random, &[2, 8]),
+        // Enough rows for a long whole view, and for a summary that is built in several scans.
+        ballast: one_of(&mut world.random, &[0, 0, 6]),
+        ballast_padding: 0,
+        ballast_pause: Duration::from_millis(700),
         ..Config::new(world.random.random())
     };
     world.perform("the schema is created", async move {
