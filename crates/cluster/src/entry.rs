@@ -57,12 +57,18 @@ pub struct Submission {
 }
 
 /// A request that those who would change a transaction's reads wait while it is run again.
+/// On a submission that reads and changes nothing, it renews an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Precedence {
     /// The same for each run of the transaction.
     pub holder: SubmissionId,
-    /// The longest that they wait.
+    /// The longest that they wait, if it is renewed in time.
     pub duration: std::time::Duration,
+}
+
+impl Precedence {
+    /// The longest that it lasts without being renewed, so that no one waits long for the dead.
+    pub const MAX_TERM: std::time::Duration = std::time::Duration::from_secs(6);
 }
 
 impl Submission {

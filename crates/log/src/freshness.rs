@@ -14,6 +14,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
+use weir_cluster::ClusterState;
 use weir_planted::Bug;
 use weir_types::Position;
 
@@ -26,12 +27,19 @@ const KEPT: usize = 1024;
 /// One part in this many of a bound is given up to clocks that run at different rates.
 const DRIFT_DIVISOR: u32 = 100;
 
+const MAX_SPREAD: Duration = Duration::from_secs(10);
+
+/// The longest that news of the cluster's state waits for a silent worker.
+pub fn spread(state: &ClusterState) -> Duration {
+    state.settings.max_staleness.min(MAX_SPREAD)
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Proof {
     /// Everything committed before `as_of` is at or before this position.
     pub position: Position,
     pub as_of: Instant,
-    /// Every member has received the stream up to here.
+    /// Every member has received the stream up to here, unless it has long been marked down.
     pub everywhere: Position,
 }
 

@@ -139,8 +139,11 @@ impl Request for Submit {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Envelope {
     pub id: SubmissionId,
-    /// A position committed before the first copy was sent. Any verdict on it comes later.
+    /// A position committed before the first copy was sent.
     pub born: Position,
+    /// Any verdict on it comes later than this. It moves on from `born` with each deferral, so that
+    /// a long wait does not outlast what the leader remembers.
+    pub unjudged: Position,
     pub has_commands: bool,
     pub submission: Encoded,
 }
@@ -148,7 +151,8 @@ pub struct Envelope {
 impl Envelope {
     pub fn new(submission: &Submission, born: Position) -> Self {
         let has_commands = !submission.commands.is_empty();
-        Self { id: submission.id, born, has_commands, submission: Encoded::of(submission) }
+        let (id, submission) = (submission.id, Encoded::of(submission));
+        Self { id, born, unjudged: born, has_commands, submission }
     }
 }
 

@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use weir_cluster::{Precedence, Submission, SubmissionId};
-use weir_log::Refusal;
+use weir_log::{Refusal, Stream};
 use weir_plan::Read;
 use weir_types::Position;
 
@@ -16,6 +18,8 @@ const NARROW_LOSSES: u32 = 8;
 const NARROW_READS: usize = 64;
 /// Rivals wait for twice the last run and this much more, for the round trips.
 const SLACK: Duration = Duration::from_millis(100);
+/// The longest that they wait for a client, who may never come back.
+const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
 
 /// Who runs a transaction again.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +36,8 @@ pub(crate) struct Losses {
     count: u32,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,
+    /// The task that keeps its precedence from lapsing during a long run. Dropping this ends it.
+    renewal: Option<JoinSet<()>>,
 }
 
 impl Losses {
@@ -53,9 +59,10 @@ impl Losses {
                 Read::Schema(_) => false,
             });
         let (due, longest) = match retry {
-            Retry::Ours if is_wide => (WIDE_LOSSES, Duration::from_secs(10)),
-            Retry::Ours => (NARROW_LOSSES, Duration::from_secs(10)),
-            Retry::Clients if is_wide => (WIDE_LOSSES, Duration::from_secs(2)),
+            Retry::Ours if run > Precedence::MAX_TERM => (0, Duration::MAX),
+            Retry::Ours if is_wide => (WIDE_LOSSES, Duration::MAX),
+            Retry::Ours => (NARROW_LOSSES, Duration::MAX),
+            Retry::Clients if is_wide => (WIDE_LOSSES, MAX_FOR_CLIENTS),
             Retry::Clients => (u32::MAX, Duration::ZERO),
         };
         // No one waits for a run that they could not wait out.
@@ -64,6 +71,26 @@ impl Losses {
             let holder = *self.holder.get_or_insert(submission.id);
             submission.precedence = Some(Precedence { holder, duration });
         }
+    }
+
+    /// Renews the precedence that a lost run asked for, if the next may outlast its first term.
+    pub fn hold(&mut self, precedence: Precedence, stream: &Stream) {
+        self.renewal = None;
+        if precedence.duration <= Precedence::MAX_TERM {
+            return;
+        }
+        let stream = stream.clone();
+        let renew = async move {
+            loop {
+                sleep(Precedence::MAX_TERM / 3).await;
+                let empty = Submission::new(stream.next_id(), stream.head().position);
+                // If it has lapsed after all, the next loss asks for it anew.
+                let _ = stream.submit(Submission { precedence: Some(precedence), ..empty }).await;
+            }
+        };
+        self.renewal.insert(JoinSet::new()).spawn(async move {
+            let _ = timeout(precedence.duration, renew).await;
+        });
     }
 
     /// Takes note of the log's verdict.

@@ -39,7 +39,9 @@ impl Worker {
     pub(crate) async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
         let block = self.block(sequence);
         let mut block = block.lock().await;
-        if block.restarts < self.stream().head().state.restarts(sequence) {
+        // A worker that is cut off may not have heard of a `setval` that has returned.
+        let head = self.reach(self.stream().announced().await?).await?;
+        if block.restarts < head.state.restarts(sequence) {
             block.unused = 0..0;
         }
         let mut draws = Vec::with_capacity(count);
@@ -52,7 +54,7 @@ impl Worker {
         }
     }
 
-    /// Makes `next` the next draw, and returns once no worker that is fresh uses an older block.
+    /// Makes `next` the next draw, and returns once no worker uses an older block.
     pub(crate) async fn restart_sequence(&self, sequence: SequenceId, next: u64) -> Result<()> {
         let stream = self.stream();
         let mut submission = Submission::new(stream.next_id(), stream.head().position);

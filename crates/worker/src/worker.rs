@@ -306,11 +306,13 @@ impl Worker {
         losses: &mut Losses,
     ) -> Result<Position, Refusal> {
         losses.plead(&mut submission, run, retry);
+        let precedence = submission.precedence;
         let verdict = self.submit(submission).await;
         losses.note(&verdict);
         if let Err(Refusal::Conflict { mut at }) = verdict {
-            // Rivals that were on their way are not held back.
-            if losses.has_asked() {
+            if let Some(precedence) = precedence {
+                losses.hold(precedence, self.stream());
+                // Rivals that were on their way are not held back.
                 at = self.stream().latest().await.unwrap_or(at);
             }
             self.catch_up(at).await;

@@ -16,6 +16,7 @@ mod network;
 mod node;
 mod process;
 mod run;
+mod scene;
 mod shape;
 mod size;
 mod sql;
@@ -35,6 +36,7 @@ use tracing_subscriber::fmt::format::Writer;
 use crate::faults::Fault;
 use crate::network::Name;
 use crate::process::{PANICKED, RUNNING};
+use crate::scene::Scene;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -63,6 +65,9 @@ struct Flags {
     /// How many zones those workers are in.
     #[arg(long, default_value_t = 3, requires = "workers", value_parser = value_parser!(u16).range(3..))]
     zones: u16,
+    /// Plays this fixed order of events instead, on one seed's cluster.
+    #[arg(long, conflicts_with_all = ["faults", "drill"])]
+    scene: Option<Scene>,
     /// Leaves the verdict to the checker: restarts a node that panics, and compares no editions.
     #[arg(long)]
     checker_only: bool,
@@ -104,6 +109,8 @@ impl Flags {
         }));
         let summary = if let Some(workers) = self.workers {
             size::run(seed, workers.into(), self.zones.into())
+        } else if let Some(scene) = self.scene {
+            scene.run(seed)
         } else if self.drill {
             drill::run(seed)
         } else {
@@ -121,6 +128,8 @@ impl Flags {
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
         let size = |workers| [format!("--workers={workers}"), format!("--zones={}", self.zones)];
         let flags = flags.chain(self.workers.into_iter().flat_map(size));
+        let scene = self.scene.as_ref().and_then(Scene::to_possible_value);
+        let flags = flags.chain(scene.map(|scene| format!("--scene={}", scene.get_name())));
         sweep::sweep(seeds, jobs.get(), &Vec::from_iter(flags))
     }
 }

@@ -4,8 +4,8 @@ use std::{io, time::Duration};
 
 use anyhow::Result;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
-use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls};
 
 use crate::network::{Name, Network};
 use crate::shape::one_of;
@@ -19,15 +19,17 @@ const TABLES: [(&str, &str, &[&str]); 3] = [
     ("votes", "post", &["round", "voter"]),
 ];
 
+pub async fn connect(network: &Network, worker: Name) -> Result<Client> {
+    let socket = network.connect(Name::Outside, &worker.sql_address()).await?;
+    let mut login = tokio_postgres::Config::new();
+    let (client, driver) = login.user("weir").dbname("weir").connect_raw(socket, NoTls).await?;
+    tokio::spawn(driver);
+    Ok(client)
+}
+
 /// Runs `text` on a connection of its own.
 pub async fn execute(network: Network, worker: Name, text: String) -> Result<()> {
-    let call = async {
-        let socket = network.connect(Name::Outside, &worker.sql_address()).await?;
-        let mut login = tokio_postgres::Config::new();
-        let (client, driver) = login.user("weir").dbname("weir").connect_raw(socket, NoTls).await?;
-        tokio::spawn(driver);
-        Ok(client.batch_execute(&text).await?)
-    };
+    let call = async { Ok(connect(&network, worker).await?.batch_execute(&text).await?) };
     tokio::time::timeout(TIMEOUT, call).await.map_err(io::Error::from)?
 }
 

@@ -26,6 +26,13 @@ fn a_sample_of_the_migration_drills_passes() {
 }
 
 #[test]
+fn every_scene_passes() {
+    for scene in ["long-transaction", "slow-scan", "setval-while-cut-off", "change-while-down"] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let entries = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<_> = entries.filter_map(|line| line.split_whitespace().next()).collect();

@@ -111,10 +111,11 @@ impl Batch<'_> {
 
     fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
         let id = envelope.id;
-        if let Some(earlier) = self.after(envelope.born).find_map(|span| span.verdicts.get(&id)) {
+        if let Some(earlier) = self.after(envelope.unjudged).find_map(|span| span.verdicts.get(&id))
+        {
             return Some(earlier.clone());
         }
-        if envelope.born < self.history.verdicts_known_after() {
+        if envelope.unjudged < self.history.verdicts_known_after() {
             return Some(Err(Refusal::Unknown));
         }
         let verdict =
@@ -147,7 +148,7 @@ impl Batch<'_> {
             reservations.reserve(&submission, &state.catalog, *position, self.wall_clock_micros);
             return Err(conflict.map_or(Refusal::Deferred, |at| Refusal::Conflict { at }));
         }
-        reservations.release(submission.precedence);
+        reservations.settle(&submission, self.wall_clock_micros);
         let mut state = self.checker.state.clone();
         for command in &submission.commands {
             state.check(command).map_err(Refusal::Rejected)?;

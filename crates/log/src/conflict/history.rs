@@ -13,7 +13,7 @@ use weir_types::Position;
 use super::span::Span;
 use crate::protocol::Refusal;
 
-const WINDOW_MICROS: i64 = 60_000_000;
+pub(super) const WINDOW_MICROS: i64 = 60_000_000;
 
 /// A span is closed when it has this share of the time or the room.
 const SPANS: usize = 16;

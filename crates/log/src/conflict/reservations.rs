@@ -4,12 +4,13 @@
 //! a new leader starts with none. Each yields to those made before it, so no two wait for each other,
 //! and none holds up a submission older than itself, so none is put off for ever.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use weir_cluster::{Precedence, Submission, SubmissionId};
 use weir_plan::{Catalog, Read};
 use weir_types::{HashSet, Position, TableId};
 
+use super::history::WINDOW_MICROS;
 use super::span::{Span, Token};
 
 const MAX_RESERVATIONS: usize = 256;
@@ -29,6 +30,10 @@ struct Reservation {
     keys: Vec<(TableId, Token)>,
 }
 
+fn term(now: i64, duration: Duration) -> Range<i64> {
+    now..now + duration.min(Precedence::MAX_TERM).as_micros() as i64
+}
+
 impl Reservations {
     pub fn expire(&mut self, now: i64) {
         self.0.retain(|reservation| reservation.valid.contains(&now));
@@ -39,12 +44,14 @@ impl Reservations {
     pub fn reserve(&mut self, asker: &Submission, catalog: &Catalog, position: Position, now: i64) {
         let Some(Precedence { holder, duration }) = asker.precedence else { return };
         let (mut tables, mut keys) = (HashSet::default(), Vec::new());
+        // Writes that long ago are remembered only by their tables.
+        let is_long = duration.as_micros() >= WINDOW_MICROS as u128;
         for read in &asker.reads {
             match read {
                 Read::Schema(_) => {}
                 Read::Table(table) => drop(tables.insert(*table)),
                 Read::Key(index, key) => match catalog.index(*index) {
-                    Some(index) if key.is_empty() || asker.reads.len() > MAX_KEYS => {
+                    Some(index) if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS => {
                         tables.insert(index.table);
                     }
                     Some(index) => keys.push((index.table, Token::new(index.id, key.as_bytes()))),
@@ -52,7 +59,7 @@ impl Reservations {
                 },
             }
         }
-        let valid = now..now.saturating_add(duration.as_micros() as i64);
+        let valid = term(now, duration);
         let mut new = Reservation { holder, since: position, valid, tables, keys };
         if let Some(old) = self.0.iter_mut().find(|old| old.holder == holder) {
             new.since = old.since;
@@ -62,9 +69,14 @@ impl Reservations {
         }
     }
 
-    pub fn release(&mut self, precedence: Option<Precedence>) {
-        if let Some(Precedence { holder, .. }) = precedence {
-            self.0.retain(|reservation| reservation.holder != holder);
+    /// Ends the reservation of a submission that has been accepted, unless it only asks for more time.
+    pub fn settle(&mut self, accepted: &Submission, now: i64) {
+        let Some(Precedence { holder, duration }) = accepted.precedence else { return };
+        let Some(at) = self.0.iter().position(|other| other.holder == holder) else { return };
+        if accepted.reads.is_empty() && accepted.changes.is_empty() {
+            self.0[at].valid = term(now, duration);
+        } else {
+            self.0.remove(at);
         }
     }
 

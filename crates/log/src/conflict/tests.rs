@@ -438,3 +438,19 @@ fn an_amendment_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
     log.write(vec![update(11, None)]);
     assert!(is_conflict(log.submit(&late)), "the row is gone");
 }
+
+#[test]
+fn precedence_lasts_while_it_is_renewed_and_no_longer() {
+    let mut log = Log::new(1 << 20);
+    let holder = lose(&mut log, vec![Read::Table(VOTES)]).unwrap().holder;
+    let precedence = Some(Precedence { holder, duration: Duration::from_secs(3600) });
+    let rival = log.begin(vec![], vec![insert(VOTES, [1, 1, 0])]);
+    for _ in 0..20 {
+        let renewal = Submission { precedence, ..log.begin(vec![], vec![]) };
+        assert!(log.submit(&renewal).is_ok());
+        log.time += Precedence::MAX_TERM.as_micros() as i64 - 1;
+        assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
+    }
+    log.time += 1;
+    assert!(log.submit(&rival).is_ok());
+}

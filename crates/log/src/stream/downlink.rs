@@ -3,10 +3,11 @@
 //! Any node's copy of a position is as good as any other's, so a worker leaves a parent that lacks
 //! what it needs, or lags, with no more ado than asking someone else.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::Entry;
+use weir_cluster::{ClusterState, Entry};
 use weir_net::Address;
 use weir_types::Position;
 
@@ -75,8 +76,7 @@ impl Shared {
             }
             Ok(Fetched::Start { position, time, state }) => {
                 tracing::info!("the log now starts at {position}; skipping from {}", head.position);
-                self.window.restart(position, time, state);
-                self.note_head();
+                self.move_head(&state.clone(), || self.window.restart(position, time, state));
                 true
             }
             Ok(Fetched::Forgotten) => false,
@@ -101,8 +101,8 @@ impl Shared {
             return false;
         };
         self.received_bytes.inc_by(bytes as u64);
-        self.window.extend(slots);
-        if self.note_head().state.catalog.version() != catalog {
+        let state = slots.last().expect("there were entries").step.state.clone();
+        if self.move_head(&state, || self.window.extend(slots)).state.catalog.version() != catalog {
             // A DDL statement is waiting to hear that every worker has this.
             self.news.lock().last_sent = None;
             self.proofs.demand();
@@ -110,8 +110,21 @@ impl Shared {
         true
     }
 
+    /// Has `advance` bring the head to `state`, unless it is further already. Gives the new head.
+    fn move_head(&self, state: &ClusterState, advance: impl FnOnce()) -> Arc<Step> {
+        let _one_at_a_time = self.moving_head.lock();
+        self.is_marked_down.fetch_or(self.is_down_in(state), Ordering::SeqCst);
+        advance();
+        self.note_head()
+    }
+
+    fn is_down_in(&self, ClusterState { placement, .. }: &ClusterState) -> bool {
+        placement.worker_at(self.endpoint.address()).is_some_and(|me| !placement.is_up(me))
+    }
+
     pub(super) fn note_head(&self) -> Arc<Step> {
         let head = self.window.head();
+        self.is_marked_down.store(self.is_down_in(&head.state), Ordering::SeqCst);
         self.position.set(head.position.0 as i64);
         head.state.id.inspect(|&id| self.endpoint.join_cluster(id));
         head

@@ -21,7 +21,7 @@ use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::encoded::process;
-use crate::freshness::Proofs;
+use crate::freshness::{Proofs, spread};
 use crate::pace::Meter;
 use crate::protocol::{
     Beat, Confirm, Envelope, Fetch, HOLD, MAX_SUBMISSION_BYTES, Refusal, Submit, Ticket, Verdict,
@@ -44,8 +44,6 @@ const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
 /// The pause before a deferred submission is sent again, which doubles each time.
 const MIN_DEFERRAL: Duration = Duration::from_millis(2);
 const MAX_DEFERRAL: Duration = Duration::from_millis(50);
-/// The longest that [`Stream::everywhere`] waits for a silent worker.
-const MAX_SPREAD: Duration = Duration::from_secs(10);
 const SPREAD_POLL: Duration = Duration::from_millis(3);
 
 /// About what a row adds to a submission, to tell beforehand whether encoding it will take long.
@@ -71,6 +69,9 @@ struct Shared {
     endpoint: Endpoint,
     window: Arc<Window>,
     has_follower: AtomicBool,
+    /// Set before the head says that this worker is down, and cleared after it says otherwise.
+    is_marked_down: AtomicBool,
+    moving_head: Mutex<()>,
     proofs: Proofs,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
@@ -121,6 +122,8 @@ impl Stream {
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
             has_follower: AtomicBool::new(false),
+            is_marked_down: AtomicBool::new(false),
+            moving_head: Mutex::default(),
             proofs: Proofs::default(),
             route,
             parent: watch::Sender::new(None),
@@ -171,7 +174,13 @@ impl Stream {
 
     /// An answer true at or after this position reflects every write acknowledged more than
     /// `max_staleness` ago. `None` means that no position is known to.
+    ///
+    /// No one waits for news to reach a worker that is [marked down](Self::everywhere). So unless the
+    /// bound was raised, such a worker must ask for the [`latest`](Self::latest) every time.
     pub fn required(&self, max_staleness: Duration) -> Option<Position> {
+        if self.0.is_marked_down.load(Ordering::Acquire) && max_staleness <= self.spread() {
+            return None;
+        }
         self.0.proofs.required(max_staleness)
     }
 
@@ -187,14 +196,27 @@ impl Stream {
     }
 
     /// Waits until every worker has received the committed `position`, or could no longer serve a
-    /// read without it. A staleness bound raised beyond ten seconds is not waited out.
+    /// read without it. A staleness bound raised beyond ten seconds is not waited out. Nor is a worker
+    /// that has been marked down for that long: it either knows so, or has no proof that is fresh.
     pub async fn everywhere(&self, position: Position) {
         let spread = async {
             while self.0.proofs.begun_later(true).await.everywhere < position {
                 sleep(SPREAD_POLL).await;
             }
         };
-        let _ = timeout(self.head().state.settings.max_staleness.min(MAX_SPREAD), spread).await;
+        let _ = timeout(self.spread(), spread).await;
+    }
+
+    /// A position that covers all that has been [`everywhere`](Self::everywhere) by now. It seldom waits.
+    pub async fn announced(&self) -> Result<Position> {
+        match self.required(self.spread()) {
+            Some(position) => Ok(position),
+            None => self.latest().await,
+        }
+    }
+
+    fn spread(&self) -> Duration {
+        spread(&self.head().state)
     }
 
     /// Sets what this worker tells the leader about its store, from now on.
@@ -254,11 +276,13 @@ impl Stream {
 }
 
 impl Shared {
-    async fn insist(&self, envelope: Envelope) -> Verdict {
+    async fn insist(&self, mut envelope: Envelope) -> Verdict {
         let mut pause = MIN_DEFERRAL;
         loop {
+            let sent_after = self.window.head().position;
             match Ticket::take(envelope.clone(), &self.submissions).await.await {
                 Ok(Err(Refusal::Deferred)) => {
+                    envelope.unjudged = envelope.unjudged.max(sent_after);
                     sleep(pause).await;
                     pause = (pause * 2).min(MAX_DEFERRAL);
                 }

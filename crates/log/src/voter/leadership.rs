@@ -13,9 +13,10 @@ use weir_types::Position;
 
 use super::Member;
 use super::admission::Admission;
+use super::intake::Intake;
 use super::sequencer::{Queues, Sequencer};
 use super::types::LeaderId;
-use crate::freshness::{Proof, Proofs};
+use crate::freshness::{Proof, Proofs, spread};
 use crate::pace;
 use crate::protocol::{Confirm, Confirmed, Envelope, Submit, Ticket, Verdict};
 
@@ -59,11 +60,14 @@ pub struct Leadership {
     controller: Mutex<Controller>,
     policy: Mutex<Policy>,
     heard: Mutex<BTreeMap<Address, Heard>>,
+    /// The placement's version, and a time by which that was committed.
+    placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
+    intake: Intake,
 }
 
 impl Leadership {
-    pub fn new(id: LeaderId, host: Host, member: Member) -> (Self, Queues) {
+    pub fn new(id: LeaderId, host: Host, member: Member, intake_bytes: usize) -> (Self, Queues) {
         let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
         let leadership = Self {
@@ -77,7 +81,9 @@ impl Leadership {
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
             heard: Mutex::default(),
+            placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
+            intake: Intake::new(intake_bytes),
         };
         (leadership, Queues { commands: queued_commands, writes: queued_writes })
     }
@@ -92,6 +98,7 @@ impl Leadership {
     }
 
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
+        let Some(_stay) = self.intake.admit(&request) else { return Vec::new() };
         request
             .answer(|envelope| if envelope.has_commands { &self.commands } else { &self.writes })
             .await
@@ -149,10 +156,15 @@ impl Leadership {
             // The placement may be out of date.
             return Position(0);
         }
-        let heard = self.heard.lock();
-        let members = applied.state.placement.workers.values();
+        let (placement, mut placed) = (&applied.state.placement, self.placed.lock());
+        if placed.0 != placement.version {
+            *placed = (placement.version, Instant::now());
+        }
+        let (heard, is_old) = (self.heard.lock(), placed.1.elapsed() >= spread(&applied.state));
+        let members = placement.workers.values().filter(|member| member.up || !is_old);
         let received = members.map(|member| heard.get(&member.address).map(|heard| heard.received));
-        received.min().flatten().unwrap_or_default()
+        // A later entry may mark one of the others up.
+        received.min().flatten().unwrap_or_default().min(applied.position())
     }
 
     /// Tells admission how far the workers have come.

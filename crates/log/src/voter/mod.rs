@@ -5,6 +5,7 @@
 
 mod admission;
 mod contents;
+mod intake;
 mod leadership;
 mod ledger;
 mod peers;
@@ -43,6 +44,8 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The history of the conflict check gets one part in this many of the node's memory.
 const HISTORY_DIVISOR: u64 = 5;
+/// And this part is for submissions that wait for their verdicts.
+const INTAKE_DIVISOR: u64 = 8;
 
 /// A running voter. It runs until its runtime ends, and panics if its disk fails.
 #[derive(Clone)]
@@ -180,14 +183,16 @@ impl Shared {
         let raft = raft.unwrap_or_else(|error| panic!("the log cannot start: {error}"));
         tracing::info!("this voter has caught up");
         let member = self.member.get_or_init(|| Member { raft, ledger, metrics });
-        tokio::join!(biased; self.lead_when_elected(member), member.keep_house());
+        let intake_bytes = (memory_bytes / INTAKE_DIVISOR) as usize;
+        tokio::join!(biased; self.lead_when_elected(member, intake_bytes), member.keep_house());
     }
 
-    async fn lead_when_elected(&self, member: &Member) {
+    async fn lead_when_elected(&self, member: &Member, intake_bytes: usize) {
         loop {
             let id = member.until_leading(|leading| leading.is_some()).await.expect("it leads");
             tracing::info!("leading the log in term {}", id.term);
-            let (leadership, queues) = Leadership::new(id, self.host.clone(), member.clone());
+            let (leadership, queues) =
+                Leadership::new(id, self.host.clone(), member.clone(), intake_bytes);
             let leadership = Arc::new(leadership);
             *self.leadership.lock() = Some(leadership.clone());
             member.metrics.leading.set(1);

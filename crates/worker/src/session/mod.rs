@@ -264,6 +264,10 @@ impl Session {
             Some(transaction) if transaction.explicit => transaction.failed = true,
             _ => self.roll_back(),
         }
+        // A batch is not run again after this, so its rivals need wait no longer.
+        if !was_in_block {
+            self.losses = Losses::default();
+        }
         error
     }
 

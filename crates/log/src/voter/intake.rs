@@ -1,0 +1,58 @@
+//! Bounds the bytes of submissions that wait at the leader, however many workers send them.
+//!
+//! A request that finds no room gets no verdicts, so its worker keeps it and sends it again. Any request
+//! is let in while there is room at all, or a large one would wait for ever behind the small.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::protocol::{Envelope, Submit};
+
+/// About what a submission takes in a queue, besides its encoding.
+const TICKET_BYTES: usize = 256;
+/// Commands may be what cures an overload, so requests with some have this many times the room.
+const ROOM_FOR_COMMANDS: usize = 2;
+
+pub struct Intake {
+    limit_bytes: usize,
+    waiting_bytes: AtomicUsize,
+}
+
+/// A request's bytes, which are counted until this is dropped.
+pub struct Stay<'a>(&'a Intake, usize);
+
+impl Intake {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, waiting_bytes: AtomicUsize::new(0) }
+    }
+
+    pub fn admit(&self, Submit(envelopes): &Submit) -> Option<Stay<'_>> {
+        let size = |envelope: &Envelope| envelope.submission.size() + TICKET_BYTES;
+        let bytes = envelopes.iter().map(size).sum();
+        let has_commands = envelopes.iter().any(|envelope| envelope.has_commands);
+        let limit = self.limit_bytes * if has_commands { ROOM_FOR_COMMANDS } else { 1 };
+        let join = |waiting| (waiting < limit).then_some(waiting + bytes);
+        self.waiting_bytes.fetch_update(Relaxed, Relaxed, join).ok().map(|_| Stay(self, bytes))
+    }
+}
+
+impl Drop for Stay<'_> {
+    fn drop(&mut self) {
+        self.0.waiting_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+#[test]
+fn a_full_intake_turns_writes_away_until_one_leaves() {
+    use weir_cluster::{Submission, SubmissionId};
+    use weir_types::Position;
+    let request = |count, has_commands| {
+        let empty = Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
+        Submit(vec![Envelope { has_commands, ..Envelope::new(&empty, Position(0)) }; count])
+    };
+    let intake = Intake::new(10 * TICKET_BYTES);
+    let (_small, large) = (intake.admit(&request(1, false)), intake.admit(&request(12, false)));
+    assert!(large.is_some() && intake.admit(&request(1, false)).is_none());
+    assert!(intake.admit(&request(1, true)).is_some());
+    drop(large);
+    assert!(intake.admit(&request(1, false)).is_some());
+}

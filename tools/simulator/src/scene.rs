@@ -1,0 +1,148 @@
+//! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use tokio::time::{Instant, sleep};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::convergence::await_health;
+use crate::network::Name;
+use crate::shape::Shape;
+use crate::sql;
+use crate::world::World;
+
+const SCHEMA: [&str; 4] = [
+    "CREATE TABLE busy (id int PRIMARY KEY, n int)",
+    "CREATE TABLE quiet (id int PRIMARY KEY, n int)",
+    "CREATE SEQUENCE numbers",
+    "INSERT INTO busy SELECT g, 0 FROM generate_series(1, 2000) g",
+];
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Scene {
+    /// A transaction keeps its snapshot for minutes, while the stores move on.
+    LongTransaction,
+    /// A write that takes longer than any one term of precedence commits on a busy table.
+    SlowScan,
+    /// A worker that cannot have heard of a `setval` draws nothing from its old block.
+    SetvalWhileCutOff,
+    /// A schema change does not wait for a worker that is down.
+    ChangeWhileDown,
+}
+
+impl Scene {
+    pub fn run(self, seed: u64) -> Result<String> {
+        let world = &mut World::new(seed, |shape| Shape {
+            workers: 4,
+            worker_memory_bytes: 64 << 20,
+            rows_per_page: Some(1),
+            max_latency: 2,
+            max_blocking: 0,
+            ..shape
+        });
+        world.create_cluster()?;
+        await_health(world)?;
+        SCHEMA.iter().try_for_each(|text| execute(world, 0, text))?;
+        match self {
+            Scene::LongTransaction => long_transaction(world),
+            Scene::SlowScan => slow_scan(world),
+            Scene::SetvalWhileCutOff => setval_while_cut_off(world),
+            Scene::ChangeWhileDown => change_while_down(world),
+        }
+    }
+}
+
+fn execute(world: &mut World, worker: usize, text: &str) -> Result<()> {
+    let call = sql::execute(world.network.clone(), Name::Worker(worker), text.to_owned());
+    world.perform(text, call)?.context(text.to_owned())
+}
+
+/// Runs `work` on the first worker, while a rival keeps writing through the second.
+fn beside_a_rival<T: 'static>(
+    world: &mut World,
+    work: impl AsyncFnOnce(Client) -> Result<T> + 'static,
+) -> Result<T> {
+    let (network, done) = (world.network.clone(), Rc::new(Cell::new(false)));
+    let rival = world.outside.spawn({
+        let (network, done) = (network.clone(), done.clone());
+        async move {
+            let client = sql::connect(&network, Name::Worker(1)).await?;
+            while !done.get() {
+                client.batch_execute("UPDATE busy SET n = n + 1 WHERE id IN (1, 2, 3, 4)").await?;
+                sleep(Duration::from_millis(200)).await;
+            }
+            anyhow::Ok(())
+        }
+    });
+    let work = async move { work(sql::connect(&network, Name::Worker(0)).await?).await };
+    let work = world.outside.spawn(work);
+    world.run_for(60_000);
+    let outcome = world.join("the work is done", work)?;
+    done.set(true);
+    world.join("the rival stops", rival)?.context("the rival")?;
+    outcome
+}
+
+fn long_transaction(world: &mut World) -> Result<String> {
+    beside_a_rival(world, async |client| {
+        client.batch_execute("BEGIN").await?;
+        let read = async || {
+            let row = client.query_one("SELECT n FROM busy WHERE id = 1", &[]).await?;
+            anyhow::Ok(row.get::<_, i32>(0))
+        };
+        let first = read().await?;
+        sleep(Duration::from_secs(100)).await;
+        ensure!(read().await? == first, "the snapshot has moved");
+
+        client.batch_execute("COMMIT; BEGIN; INSERT INTO quiet VALUES (1, 1)").await?;
+        sleep(Duration::from_secs(40)).await;
+        client.batch_execute("INSERT INTO quiet SELECT g, 2 FROM generate_series(2, 99) g").await?;
+        client.batch_execute("COMMIT").await?;
+        Ok("both transactions committed".to_owned())
+    })
+}
+
+fn slow_scan(world: &mut World) -> Result<String> {
+    world.network.congest(Name::Worker(0), 300);
+    beside_a_rival(world, async |client| {
+        let began = Instant::now();
+        client.batch_execute("SELECT count(*) FROM busy WHERE n >= 0").await?;
+        let scan = began.elapsed();
+        ensure!(scan > Duration::from_secs(10), "a scan takes only {scan:?}");
+        client.batch_execute("UPDATE busy SET n = n + 1 WHERE id % 1000 = 1").await?;
+        Ok(format!("a scan takes {scan:?}, and the write {:?}", began.elapsed() - scan))
+    })
+}
+
+fn setval_while_cut_off(world: &mut World) -> Result<String> {
+    // Its blocks double, and five draws leave two of the third.
+    (0..5).try_for_each(|_| execute(world, 1, "SELECT nextval('numbers')"))?;
+    let cut_off = Name::Worker(1);
+    let others = world.nodes.keys().filter(|&&name| name != cut_off);
+    let links: Vec<_> = others.flat_map(|&other| [(cut_off, other), (other, cut_off)]).collect();
+    links.iter().for_each(|&link| world.network.cut(link));
+    execute(world, 0, "SELECT setval('numbers', 1000)")?;
+
+    let draw_anew = "SELECT 1 / (nextval('numbers') > 1000)::int";
+    let error = execute(world, 1, draw_anew).err().context("it drew while cut off")?;
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    ensure!(code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+    links.iter().for_each(|&link| world.network.mend(link));
+    await_health(world)?;
+    execute(world, 1, draw_anew).map(|()| "it refused, and then drew anew".to_owned())
+}
+
+fn change_while_down(world: &mut World) -> Result<String> {
+    world.node(Name::Worker(3)).kill();
+    world.run_for(5000);
+    let began = world.now();
+    execute(world, 0, "CREATE TABLE another (id int PRIMARY KEY)")?;
+    let took = world.now() - began;
+    ensure!(took < 900, "it waited out the staleness bound: {took} ms");
+    Ok(format!("it took {took} ms"))
+}
