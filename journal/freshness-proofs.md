@@ -45,3 +45,11 @@ No statement failed.
 **A worker that can reach followers but not the leader** says so in its request, and a follower relays for it.
 Otherwise followers only redirect, to keep a hop out of every write. Relaying at first stalled writes for up to
 2.6 s in 2 of 200 failovers: a follower kept waiting on the dead leader. It now gives up once another leads.
+
+## News and the workers that are down
+
+A schema change, or a `setval`, returns once every worker has it or the staleness bound has passed. While one was down, each took the whole second.
+Skipping workers that the leader has not heard from would be wrong: a proof can reach a worker before that worker's report reaches the leader.
+So the rule is the worker's own. One that knows itself marked down uses no proof older than the read. One that does not know it, a whole bound
+after the mark was committed, has no fresh proof that it could reach. Either way nobody need wait for it. The leader counts that bound from the
+last change of the placement, so schema changes are still slow while shards move. This was argued; the simulator's `change-while-down` scene times it.

@@ -19,9 +19,10 @@ replies to every statement.
 The fourth won. It needs no undo for the protocol's state, and serves both protocols. A batch of
 `UPDATE ... SET n = n + 1` survives even after a Flush, because `UPDATE 1` comes out the same.
 
-**What is left.** A batch still gets `40001` if a reply that was already sent would differ, if it holds a
-COPY or a PREPARE, if its transcript exceeds 8 MiB, or after 200 tries. It does not join the line for a hot
-row, so it can lose to lone statements many times.
+**What is left.** A batch cannot be run again if a reply that was already sent would differ, if it holds a `setval`, a
+`DEALLOCATE` or a `COPY TO`, or if its transcript outgrows a quarter of the statements' memory. It then gets `57P03`, which
+also means "no effect, retry", and which a client without `BEGIN` must handle anyway. There is no limit on the tries, since
+[precedence](precedence.md) ends them. It does not join the line for a hot row, so it can lose to lone statements several times.
 
 The same trick would hide many conflicts of explicit transactions, soundly. It is not used there: a client
 that says BEGIN has been told to expect `40001`, and may rely on it to notice a rival.

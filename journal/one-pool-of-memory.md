@@ -40,8 +40,15 @@ Confined to two cores, the same sorts reached 120 MiB.
 Lanternpost with 50,000 accounts on three workers, which peaked at 143 to 158 MiB, now peaks at 107 MiB. At that
 size the keys are left their floor of 8 MB: the program's own pages and the engine take most of the rest.
 
+## Sessions and voters
+
+Connections, their buffers and prepared statements were at first seen only by the measurement. They now have a budget, which the
+measurement cannot shrink: a connection is refused for a reason that an operator can count. A connection that is refused more buffer
+sends smaller pieces instead. How statements wait for theirs is in [taking turns](taking-turns-at-memory.md).
+
+A voter has no pool. Its history, its cache and the submissions that wait at the leader are each bounded; one that finds no
+room stays with its worker, which sends it again.
+
 ## Still outside
 
-Prepared statements, and each connection's small buffers, are on no lease: only the measurement sees them.
-A voter has no pool. Its history and its cache are bounded, and it peaked at 78 MiB under bulk inserts from
-one worker, but submissions that wait at the leader are bounded only by the leases of all the gateways.
+Texts of up to 16 KiB are parsed on no lease, one at a time on each thread. A frame that a voter is still receiving is on none either.

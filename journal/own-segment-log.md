@@ -37,3 +37,10 @@ bytes. The machine had 32 cores and other work, so two runs are given with its l
 | 1 × 600,000 | not run | | 228,000 | 2.5 s |
 
 The second run, whose log output was kept, had no election after the first.
+
+## Torn or damaged
+
+A bad record in the last segment was always taken for a torn tail, and cut off with all after it. With other voters that is safe. A lone
+voter lost acknowledged writes without a word. Intact records further on prove nothing, since the pages of one append can reach the disk in any
+order. So each append now begins with a mark of 17 bytes, which is written only once the last is durable. A mark beyond the damage means that
+it is damage, and a lone voter then refuses to start. Only damage to the very last append still looks like a tear.

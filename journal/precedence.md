@@ -21,4 +21,9 @@ much, because the client may pause before it tries again, and on a hot row every
 and the slowest small write 0.23 s. With three connections scanning without pause, 56 scans and 470 small writes committed
 in 5 s, and none took over 0.42 s. So constant scans do cost the small writers most of their rate.
 
-**What is left.** A statement that takes over 10 s to run gets no precedence, and still needs a quiet table.
+**Slow statements.** At first a reservation lasted at most 10 s, so that a dead worker could hold no one up for long, and a slower
+statement starved. Now it lasts 6 s and its holder renews it, for up to twice the time of the run that lost. A rival that is put off
+for over a minute would have outlived the leader's memory of verdicts and been told `40003`, so each deferral moves on the position from which
+its verdict is looked for. The simulator's `slow-scan` scene plays this.
+
+**What is left.** The rivals of a slow statement wait for all of its second run, as they would for its locks in PostgreSQL.
