@@ -132,7 +132,7 @@ impl Worker {
     /// Whether it can serve a read within the cluster's staleness bound now.
     pub fn is_fresh(&self) -> bool {
         let head = self.stream().head();
-        let required = self.stream().required(head.state.settings.max_staleness);
+        let required = self.stream().proved(head.state.settings.max_staleness);
         head.state.placement.is_placed()
             && required.is_some_and(|position| position <= head.position)
     }

@@ -65,7 +65,8 @@ fn set_up(world: &mut World) -> Result<Rc<Workload<Gateways>>> {
         groups: one_of(&mut world.random, &[1, 1, 2]),
         kept_rounds: one_of(&mut world.random, &[2, 8]),
         // Enough rows for a long whole view, and for a summary that is built in several scans.
-        ballast: one_of(&mut world.random, &[0, 0, 6]),
+        // At the least rate of backfill, an index on them would take longer than a run.
+        ballast: one_of(&mut world.random, &[0, 6]) * usize::from(world.shape.backfill_rate >= 100),
         ballast_padding: 0,
         ballast_pause: Duration::from_millis(700),
         ..Config::new(world.random.random())

@@ -144,5 +144,11 @@ fn change_while_down(world: &mut World) -> Result<String> {
     execute(world, 0, "CREATE TABLE another (id int PRIMARY KEY)")?;
     let took = world.now() - began;
     ensure!(took < 900, "it waited out the staleness bound: {took} ms");
+
+    world.start(Name::Worker(3));
+    let began = world.now();
+    await_health(world)?;
+    ensure!(world.now() - began < 10_000, "the worker could not tell that it had caught up");
+    execute(world, 3, "SELECT * FROM another")?;
     Ok(format!("it took {took} ms"))
 }

@@ -181,6 +181,12 @@ impl Stream {
         if self.0.is_marked_down.load(Ordering::Acquire) && max_staleness <= self.spread() {
             return None;
         }
+        self.proved(max_staleness)
+    }
+
+    /// Like [`required`](Self::required) even while marked down, for a worker that only wants to know
+    /// whether it has caught up. No answer to a client may rest on it.
+    pub fn proved(&self, max_staleness: Duration) -> Option<Position> {
         self.0.proofs.required(max_staleness)
     }
 

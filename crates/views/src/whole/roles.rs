@@ -111,7 +111,7 @@ impl Roles {
 
     /// Whether the views would not miss any other one worker, or else this one cannot be spared.
     fn is_warm(&self, head: &Step) -> bool {
-        let Some(fresh) = self.context.stream.required(FRESH) else { return false };
+        let Some(fresh) = self.context.stream.proved(FRESH) else { return false };
         let placement = &head.state.placement;
         let is_needed = placement.worker_at(self.context.endpoint.address()).is_some_and(|me| {
             placement.shards_of(me).any(|shard| placement.shard_home(shard).is_none())
