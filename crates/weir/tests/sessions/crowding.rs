@@ -24,6 +24,7 @@ fn queries_and_transactions_that_fit_one_at_a_time_wait_for_each_other() {
         for index in 0..16 {
             scope.spawn(move || {
                 let mut client = Client::connect(address);
+                client.must("SET weir.consistency = strict");
                 let groups = "SELECT count(*) FROM (SELECT DISTINCT body || id FROM t) g";
                 assert_eq!(client.ask(groups), "(3000); SELECT 1; ready I");
                 let copies = format!("SELECT id + 3000 * {index} + 3000, body FROM t");
