@@ -101,6 +101,11 @@ impl Graph {
         self.outputs.position
     }
 
+    /// The time that it bore.
+    pub fn time(&self) -> i64 {
+        self.network.time()
+    }
+
     /// Makes `operator` readable, with its answers sorted by `order`. Any part of it that is running
     /// already is shared, state and all.
     pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {

@@ -68,6 +68,13 @@ impl Excerpt {
         self.limit.is_some() || !self.filter.is_empty()
     }
 
+    /// An order and a count, if the first so many of a key's rows in that order, with ties broken by
+    /// the whole row, are all that it needs of those that `reader` holds.
+    pub fn prefix(&self, reader: &Reader, context: &Context) -> Option<(Vec<SortKey>, usize)> {
+        let order = if self.walk == Some(Walk::Forward) { &reader.order } else { &self.order };
+        self.filter.is_empty().then_some((order.clone(), self.page(context).ok()?.end))
+    }
+
     /// Takes it from `rows`, which are those of `keys` keys, one key after another. Gives rows in
     /// the order asked for, and which of them are the page.
     pub fn take(

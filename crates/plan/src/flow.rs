@@ -25,7 +25,7 @@ pub enum Flow {
         /// The work that is spread over the shards. Each is keyed by [`Flow::shard_key`].
         partitions: Vec<Arc<Operator>>,
         /// The rest, keyed like the reader. Its [`Operator::Exchange`] `i` is the sum over all
-        /// shards of partition `i`. It reads no table.
+        /// shards of partition `i`. It reads a table only to find the partners of a few rows.
         merge: Arc<Operator>,
     },
 }
@@ -38,11 +38,11 @@ impl Flow {
 
     /// Every index that the flow reads.
     pub fn indexes(&self) -> BTreeSet<IndexId> {
-        let roots = match self {
-            Flow::Keyed(root) => std::slice::from_ref(root),
-            Flow::Whole { partitions, .. } => partitions,
+        let (partitions, root) = match self {
+            Flow::Keyed(root) => (&[][..], root),
+            Flow::Whole { partitions, merge } => (&partitions[..], merge),
         };
-        let operators = roots.iter().flat_map(|root| root.operators());
+        let operators = partitions.iter().chain([root]).flat_map(|root| root.operators());
         operators
             .filter_map(|op| if let Operator::Leaf(leaf) = op { Some(leaf.index) } else { None })
             .collect()

@@ -31,5 +31,5 @@ pub use backfill::Backfills;
 pub use client::{Deferred, Shards};
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;
-pub use scratch::{Pairs, Scratch};
+pub use scratch::{Bag, Counted, Pairs, Scratch};
 pub use store::Store;

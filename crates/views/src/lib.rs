@@ -37,6 +37,8 @@ use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, wh
 pub struct Config {
     /// The bytes of evictable state to hold at most.
     pub view_memory: usize,
+    /// The size of the stream's window.
+    pub window_bytes: usize,
     /// How many graphs to divide the keys among. One per thread is enough.
     pub lanes: usize,
     /// The pool in which evictable state has whatever room is left.

@@ -19,6 +19,7 @@ pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub forwards: Counter,
+    pub visits: Counter,
     pub shed: Counter,
     pub evictions: Counter,
     pub upqueries: Counter,
@@ -36,6 +37,8 @@ impl Metrics {
             hits: host.metric("view_hits", "Keys answered from what was held"),
             misses: host.metric("view_misses", "Keys whose read waited for an upquery"),
             forwards: host.metric("view_forwards", "Reads sent on to another worker"),
+            visits: host
+                .metric("whole_view_visits", "Calls made to report on whole views and fetch them"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
             evictions: host.metric("view_evictions", "Keys evicted"),
             upqueries: host.metric("upqueries", "Lookups that keyed views asked of the store"),

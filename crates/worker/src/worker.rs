@@ -90,9 +90,14 @@ impl Worker {
             lanes: threads,
             pool: shares.pool.clone(),
             replies: shares.replies.clone(),
+            window_bytes: shares.window_bytes,
             whole_views: shares.whole_views.clone(),
             fuse_bytes: shares.replies.limit(),
-            scratch: Scratch::new(scratch),
+            scratch: Scratch::new(
+                scratch,
+                shares.whole_views.limit() / 4,
+                host.metric("whole_view_rows_spilled", "Rows of whole views written to the disk"),
+            ),
         };
         let views =
             Views::start(host.clone(), endpoint.clone(), stream.clone(), shards.clone(), holding);

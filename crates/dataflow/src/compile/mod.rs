@@ -71,8 +71,8 @@ pub fn compile(
             "the view's key does not narrow down every table that it reads, so all of it is kept in memory",
         ));
     }
-    let (mut partitions, all) = whole::cut(&plan, &mut tracer);
-    partitions.iter_mut().for_each(|partition| name_indexes(partition, index_for));
+    let (mut partitions, mut all) = whole::cut(&plan, &mut tracer);
+    partitions.iter_mut().chain([&mut all]).for_each(|part| name_indexes(part, index_for));
     let merge =
         build::narrow(all, key.len(), Vec::new(), key.iter().copied().enumerate().collect());
     Ok(Compiled { flow: borrow::flow(partitions, merge, catalog), notices })

@@ -2,15 +2,16 @@
 //!
 //! As much as can be is done in the partitions, and what they send is reduced first. Any plan can be
 //! cut: at worst each table is a partition of its own, and everything else is done in the merge.
+//! A few merged rows that are joined to a table look their partners up, as a keyed view's do.
 
 use std::sync::Arc;
 
-use weir_expr::Aggregate;
-use weir_plan::{Cut, Join, KeyPart, Leaf, LeafKey, Operator, Plan, Reduce};
+use weir_expr::{Aggregate, Expr};
+use weir_plan::{Cut, Join, JoinKey, JoinKind, KeyPart, Leaf, LeafKey, Operator, Plan, Reduce};
 
 use super::build;
 use super::rewrite::{Stages, extremes_as_first_rows};
-use super::trace::{By, Tracer};
+use super::trace::{By, Partner, Tracer};
 
 /// The partitions, and an operator over their exchanges that gives all rows for the empty key.
 pub(super) fn cut(plan: &Plan, tracer: &mut Tracer) -> (Vec<Arc<Operator>>, Arc<Operator>) {
@@ -53,6 +54,20 @@ pub(super) fn gather(
     })
 }
 
+/// Whether the number of rows of `plan` is set by the query, and by how many partners those have,
+/// rather than by the size of a table.
+fn is_few(plan: &Plan) -> bool {
+    match plan {
+        Plan::Table { .. } | Plan::View { .. } => false,
+        Plan::Aggregate { group, .. } if group.is_empty() => true,
+        Plan::TopK { top, .. } if top.partition.is_empty() && top.limit.is_some() => true,
+        Plan::Join { kind, left, right, on, .. } if !on.is_empty() || !kind.keeps_right() => {
+            is_few(left) || *kind == JoinKind::Inner && is_few(right)
+        }
+        _ => plan.children().into_iter().all(is_few),
+    }
+}
+
 struct Cutter<'a, 'b> {
     tracer: &'a mut Tracer<'b>,
     partitions: Vec<Arc<Operator>>,
@@ -89,7 +104,9 @@ impl Cutter<'_, '_> {
                 build::top_k(candidates, top.partition.clone(), cut, catalog)
             }
             Plan::Join { kind, left, right, on, residual } => {
-                self.exchange_by_new_index(plan).unwrap_or_else(|| {
+                let cheap =
+                    self.look_up_partners(plan).or_else(|| self.exchange_by_new_index(plan));
+                cheap.unwrap_or_else(|| {
                     let matches = on.iter().map(|key| key.right).enumerate().collect();
                     Arc::new(Operator::Join(Join {
                         kind: *kind,
@@ -108,6 +125,31 @@ impl Cutter<'_, '_> {
                 })
             }
         }
+    }
+
+    /// A join of a few merged rows with partners that each looks up, and which are never all sent.
+    fn look_up_partners(&mut self, join: &Plan) -> Option<Arc<Operator>> {
+        let Plan::Join { kind, left, right, on, residual } = join else { return None };
+        if !is_few(left) && is_few(right) && *kind == JoinKind::Inner {
+            let (left_width, right_width) = (left.width(), right.width());
+            let place = |c: usize| c.checked_sub(left_width).unwrap_or(c + right_width);
+            let on = on.iter().map(|&key| JoinKey { left: key.right, right: key.left, ..key });
+            let residual = residual.as_ref().map(|test| test.map_columns(place));
+            let swapped = Plan::clone(right).join(*kind, Plan::clone(left), on.collect(), residual);
+            let columns = (0..join.width()).map(|column| Expr::Column(place(column))).collect();
+            return Some(build::project(self.look_up_partners(&swapped)?, join.width(), columns));
+        }
+        let partner = Partner {
+            left_width: left.width(),
+            parts: on.iter().map(|key| (key.right, KeyPart::Column(key.left))).collect(),
+            not_null: on.iter().filter(|key| !key.null_safe).map(|key| key.left).collect(),
+        };
+        (is_few(left) && !on.is_empty()).then_some(())?;
+        // Cutting the left side makes partitions, so that waits until the right is known to trace.
+        let placeholder = Arc::new(Operator::Constant(Vec::new()));
+        let mut joined = self.tracer.join(*kind, placeholder, right, partner, residual.clone())?;
+        *Arc::make_mut(&mut joined).inputs_mut()[0] = self.all(left);
+        Some(joined)
     }
 
     fn aggregate_in_stages(

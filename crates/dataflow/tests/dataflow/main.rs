@@ -5,6 +5,7 @@ mod cases;
 mod costs;
 mod flows;
 mod generate;
+mod interest;
 mod oracle;
 mod promises;
 mod random;

@@ -72,13 +72,13 @@ impl Running {
                 merge.advance(
                     store.position(),
                     store.at(store.position()).time,
-                    &Default::default(),
+                    &store.changes_after(merge.position()),
                     &store.catalog,
                 );
                 merge.pin(*output, key);
                 merge.unpin(*output, key);
-                assert!(merge.take_upqueries().is_empty());
-                Some(merge.read(*output, key).expect("a merge is always complete"))
+                store.serve(merge);
+                Some(merge.read(*output, key).expect("a merge that has its partners is complete"))
             }
         }
     }

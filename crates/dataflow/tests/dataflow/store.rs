@@ -26,6 +26,8 @@ impl Snapshot {
 
 pub struct Store {
     pub catalog: Catalog,
+    /// The changes that led to each position after the first.
+    log: Vec<Changes>,
     history: Vec<Snapshot>,
     /// The next position, as far as it has been written.
     pub next: Snapshot,
@@ -35,7 +37,7 @@ pub struct Store {
 impl Store {
     pub fn new() -> Store {
         let (history, next) = (vec![Snapshot::default()], Snapshot::default());
-        Store { catalog: Catalog::default(), history, next, changes: Vec::new() }
+        Store { catalog: Catalog::default(), history, next, changes: Vec::new(), log: Vec::new() }
     }
 
     pub fn create_table(
@@ -120,7 +122,12 @@ impl Store {
     /// Makes what has been written the next position, and gives its changes.
     pub fn commit_unseen(&mut self) -> Changes {
         self.history.push(self.next.clone());
-        self.changes.drain(..).collect()
+        self.log.push(self.changes.drain(..).collect());
+        self.changes_after(Position(self.position().0 - 1))
+    }
+
+    pub fn changes_after(&self, position: Position) -> Changes {
+        self.log[position.0 as usize..].iter().flat_map(Changes::iter).collect()
     }
 
     pub fn answer(&self, upquery: &Upquery) -> Found {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use weir_dataflow::{Delta, Graph, Links, Slicing, Summary};
-use weir_plan::{Changes, Flow, Operator};
+use weir_plan::{Changes, Flow, Operator, Plan};
 use weir_types::{Key, Position, ShardId};
 
 use crate::generate::Generator;
@@ -53,7 +53,7 @@ struct Run {
     rows_compared: usize,
 }
 
-fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Changes {
+pub fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Changes {
     for _ in 0..generator.below(at_most + 1) {
         let (table, row) = generator.row();
         match generator.one_in(4) {
@@ -64,6 +64,12 @@ fn commit(generator: &mut Generator, store: &mut Store, at_most: usize) -> Chang
     store.commit_unseen()
 }
 
+/// Whether no operator of `plan` has so many rows that a run would take long.
+pub fn is_small(plan: &Plan, store: &Store) -> bool {
+    let is_small = |plan| oracle::evaluate(plan, store.at(store.position())).len() <= MAX_ROWS;
+    Vec::from_iter(plan.operators()).into_iter().rev().all(is_small)
+}
+
 /// A partition of some random whole view that can be sliced.
 fn partition(generator: &mut Generator, store: &mut Store) -> (Arc<Operator>, Slicing) {
     loop {
@@ -72,10 +78,7 @@ fn partition(generator: &mut Generator, store: &mut Store) -> (Arc<Operator>, Sl
             continue;
         };
         let sliced = partitions.iter().find_map(|p| Some((p.clone(), Slicing::of(p, spare)?)));
-        let is_small = |plan| oracle::evaluate(plan, store.at(store.position())).len() <= MAX_ROWS;
-        if let Some(sliced) = sliced
-            && Vec::from_iter(plan.operators()).into_iter().rev().all(is_small)
-        {
+        if let Some(sliced) = sliced.filter(|_| is_small(&plan, store)) {
             return sliced;
         }
     }

@@ -5,54 +5,58 @@
 //! exchange, and its pipeline with it. So they run a little behind, all at one position. The gate
 //! opens regardless for a read whose floor lies beyond it, and when a whole view is slow.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{sync::Arc, time::Duration};
 
 use tokio::sync::watch;
 use tokio::time::sleep;
 use weir_log::{Gap, Step, Stream};
 use weir_types::Position;
 
-use crate::whole::Whole;
-
-/// The longest that the gate waits for the whole views.
-const PATIENCE: Duration = Duration::from_millis(15);
-/// This many changes are let through at once, before they can push each other out of the stream's
-/// window.
-const BULK: usize = 1000;
+use crate::whole::{Tempo, Whole};
 
 pub struct Gate {
     stream: Stream,
+    /// This many changes are let through at once, before they can push each other out of the stream's
+    /// window.
+    bulk: usize,
     open_to: watch::Sender<Position>,
     /// The same, for every read to look at without taking a lock.
     position: AtomicU64,
 }
 
 impl Gate {
-    pub fn start(stream: Stream, whole: Arc<Whole>) -> Arc<Self> {
+    pub fn start(stream: Stream, whole: Arc<Whole>, bulk: usize) -> Arc<Self> {
         let open_to = watch::Sender::new(stream.head().position);
         let position = AtomicU64::new(open_to.borrow().0);
-        let gate = Arc::new(Self { stream, open_to, position });
+        let gate = Arc::new(Self { stream, bulk, open_to, position });
         tokio::spawn(gate.clone().follow(whole));
         gate
     }
 
     async fn follow(self: Arc<Self>, whole: Arc<Whole>) {
+        // A view that has yet to reach this has been waited for in vain, and is not again meanwhile.
+        let mut overdue = Position(0);
         loop {
             let from = self.position();
-            let head = self.stream.wait_for(from.next()).await.position;
+            let head = self.stream.wait_for(from.next()).await;
+            let delay = Tempo::of(&head.state.placement).delay;
+            let head = head.position;
             self.open(tokio::select! {
                 biased;
-                () = whole.reach(head) => head,
+                level = whole.pass(overdue, from) => level.unwrap_or(head).min(self.stream.head().position),
                 () = self.bulk_after(from) => self.stream.head().position,
-                () = sleep(PATIENCE) => head,
+                () = sleep(delay) => {
+                    overdue = head;
+                    head
+                }
             });
         }
     }
 
     async fn bulk_after(&self, mut position: Position) {
         let mut changes = 0;
-        while changes < BULK {
+        while changes < self.bulk {
             let Ok(steps) = self.stream.after(position).await else { return };
             for step in steps {
                 changes += step.entry.changes.len();

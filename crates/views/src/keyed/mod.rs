@@ -25,6 +25,9 @@ use crate::{Answer, ReadError, combine, context::Context, whole::Whole};
 /// With more keys than this, their homes are unlikely to agree on a position.
 const MAX_SCATTERED_KEYS: usize = 128;
 
+/// The gate holds back a change for each so many bytes of the stream's window: about a quarter of it.
+const BULK_DIVISOR: usize = 2048;
+
 pub struct Keyed {
     context: Context,
     gate: Arc<Gate>,
@@ -35,7 +38,8 @@ pub struct Keyed {
 
 impl Keyed {
     pub fn start(context: Context, whole: Arc<Whole>) -> Arc<Self> {
-        let gate = Gate::start(context.stream.clone(), whole);
+        let gate =
+            Gate::start(context.stream.clone(), whole, context.config.window_bytes / BULK_DIVISOR);
         let budget_bytes = context.config.view_memory / context.config.lanes;
         let start = |_| Lane::start(context.clone(), gate.clone(), budget_bytes);
         let (lanes, homes) =

@@ -9,6 +9,11 @@ const BLAMELESS_SHARE: usize = 8;
 /// Each may take one part in this many of what the others leave, for state that it could do without.
 const CACHE_SHARE: usize = 16;
 
+/// The most that a feed sends unasked, and that each queue on its way holds.
+pub fn note_bytes(context: &Context) -> usize {
+    (context.config.whole_views.limit() / 64).min(8 << 20)
+}
+
 /// A view needs more memory than it can have.
 pub struct Oversized;
 

@@ -1,43 +1,50 @@
-//! A merger: gathers the feeds of one whole view, and computes the rest of it.
+//! A merger: gathers the feeds of one whole view, computes the rest of it, and puts out editions.
 //!
-//! It starts from nothing and learns of each feed from its bulletins, so any worker can become one.
+//! It starts from nothing, so any worker can become one. Whatever may take long is done away from the
+//! threads that serve reads, and reads of the merger wait for it without holding one.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
-use weir_dataflow::{Delta, Graph, OutputId};
+use tokio::time::{Instant, sleep_until, timeout};
+use weir_dataflow::Interest;
 use weir_log::Step;
 use weir_net::Request;
 use weir_plan::{Changes, Operator, Reader};
-use weir_types::{Key, Position, ReaderId};
+use weir_store::{EngineError, Priority};
+use weir_types::{Key, Position, ReaderId, SqlState};
 
-use super::bulletin::{Bulletin, FeedId, Line, Resend, Snapshot};
-use super::footprint::{Footprint, Oversized};
-use super::{exchange::Exchange, partition::HEAVY_ROWS, shelf::Shelf};
-use crate::{Answer, Paging, combine, context::Context};
+use super::feed::{End, HEAVY_ROWS, PATIENCE};
+use super::footprint::{Footprint, Oversized, note_bytes};
+use super::inlets::{Inlets, Question};
+use super::intake::{Mail, Mailbox, Marks};
+use super::report::{FeedId, Recital};
+use super::shelf::{Page, Shelf};
+use super::{exchange::Exchange, merged::Merged};
+use crate::upqueries::{Replies, Upqueries};
+use crate::{Answer, Paging, context::Context, paging::trim};
 
-/// Bulletins kept for one feed while an earlier one, or its snapshot, is awaited.
-const MAX_EARLY: usize = 4096;
-const RESEND_TIMEOUT: Duration = Duration::from_secs(30);
-/// A feed that is silent for this long is forgotten. If it speaks again it sends a snapshot.
-const FORGET_AFTER: Duration = Duration::from_secs(10);
+const RECITAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many pages of feeds it asks for at once.
+const MAX_QUESTIONS_OUT: usize = 16;
 /// How long a read waits here for its floor, before its gateway decides what to do.
 const READ_PATIENCE: Duration = Duration::from_millis(500);
 /// How often to see whether a result that was too large for the shelf has shrunk.
 const REMEASURE_AFTER: Duration = Duration::from_secs(5);
-/// Answers kept for keys that were read, on top of the view itself.
-const CACHE_BYTES: usize = 4 << 20;
+/// Lines, and a result, that are too large to handle on a thread that serves reads.
+const HEAVY_BYTES: usize = 256 << 10;
+const LARGE_BYTES: usize = 16 << 20;
 
 /// Reads keys of a whole view at a merger. No answer means that it has none at the floor yet.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ReadMerged {
     pub reader: ReaderId,
     pub keys: Vec<Key>,
     pub paging: Option<Paging>,
+    /// A page that has all the rows that `paging` has a use for.
+    pub page: Option<Page>,
     pub floor: Position,
 }
 
@@ -47,227 +54,257 @@ impl Request for ReadMerged {
 }
 
 pub struct Merger {
+    context: Context,
+    shelf: Arc<Shelf>,
     reader: ReaderId,
     is_keyed: bool,
-    merged: Mutex<Merged>,
-    /// `None` until every shard has been heard from.
+    interest: Interest,
+    merged: Arc<Mutex<Merged>>,
+    /// Where it has answers, if it has any now.
     position: watch::Sender<Option<Position>>,
 }
 
-struct Merged {
-    graph: Graph,
-    output: OutputId,
-    /// What reads have added to the graph since it was last trimmed.
-    cached_bytes: usize,
-    /// Just before here the graph passed over positions. A row may have changed there and changed
-    /// back, so no answer is known to be true any earlier.
-    unbroken_since: Position,
-    reads_clock: bool,
-}
-
-impl Merged {
-    /// The answer, unless the graph has made too many rows to keep.
-    fn read(&mut self, keys: &[Key]) -> Option<Answer> {
-        let before = self.graph.stats().bytes;
-        let read = |key| {
-            self.graph.pin(self.output, key);
-            let answer = self.graph.read(self.output, key).expect("a merge has no holes");
-            self.graph.unpin(self.output, key);
-            Answer { since: answer.since.max(self.unbroken_since), ..answer }
-        };
-        let answer = combine(keys.iter().map(read).collect()).expect("a graph has one position");
-        self.graph.take_completed();
-        self.cached_bytes += self.graph.stats().bytes.saturating_sub(before);
-        if self.cached_bytes > CACHE_BYTES && keys != [Key::EMPTY] {
-            self.graph.evict_to(0);
-            self.cached_bytes = 0;
-        }
-        (!self.graph.has_overflowed()).then_some(answer)
-    }
-
-    fn advance(&mut self, step: &Step, lines: Vec<(Line, i64)>, steady_since: Position) {
-        let steady_since = if self.reads_clock { step.position } else { steady_since };
-        if steady_since > self.graph.position().next() {
-            self.unbroken_since = steady_since;
-        }
-        let mut deltas = BTreeMap::<usize, Delta>::new();
-        for ((partition, outcome), diff) in lines {
-            let delta = deltas.entry(partition).or_default();
-            match outcome {
-                Ok(row) => delta.rows.push((row, diff)),
-                Err(error) => delta.errors.push((error, diff)),
-            }
-        }
-        deltas.into_iter().for_each(|(partition, delta)| self.graph.feed(partition, delta));
-        self.graph.advance(
-            step.position,
-            step.entry.time,
-            &Changes::default(),
-            &step.state.catalog,
-        );
-    }
-}
-
 impl Merger {
-    pub fn new(reader: &Reader, merge: &Arc<Operator>, context: &Context) -> Arc<Self> {
-        let shard_count = context.placement().shard_count();
-        let mut graph =
-            Graph::new(Position(0), 0, shard_count).with_fuse(context.config.fuse_bytes);
-        let output = graph.add(merge, &reader.order);
-        let reads_clock = merge.operators().any(|operator| matches!(operator, Operator::Window(_)));
-        let merged =
-            Merged { graph, output, cached_bytes: 0, unbroken_since: Position(0), reads_clock };
+    pub fn new(
+        reader: &Reader,
+        merge: &Arc<Operator>,
+        context: Context,
+        shelf: Arc<Shelf>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             reader: reader.id,
             is_keyed: !reader.key.is_empty(),
-            merged: Mutex::new(merged),
+            interest: Interest::of_merge(merge),
+            merged: Arc::new(Mutex::new(Merged::new(reader, merge, &context))),
             position: watch::Sender::new(None),
+            context,
+            shelf,
         })
     }
 
-    pub async fn read(&self, keys: &[Key], floor: Position) -> Option<Answer> {
+    pub async fn read(&self, request: ReadMerged) -> Option<Answer> {
+        let ReadMerged { keys, paging, page, floor, .. } = request;
         let mut position = self.position.subscribe();
         timeout(READ_PATIENCE, position.wait_for(|&at| at >= Some(floor))).await.ok()?.ok()?;
-        self.merged.lock().read(keys)
-    }
-
-    pub async fn run(
-        self: Arc<Self>,
-        context: Context,
-        shelf: Arc<Shelf>,
-        inbox: mpsc::Receiver<Bulletin>,
-    ) {
-        let Err(Oversized) = self.merge(context, &shelf, inbox).await;
-        shelf.give_up(self.reader);
-    }
-
-    async fn merge(
-        self: &Arc<Self>,
-        context: Context,
-        shelf: &Shelf,
-        inbox: mpsc::Receiver<Bulletin>,
-    ) -> Result<Infallible, Oversized> {
-        let exchange = Exchange::new(context.placement().shard_count());
-        let mut inlets = Inlets {
-            context: context.clone(),
-            inbox,
-            exchange,
-            feeds: BTreeMap::new(),
-            resends: JoinSet::new(),
+        let page = page.filter(|page| self.shelf.order(self.reader, page));
+        let mut merged = self.merged.clone().lock_owned().await;
+        let is_at_hand = self.is_keyed || page.as_ref().is_some_and(|page| merged.has_page(page));
+        let heavy = !is_at_hand && merged.graph.stats().bytes > LARGE_BYTES;
+        let read = move || {
+            let answer = match &page {
+                Some(page) => merged.read_page(page),
+                None => merged.read(&keys),
+            };
+            drop(merged);
+            Some(trim(answer?, keys.len(), paging))
         };
-        let mut footprint = Footprint::new(&context, self.reader);
-        let mut measure_at = Instant::now();
-        let mut lines = Vec::new();
-        loop {
-            inlets.gather().await;
-            footprint.set(inlets.exchange.bytes() + self.merged.lock().graph.stats().bytes)?;
-            let Some((position, more)) = inlets.exchange.advance() else { continue };
-            lines.extend(more);
-            // The entry gives the time. If it has left the window, a later one will do.
-            let Some(step) = step_at(&context, position).await else { continue };
-            let (merger, lines) = (self.clone(), std::mem::take(&mut lines));
-            let steady_since = inlets.exchange.steady_since();
-            context
-                .compute(lines.len() > HEAVY_ROWS, move || {
-                    merger.merged.lock().advance(&step, lines, steady_since)
-                })
-                .await;
-            let mut merged = self.merged.lock();
-            if merged.graph.has_overflowed() {
-                return Err(Oversized);
-            }
-            self.position.send_replace(Some(position));
-            if self.is_keyed || Instant::now() < measure_at {
-                shelf.announce(self.reader, position);
-            } else if !shelf.publish(self.reader, merged.read(&[Key::EMPTY]).ok_or(Oversized)?) {
-                measure_at = Instant::now() + REMEASURE_AFTER;
-            }
-        }
+        self.context.compute(heavy, read).await
+    }
+
+    /// Merges for as long as it can.
+    pub async fn run(self: Arc<Self>, mailbox: Mailbox) -> End {
+        let context = self.context.clone();
+        let exchange =
+            Exchange::new(context.placement().shard_count(), context.config.scratch.clone());
+        let mut editor = Editor {
+            inlets: Arc::new(Inlets::new(exchange, note_bytes(&context)).into()),
+            footprint: Footprint::new(&context, self.reader),
+            upqueries: Upqueries::new(context.clone()),
+            recitals: JoinSet::new(),
+            position: None,
+            awaits_partners: false,
+            measure_at: Instant::now(),
+            merger: self,
+            mailbox,
+            context,
+        };
+        let Err(end) = editor.run().await;
+        end
     }
 }
 
-async fn step_at(context: &Context, position: Position) -> Option<Arc<Step>> {
-    context.stream.after(Position(position.0.checked_sub(1)?)).await.ok()?.into_iter().next()
-}
-
-/// Puts each feed's bulletins back in order for the exchange, and repairs what is lost.
-struct Inlets {
+/// A merger's task.
+struct Editor {
     context: Context,
-    inbox: mpsc::Receiver<Bulletin>,
-    exchange: Exchange,
-    feeds: BTreeMap<FeedId, Inlet>,
-    resends: JoinSet<(FeedId, Option<Snapshot>)>,
+    merger: Arc<Merger>,
+    mailbox: Mailbox,
+    inlets: Arc<parking_lot::Mutex<Inlets>>,
+    recitals: JoinSet<(FeedId, u64, Option<Recital>)>,
+    upqueries: Upqueries,
+    footprint: Footprint,
+    position: Option<Position>,
+    awaits_partners: bool,
+    measure_at: Instant,
 }
 
-struct Inlet {
-    heard: Instant,
-    early: BTreeMap<u64, Bulletin>,
-    awaits_snapshot: bool,
-}
-
-impl Inlets {
-    /// Waits for news, and takes all that there is.
-    async fn gather(&mut self) {
-        let mut bulletins = Vec::new();
-        tokio::select! {
-            biased;
-            Some(Ok((feed, snapshot))) = self.resends.join_next() => self.adopt(feed, snapshot),
-            1.. = self.inbox.recv_many(&mut bulletins, MAX_EARLY) => {}
-            else => std::future::pending().await,
-        }
-        bulletins.into_iter().for_each(|bulletin| self.receive(bulletin));
-        let is_gone = |_: &FeedId, inlet: &mut Inlet| {
-            !inlet.awaits_snapshot && inlet.heard.elapsed() > FORGET_AFTER
-        };
-        for (feed, _) in self.feeds.extract_if(.., is_gone) {
-            self.exchange.forget(feed);
+impl Editor {
+    async fn run(&mut self) -> Result<Infallible, End> {
+        let mut move_on = Instant::now();
+        loop {
+            let is_waiting = self.awaits_partners && Instant::now() < move_on;
+            tokio::select! {
+                biased;
+                replies = self.upqueries.next() => self.deliver(replies).await?,
+                Some(Ok((feed, attempt, recital))) = self.recitals.join_next() => {
+                    let rows = recital.as_ref().map_or(0, |recital| recital.lines.len());
+                    self.let_in(rows > HEAVY_ROWS / 4, move |inlets| inlets.recited(feed, attempt, recital))
+                        .await?;
+                }
+                () = self.mailbox.ring() => {}
+                () = sleep_until(move_on), if is_waiting => {}
+            }
+            let marks = self.read_mail().await?;
+            self.ask_feeds();
+            if self.awaits_partners && Instant::now() < move_on {
+                continue;
+            }
+            let Some(position) = self.inlets.lock().exchange.advance(&marks) else { continue };
+            self.advance(position, marks).await?;
+            move_on = Instant::now() + PATIENCE;
         }
     }
 
-    fn receive(&mut self, bulletin: Bulletin) {
-        let (feed, from) = (bulletin.feed, bulletin.from.clone());
-        let new =
-            || Inlet { heard: Instant::now(), early: BTreeMap::new(), awaits_snapshot: false };
-        let inlet = self.feeds.entry(feed).or_insert_with(new);
-        inlet.heard = Instant::now();
-        inlet.early.insert(bulletin.number, bulletin);
-        if inlet.early.len() > MAX_EARLY {
-            inlet.early.pop_first();
+    async fn read_mail(&mut self) -> Result<Marks, End> {
+        let (mail, marks) = self.mailbox.collect();
+        if !mail.is_empty() {
+            let heavy = mail.iter().map(Mail::bytes).sum::<usize>() > HEAVY_BYTES;
+            let read =
+                |inlets: &mut Inlets| mail.into_iter().try_for_each(|mail| inlets.read(mail));
+            self.let_in(heavy, read).await?;
         }
-        inlet.drain(feed, &mut self.exchange);
-        if !inlet.early.is_empty() && !inlet.awaits_snapshot {
-            inlet.awaits_snapshot = true;
-            let endpoint = self.context.endpoint.clone();
-            self.resends.spawn(async move {
-                (feed, endpoint.call(&from, Resend(feed), RESEND_TIMEOUT).await.ok().flatten())
+        Ok(marks)
+    }
+
+    async fn let_in(
+        &mut self,
+        heavy: bool,
+        work: impl FnOnce(&mut Inlets) -> Result<(), EngineError> + Send + 'static,
+    ) -> Result<(), End> {
+        let (inlets, heavy) =
+            (self.inlets.clone(), heavy || self.inlets.lock().exchange.may_wait());
+        self.context.compute(heavy, move || work(&mut inlets.lock())).await.map_err(lost)
+    }
+
+    fn ask_feeds(&mut self) {
+        while self.recitals.len() < MAX_QUESTIONS_OUT
+            && let Some(Question { to, recite, attempt }) = self.inlets.lock().next_question()
+        {
+            let (endpoint, feed) = (self.context.endpoint.clone(), recite.0);
+            self.recitals.spawn(async move {
+                (feed, attempt, endpoint.call(&to, recite, RECITAL_TIMEOUT).await.ok().flatten())
             });
         }
     }
 
-    fn adopt(&mut self, feed: FeedId, snapshot: Option<Snapshot>) {
-        let inlet =
-            self.feeds.get_mut(&feed).expect("a feed is kept while its snapshot is awaited");
-        inlet.awaits_snapshot = false;
-        let is_news = |snapshot: &Snapshot| {
-            self.exchange.expects(feed).is_none_or(|next| next <= snapshot.number)
+    async fn advance(&mut self, position: Position, marks: Marks) -> Result<(), End> {
+        let (step, changes, changed_at) = self.follow_tables(position).await?;
+        self.position = Some(position);
+        let heavy = changes.len() > HEAVY_ROWS || {
+            let exchange = &self.inlets.lock().exchange;
+            exchange.may_wait() || exchange.owed_bytes() > HEAVY_BYTES
         };
-        if let Some(snapshot) = snapshot.filter(is_news) {
-            self.exchange.adopt(feed, snapshot);
-            inlet.drain(feed, &mut self.exchange);
+        let inlets = self.inlets.clone();
+        let advance = move |merged: &mut Merged| {
+            let exchange = &mut inlets.lock().exchange;
+            exchange.pay(&marks, |lines| merged.take(lines)).map_err(lost)?;
+            merged.advance(position, exchange.steady_since().max(changed_at), &step, &changes);
+            Ok(())
+        };
+        self.work(heavy, advance).await
+    }
+
+    /// A step to take the time and the catalog from, the changes to partners up to `position`, and the
+    /// last position at which they or the time changed.
+    async fn follow_tables(
+        &self,
+        position: Position,
+    ) -> Result<(Arc<Step>, Changes, Position), End> {
+        let (stream, Interest { tables, clock }) = (&self.context.stream, &self.merger.interest);
+        let (mut last, mut changes, mut changed_at) = (stream.head(), Vec::new(), Position(0));
+        if tables.is_empty() && !clock {
+            return Ok((last, Changes::default(), changed_at));
+        }
+        let mut followed = self.position.unwrap_or(Position(position.0.saturating_sub(1)));
+        while followed < position {
+            let steps = stream.after(followed).await.map_err(|_| End::LeftBehind)?;
+            for step in steps.into_iter().take_while(|step| step.position <= position) {
+                let (is_read, before) = (|table| tables.contains(&(table, None)), changes.len());
+                for rows in step.entry.changes.by_table(&step.state.catalog, is_read) {
+                    changes.extend(rows.changes(rows.numbers()));
+                }
+                if changes.len() > before || *clock || self.position.is_none() {
+                    changed_at = step.position;
+                }
+                (followed, last) = (step.position, step);
+            }
+        }
+        Ok((last, changes.into_iter().collect(), changed_at))
+    }
+
+    async fn deliver(&mut self, replies: Replies) -> Result<(), End> {
+        let heavy = replies.size() > HEAVY_ROWS;
+        let deliver = |merged: &mut Merged| match replies.deliver(&mut merged.graph) {
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => Err(End::Oversized),
+            _ => Ok(()),
+        };
+        self.work(heavy, deliver).await
+    }
+
+    /// Changes the result, and puts it out if that leaves it complete.
+    async fn work(
+        &mut self,
+        heavy: bool,
+        work: impl FnOnce(&mut Merged) -> Result<(), End> + Send + 'static,
+    ) -> Result<(), End> {
+        let (merger, pages) = (self.merger.clone(), self.merger.shelf.pages(self.merger.reader));
+        let mut merged = merger.merged.clone().lock_owned().await;
+        let measures = !merger.is_keyed && Instant::now() >= self.measure_at;
+        let is_large = merged.graph.stats().bytes > LARGE_BYTES;
+        let heavy = heavy || is_large && (measures || !merged.has_pages(&pages));
+        let work = move || {
+            work(&mut merged)?;
+            merged.retain_pages(&pages);
+            let upqueries = merged.graph.take_upqueries();
+            let is_complete = merged.graph.stats().upqueries_outstanding == 0;
+            let fits = is_complete.then(|| merger.publish(&mut merged, measures, &pages));
+            merger.position.send_replace(is_complete.then(|| merged.graph.position()));
+            match merged.graph.has_overflowed() {
+                true => Err(End::Oversized),
+                false => Ok((upqueries, fits, merged.graph.stats().bytes)),
+            }
+        };
+        let (upqueries, fits, bytes) = self.context.compute(heavy, work).await?;
+        self.upqueries.send(upqueries, Priority::Miss);
+        self.awaits_partners = fits.is_none();
+        if measures && fits == Some(false) {
+            self.measure_at = Instant::now() + REMEASURE_AFTER;
+        }
+        let bytes = bytes + self.inlets.lock().exchange.bytes();
+        self.footprint.set(bytes).map_err(|Oversized| End::Oversized)
+    }
+}
+
+impl Merger {
+    /// Puts out editions of the view and of its `pages`. Says whether the view's own has its rows,
+    /// which is only tried if it `measures`.
+    fn publish(&self, merged: &mut Merged, measures: bool, pages: &[Page]) -> bool {
+        for page in pages {
+            if let Some(answer) = merged.read_page(page) {
+                self.shelf.publish((self.reader, Some(page)), answer);
+            }
+        }
+        match measures.then(|| merged.read(&[Key::EMPTY])).flatten() {
+            Some(answer) => self.shelf.publish((self.reader, None), answer),
+            None if merged.graph.has_overflowed() => false,
+            None => {
+                self.shelf.announce((self.reader, None), merged.graph.position());
+                false
+            }
         }
     }
 }
 
-impl Inlet {
-    /// Passes on the bulletins that are next in order, and drops those that came twice.
-    fn drain(&mut self, feed: FeedId, exchange: &mut Exchange) {
-        while let Some(next) = exchange.expects(feed)
-            && let Some(first) = self.early.first_entry().filter(|first| *first.key() <= next)
-        {
-            let bulletin = first.remove();
-            if bulletin.number == next {
-                exchange.receive(bulletin);
-            }
-        }
-    }
+fn lost(error: EngineError) -> End {
+    tracing::warn!(%error, "merging a whole view again");
+    End::LeftBehind
 }

@@ -10,13 +10,15 @@ use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::Instant};
 use weir_cluster::ClusterState;
 use weir_log::Step;
-use weir_plan::{Flow, Reader};
+use weir_plan::{Flow, Operator, Reader};
 use weir_types::{ReaderId, ShardId};
 
-use super::bulletin::{FeedId, Resend};
+use super::feed::{End, Feed};
 use super::merger::{Merger, ReadMerged};
-use super::{courier::Courier, mergers, partition::Feed, shelf::Shelf, turns::Turns};
-use crate::{context::Context, paging::trim};
+use super::report::{FeedId, Recite, Source};
+use super::turns::{Progress, Turns};
+use super::{courier::Courier, desk::Desk, intake::Intake, mergers, shelf::Shelf};
+use crate::context::Context;
 
 /// A shard that has gone to another worker is kept this long, while that one builds its copy.
 const LINGER: Duration = Duration::from_secs(30);
@@ -30,16 +32,23 @@ const LONGEST_WARMING: Duration = Duration::from_secs(20);
 pub struct Roles {
     context: Context,
     shelf: Arc<Shelf>,
-    courier: Arc<Courier>,
+    desk: Arc<Desk>,
+    intake: Arc<Intake>,
     turns: Turns,
-    views: Mutex<BTreeMap<ReaderId, Parts>>,
+    feeds: Mutex<BTreeMap<Source, Feeds>>,
+    mergers: Mutex<BTreeMap<ReaderId, (Arc<Merger>, Task)>>,
 }
 
-/// This worker's part in one view.
+/// This worker's feeds of one source.
 #[derive(Default)]
-struct Parts {
-    feeds: Vec<(Arc<Feed>, Task)>,
-    merger: Option<(Arc<Merger>, Task)>,
+struct Feeds(Vec<(Arc<Feed>, Task)>);
+
+/// A whole view that can be built.
+struct View<'a> {
+    reader: &'a Reader,
+    source: Source,
+    partitions: &'a [Arc<Operator>],
+    merge: &'a Arc<Operator>,
 }
 
 /// A task that ends when this is dropped.
@@ -53,38 +62,30 @@ impl Drop for Task {
 
 impl Roles {
     pub fn start(context: Context, shelf: Arc<Shelf>) {
-        let courier = Courier::start(context.clone());
-        let turns = Turns::new(context.config.lanes);
-        let roles = Arc::new(Self { context, shelf, courier, turns, views: Mutex::default() });
+        let intake = Intake::new(context.clone());
+        let courier = Courier::start(context.clone(), shelf.clone(), intake.clone());
+        let (desk, turns) =
+            (Desk::start(context.clone(), courier), Turns::new(context.config.lanes));
+        let (feeds, mergers) = Default::default();
+        let roles = Arc::new(Self { context, shelf, desk, intake, turns, feeds, mergers });
         let server = roles.clone();
-        roles.context.endpoint.serve(move |Resend(feed)| {
+        roles.context.endpoint.serve(move |Recite(feed, from)| {
             let (feed, host) = (server.feed(feed), server.context.host.clone());
-            async move { host.blocking(|| feed?.snapshot()).await }
+            async move { host.blocking(move || feed?.recite(&from)).await }
         });
         let server = roles.clone();
-        roles.context.endpoint.serve(move |ReadMerged { reader, keys, paging, floor }| {
-            let (merger, hits) = (server.merger(reader), server.context.metrics.hits.clone());
-            async move {
-                let answer = merger?.read(&keys, floor).await?;
-                hits.inc();
-                Some(trim(answer, keys.len(), paging))
-            }
+        roles.context.endpoint.serve(move |request: ReadMerged| {
+            let merger = server.mergers.lock().get(&request.reader).map(|(m, _)| m.clone());
+            let hits = server.context.metrics.hits.clone();
+            async move { merger?.read(request).await.inspect(|_| _ = hits.inc()) }
         });
         roles.context.stream.set_warming(true);
         tokio::spawn(roles.run());
     }
 
     fn feed(&self, id: FeedId) -> Option<Arc<Feed>> {
-        let views = self.views.lock();
-        views
-            .values()
-            .flat_map(|parts| &parts.feeds)
-            .find(|(feed, _)| feed.id == id)
-            .map(|(feed, _)| feed.clone())
-    }
-
-    fn merger(&self, reader: ReaderId) -> Option<Arc<Merger>> {
-        Some(self.views.lock().get(&reader)?.merger.as_ref()?.0.clone())
+        let feeds = self.feeds.lock();
+        feeds.values().flat_map(Feeds::iter).find(|feed| feed.id() == Some(id)).cloned()
     }
 
     async fn run(self: Arc<Self>) {
@@ -98,6 +99,9 @@ impl Roles {
             let backfilled =
                 state.migrations.values().filter(|running| running.is_backfilled()).count();
             let version = Some((state.catalog.version(), state.placement.version, backfilled));
+            if version != reviewed {
+                self.desk.call_roll();
+            }
             if version != reviewed || reviewed_at.elapsed() > REVIEW_INTERVAL {
                 (reviewed, reviewed_at) = (version, Instant::now());
                 self.review(&head, &mut last_assigned);
@@ -116,10 +120,9 @@ impl Roles {
         let is_needed = placement.worker_at(self.context.endpoint.address()).is_some_and(|me| {
             placement.shards_of(me).any(|shard| placement.shard_home(shard).is_none())
         });
-        let views = self.views.lock();
-        let mut feeds = views.values().flat_map(|parts| &parts.feeds);
-        head.position >= fresh
-            && (is_needed || feeds.all(|(feed, _)| feed.reached() >= Some(fresh)))
+        let feeds = self.feeds.lock();
+        let mut feeds = feeds.values().flat_map(Feeds::iter);
+        head.position >= fresh && (is_needed || feeds.all(|feed| feed.reached() >= Some(fresh)))
     }
 
     fn review(&self, head: &Step, last_assigned: &mut BTreeMap<ShardId, Instant>) {
@@ -131,69 +134,86 @@ impl Roles {
             placement.shards().map(|(shard, _)| shard).filter(is_mine).collect();
         last_assigned.extend(assigned.iter().map(|&shard| (shard, Instant::now())));
         last_assigned.retain(|_, when| when.elapsed() < LINGER);
-        let merges = mergers(placement).any(|merger| merger == context.endpoint.address());
 
-        let readers: Vec<&Reader> = state
-            .catalog
-            .views()
-            .flat_map(|view| &view.readers)
-            .filter(|reader| can_build(state, reader))
-            .collect();
-        self.shelf.arrange(readers.iter().map(|reader| reader.id));
-        let mut views = self.views.lock();
-        let mut old = std::mem::take(&mut *views);
-        for reader in readers.into_iter().filter(|reader| !self.shelf.is_suspended(reader.id)) {
-            let Flow::Whole { partitions, merge } = &reader.flow else { continue };
-            let mut parts = old.remove(&reader.id).unwrap_or_default();
-            let kept = parts.keep(|shard| last_assigned.contains_key(&shard));
+        let readers = state.catalog.views().flat_map(|view| &view.readers);
+        let mut views = Vec::from_iter(readers.filter_map(|reader| self.view(state, reader)));
+        self.shelf.arrange(views.iter().map(|view| (view.reader.id, view.source)));
+        views.retain(|view| !self.shelf.is_suspended(view.reader.id));
+
+        let mut feeds = self.feeds.lock();
+        feeds.retain(|&source, _| views.iter().any(|view| view.source == source));
+        for view in &views {
+            let feeds = feeds.entry(view.source).or_default();
             // New shards get a feed of their own, so that building them does not stall the others.
-            let missing = &assigned - &kept;
-            if !missing.is_empty() {
-                let feed = Feed::new(FeedId(context.host.random()), reader.id, &missing);
-                let run = feed.clone().run(
-                    context.clone(),
-                    self.courier.clone(),
-                    self.shelf.clone(),
-                    self.turns.clone(),
-                    partitions.clone(),
-                );
-                parts.feeds.push((feed, Task(tokio::spawn(run))));
-            }
-            parts.merger = merges.then(|| {
-                parts.merger.take().unwrap_or_else(|| {
-                    let merger = Merger::new(reader, merge, context);
-                    let run = merger.clone().run(
-                        context.clone(),
-                        self.shelf.clone(),
-                        self.courier.subscribe(reader.id),
-                    );
-                    (merger, Task(tokio::spawn(run)))
-                })
-            });
-            views.insert(reader.id, parts);
+            let missing = &assigned - &feeds.keep(|shard| last_assigned.contains_key(&shard));
+            feeds.0.extend((!missing.is_empty()).then(|| self.start_feed(view, missing)));
         }
+
+        views.retain(|view| {
+            mergers(placement, view.source).any(|m| m == context.endpoint.address())
+        });
+        let mut mergers = self.mergers.lock();
+        mergers.retain(|&reader, (_, task)| {
+            !task.0.is_finished() && views.iter().any(|view| view.reader.id == reader)
+        });
+        for view in &views {
+            mergers.entry(view.reader.id).or_insert_with(|| self.start_merger(view));
+        }
+    }
+
+    fn view<'a>(&self, state: &ClusterState, reader: &'a Reader) -> Option<View<'a>> {
+        let Flow::Whole { partitions, merge } = &reader.flow else { return None };
+        let new = || is_filled(state, reader).then(|| Source::of(partitions));
+        Some(View { reader, source: self.shelf.source(reader.id).or_else(new)?, partitions, merge })
+    }
+
+    fn start_feed(&self, view: &View, shards: BTreeSet<ShardId>) -> (Arc<Feed>, Task) {
+        let (feed, partitions) =
+            (Feed::new(self.context.clone(), shards), view.partitions.to_vec());
+        let (shelf, stream) = (self.shelf.clone(), self.context.stream.clone());
+        let (desk, turns, running) = (self.desk.clone(), self.turns.clone(), feed.clone());
+        let (reader, source) = (view.reader.id, view.source);
+        let run = async move {
+            let progress = || Progress { view: shelf.reached(reader), log: stream.head().position };
+            let turn = turns.wait(progress).await;
+            if let End::Oversized = running.run(&desk, reader, &partitions, turn).await {
+                shelf.readers_of(source).into_iter().for_each(|reader| shelf.give_up(reader));
+            }
+        };
+        (feed, Task(tokio::spawn(run)))
+    }
+
+    fn start_merger(&self, view: &View) -> (Arc<Merger>, Task) {
+        let (shelf, reader) = (self.shelf.clone(), view.reader.id);
+        let merger = Merger::new(view.reader, view.merge, self.context.clone(), shelf.clone());
+        let run = merger.clone().run(self.intake.subscribe(view.source, reader));
+        let run = async move {
+            if let End::Oversized = run.await {
+                shelf.give_up(reader);
+            }
+        };
+        (merger, Task(tokio::spawn(run)))
     }
 }
 
-impl Parts {
+impl Feeds {
+    fn iter(&self) -> impl Iterator<Item = &Arc<Feed>> {
+        self.0.iter().map(|(feed, _)| feed)
+    }
+
     /// Retires the shards that are not `wanted`, and returns those that are still fed.
     fn keep(&mut self, wanted: impl Fn(ShardId) -> bool) -> BTreeSet<ShardId> {
-        for (feed, _) in &self.feeds {
-            feed.shards()
-                .into_iter()
-                .filter(|&shard| !wanted(shard))
-                .for_each(|shard| feed.retire(shard));
-        }
-        self.feeds.retain(|(feed, task)| !task.0.is_finished() && !feed.shards().is_empty());
-        self.feeds.iter().flat_map(|(feed, _)| feed.shards()).collect()
+        self.iter().for_each(|feed| feed.retain(&wanted));
+        self.0.retain(|(feed, task)| !task.0.is_finished() && !feed.shards().is_empty());
+        self.iter().flat_map(|feed| feed.shards()).collect()
     }
 }
 
-/// Whether `reader` is whole, and every index that it reads holds every row.
-fn can_build(state: &ClusterState, reader: &Reader) -> bool {
+/// Whether every index that `reader` reads holds every row.
+fn is_filled(state: &ClusterState, reader: &Reader) -> bool {
     let is_filled = |&index| {
         state.catalog.index(index).is_some_and(|index| index.ready)
             || state.backfill(index).is_some_and(|backfill| backfill.done)
     };
-    matches!(reader.flow, Flow::Whole { .. }) && reader.flow.indexes().iter().all(is_filled)
+    reader.flow.indexes().iter().all(is_filled)
 }

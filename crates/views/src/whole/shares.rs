@@ -1,4 +1,4 @@
-//! The state of a feed: its shards' shares of each partition, and where those have been exact.
+//! The state of a feed: its shards' shares of each partition.
 //!
 //! A partition that ends in a reduction is kept as a [`Summary`], whose size does not depend on the
 //! tables'. Any other is held in full, as a key for each shard.
@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use weir_dataflow::{Delta, Graph, Links, OutputId, Scan, Slicing, Summary};
 use weir_log::Step;
-use weir_plan::{Flow, Operator};
-use weir_store::{Page, Pairs};
-use weir_types::{Key, Position, ShardId};
+use weir_plan::{Changes, Flow, Operator};
+use weir_store::{Counted, Page, Pairs};
+use weir_types::{Key, ShardId};
 
-use super::bulletin::{Exact, lines};
+use super::{desk::Run, report::lines};
 use crate::context::Context;
 
 /// How many of a shard's first rows can be deleted, beyond those shown, before it is scanned again.
@@ -21,9 +21,6 @@ pub struct Shares {
     pub graph: Graph,
     partitions: Vec<Partition>,
     shards: Vec<(ShardId, Key)>,
-    exact_at: Option<Position>,
-    /// Where it has been exact since the last bulletin.
-    pub noted: Vec<Exact>,
 }
 
 enum Partition {
@@ -71,7 +68,7 @@ impl Shares {
         };
         let partitions = flow.iter().map(start).collect();
         let shards = shards.into_iter().map(|shard| (shard, Flow::shard_key(shard))).collect();
-        Self { graph, partitions, shards, exact_at: None, noted: Vec::new() }
+        Self { graph, partitions, shards }
     }
 
     fn summaries(&self) -> impl Iterator<Item = &Summary> {
@@ -104,9 +101,8 @@ impl Shares {
         })
     }
 
-    /// Whether it has yet to read some rows for the first time.
-    pub fn is_building(&self) -> bool {
-        self.exact_at.is_none() || !self.summaries().all(Summary::is_scanned)
+    pub fn is_scanned(&self) -> bool {
+        self.summaries().all(Summary::is_scanned)
     }
 
     /// Whether the graph made too many rows in one step, and has dropped them all.
@@ -140,34 +136,31 @@ impl Shares {
         });
     }
 
-    pub fn prepare(&mut self, steps: &[Arc<Step>], room: usize) {
-        let entries = steps.iter().map(|step| (&step.entry.changes, &*step.state.catalog));
-        self.each_summary(|summary, graph| summary.prepare(entries.clone(), room, graph));
+    /// Moves to the start of `run`, and starts to fill what that will touch.
+    pub fn prepare(&mut self, run: &Run, room: usize) {
+        let (time, catalog) = (self.graph.time(), &*run.step.state.catalog);
+        self.graph.advance(run.start, time, &Changes::default(), catalog);
+        self.each_summary(|summary, graph| {
+            summary.prepare([(&run.changes, catalog)], room, graph);
+        });
     }
 
-    pub fn advance(&mut self, steps: &[Arc<Step>]) {
-        for step in steps {
-            let (changes, catalog) = (&step.entry.changes, &step.state.catalog);
-            self.graph.advance(step.position, step.entry.time, changes, catalog);
-            self.each_summary(|summary, graph| summary.advanced(changes, catalog, graph));
-            self.settle();
-        }
+    pub fn advance(&mut self, run: &Run) {
+        let (changes, catalog) = (&run.changes, &run.step.state.catalog);
+        self.graph.advance(run.stop, run.step.entry.time, changes, catalog);
+        self.each_summary(|summary, graph| summary.advanced(changes, catalog, graph));
     }
 
-    /// Takes in what the graph has completed, and notes it if that makes every share exact.
+    /// Takes in what the graph has completed.
     pub fn settle(&mut self) {
         self.graph.take_completed();
-        if self.is_broken() {
-            return;
+        if !self.is_broken() {
+            self.each_summary(Summary::settle);
         }
-        self.each_summary(Summary::settle);
-        let position = self.graph.position();
-        if self.exact_at == Some(position)
-            || !self.is_settled()
-            || !self.summaries().all(Summary::is_scanned)
-        {
-            return;
-        }
+    }
+
+    /// How its lines have changed since the last call. They are exact if it is settled and scanned.
+    pub fn take_changes(&mut self) -> Vec<Counted> {
         let mut changes = Vec::new();
         for (shard, key) in &self.shards {
             for (number, partition) in self.partitions.iter_mut().enumerate() {
@@ -175,16 +168,10 @@ impl Shares {
                     Partition::Full(output) => self.graph.take_delta(*output, key),
                     Partition::Summary(summary) => summary.take_delta(*shard),
                 };
-                changes.extend(lines(number, delta).map(|(line, diff)| (*shard, line, diff)));
+                changes.extend(lines(*shard, number, delta));
             }
         }
-        self.exact_at = Some(position);
-        match self.noted.last_mut() {
-            Some(last) if changes.is_empty() && last.upto.next() == position => {
-                last.upto = position
-            }
-            _ => self.noted.push(Exact { since: position, upto: position, changes }),
-        }
+        changes
     }
 
     pub fn retire(&mut self, retired: ShardId) {

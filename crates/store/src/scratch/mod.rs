@@ -1,14 +1,18 @@
 //! Room on the local disk for derived state that is too large for memory.
 //!
 //! It has an engine of its own, which starts empty and is never flushed: nothing here outlives the
-//! process. A disk that fails loses pairs, but never without saying so.
+//! process. A disk that fails loses things, but never without saying so.
+
+mod bag;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
+use prometheus_client::metrics::counter::Counter;
 use weir_types::{IndexId, Key, ShardId, Value};
 
+pub use self::bag::{Bag, Counted};
 use crate::engine::{Batch, Engine, EngineError, Write};
 use crate::keys;
 
@@ -18,19 +22,42 @@ const MAX_BUFFERED_WRITES: usize = 1024;
 #[derive(Clone)]
 pub struct Scratch {
     engine: Arc<dyn Engine>,
-    sets: Arc<AtomicU32>,
+    places: Arc<AtomicU32>,
+    allowance: usize,
+    bags_bytes: Arc<AtomicUsize>,
+    spilled: Counter,
 }
 
 impl Scratch {
-    /// Uses `engine`, which must be empty.
-    pub fn new(engine: Arc<dyn Engine>) -> Scratch {
-        Scratch { engine, sets: Arc::default() }
+    /// Uses `engine`, which must be empty. Its bags have about `allowance` bytes of memory between
+    /// them, and count in `spilled` the items that they write.
+    pub fn new(engine: Arc<dyn Engine>, allowance: usize, spilled: Counter) -> Scratch {
+        Scratch { engine, places: Arc::default(), allowance, bags_bytes: Arc::default(), spilled }
     }
 
     /// A new, empty set.
     pub fn pairs(&self) -> Pairs {
-        let id = IndexId(self.sets.fetch_add(1, Ordering::Relaxed) + 1);
-        Pairs { scratch: self.clone(), id, unwritten: Batch::default(), written: Ok(false) }
+        let (id, unwritten) = (self.new_place(), Batch::default());
+        Pairs { scratch: self.clone(), id, unwritten, written: Ok(false) }
+    }
+
+    /// A new, empty bag.
+    pub fn bag(&self) -> Bag {
+        Bag::new(self.clone())
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.bags_bytes.load(Ordering::Relaxed) > self.allowance / 8 * 7
+    }
+
+    fn new_place(&self) -> IndexId {
+        IndexId(self.places.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+
+    fn erase(&self, place: IndexId) {
+        let all = Batch::from_iter([Write::DeletePrefix(&keys::index_prefix(place))]);
+        // What a failing disk keeps goes at the next start.
+        let _ = self.engine.write(&all);
     }
 }
 
@@ -89,9 +116,7 @@ impl Pairs {
 impl Drop for Pairs {
     fn drop(&mut self) {
         if self.written != Ok(false) {
-            let all = Batch::from_iter([Write::DeletePrefix(&keys::index_prefix(self.id))]);
-            // What a failing disk keeps goes at the next start.
-            let _ = self.scratch.engine.write(&all);
+            self.scratch.erase(self.id);
         }
     }
 }

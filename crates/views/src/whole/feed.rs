@@ -1,0 +1,306 @@
+//! A feed: one worker's copy of some shards of the partitions of a whole view.
+//!
+//! Its graph is like any other, keyed by shard number, so it is incomplete while a join partner is
+//! on its way. After each run of changes it waits for its replies, and then *opens*: it tells how its
+//! lines have changed, and sleeps until the [desk](super::desk) has another change for it.
+
+use std::collections::BTreeSet;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use weir_dataflow::{Interest, Scan};
+use weir_plan::Operator;
+use weir_store::{Bag, Counted, Priority};
+use weir_types::{Position, ReaderId, ShardId, SqlState};
+
+use super::desk::{Desk, Evicted, Run, Seat};
+use super::footprint::{Footprint, Oversized, note_bytes};
+use super::report::{FeedId, Recital, Source, after};
+use super::{exchange::Pages, shares::Shares, turns::Turn};
+use crate::context::Context;
+use crate::upqueries::{Replies, Upqueries};
+
+/// How long to wait for replies before moving on incomplete. A first build takes far longer, and
+/// must not let the stream or the store's snapshots slip away meanwhile.
+pub const PATIENCE: Duration = Duration::from_millis(250);
+/// How long the store may keep failing while a graph cannot move without its replies.
+const STANDSTILL: Duration = Duration::from_secs(5);
+/// Rows that are too many to handle on a thread that serves reads.
+pub const HEAVY_ROWS: usize = 2000;
+/// A scanned row starts a fill, which is about as much work as taking in this many rows.
+const ROWS_PER_FILL: usize = 16;
+/// So many pages make up the most that a feed sends unasked.
+const PAGES_PER_NOTE: usize = 16;
+
+pub struct Feed {
+    context: Context,
+    /// The shards that it is to keep. They only get fewer.
+    shards: watch::Sender<BTreeSet<ShardId>>,
+    /// Present while it runs.
+    told: Mutex<Option<Arc<Told>>>,
+}
+
+struct Told {
+    seat: Seat,
+    /// The sum of its events. Whoever adds an event that changes this holds the lock throughout.
+    lines: Mutex<Bag>,
+}
+
+/// Why a feed or a merger ends.
+pub enum End {
+    /// The stream, the store or the scratch disk no longer has what it needs. Another takes its place.
+    LeftBehind,
+    Oversized,
+}
+
+impl Feed {
+    pub fn new(context: Context, shards: BTreeSet<ShardId>) -> Arc<Self> {
+        Arc::new(Self { context, shards: watch::Sender::new(shards), told: Mutex::default() })
+    }
+
+    pub fn id(&self) -> Option<FeedId> {
+        Some(self.told.lock().as_ref()?.seat.id)
+    }
+
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        self.shards.borrow().clone()
+    }
+
+    /// The last position at which it was exact.
+    pub fn reached(&self) -> Option<Position> {
+        self.told.lock().as_ref()?.seat.reached()
+    }
+
+    pub fn retain(&self, wanted: impl Fn(ShardId) -> bool) {
+        self.shards.send_if_modified(|shards| shards.extract_if(.., |&s| !wanted(s)).count() > 0);
+    }
+
+    /// A page of its lines. It may wait for the disk.
+    pub fn recite(&self, from: &[u8]) -> Option<Recital> {
+        let told = self.told.lock().clone()?;
+        let (bag, max_bytes) = (told.lines.lock(), note_bytes(&self.context) / PAGES_PER_NOTE);
+        let (events, span, shards) = told.seat.standing()?;
+        let page =
+            |from: &[u8], bytes| bag.page(&[], from, bytes).inspect_err(|_| told.seat.leave());
+        let lines = page(from, max_bytes).ok()?;
+        let is_last = match lines.last() {
+            Some((last, _)) => page(&after(last), 0).ok()?.is_empty(),
+            None => true,
+        };
+        Some(Recital { events, span, shards, lines, is_last })
+    }
+
+    /// Builds the feed's shards, and keeps them up to date for as long as it can. Its memory is
+    /// charged to `reader`.
+    pub async fn run(
+        &self,
+        desk: &Arc<Desk>,
+        reader: ReaderId,
+        partitions: &[Arc<Operator>],
+        turn: Option<Turn>,
+    ) -> End {
+        let (context, mut wanted) = (self.context.clone(), self.shards.subscribe());
+        let shards = wanted.borrow_and_update().clone();
+        let interest = Interest::of_partitions(partitions);
+        let (seat, step) = desk.seat(Source::of(partitions), interest, shards.clone());
+        let told = Arc::new(Told { seat, lines: Mutex::new(context.config.scratch.bag()) });
+        *self.told.lock() = Some(told.clone());
+        let shares = Shares::new(&context, &step, partitions, Vec::from_iter(shards.clone()));
+        let mut keeper = Keeper {
+            shares: Arc::new(Mutex::new(shares)),
+            upqueries: Upqueries::new(context.clone()),
+            footprint: Footprint::new(&context, reader),
+            untold_since: Some(step.position),
+            is_built: false,
+            rows_since_told: 0,
+            shards,
+            wanted,
+            told,
+            context,
+            turn,
+        };
+        drop(step);
+        let Err(end) = keeper.run().await;
+        *self.told.lock() = None;
+        end
+    }
+}
+
+/// A feed's task.
+struct Keeper {
+    context: Context,
+    told: Arc<Told>,
+    shares: Arc<Mutex<Shares>>,
+    shards: BTreeSet<ShardId>,
+    wanted: watch::Receiver<BTreeSet<ShardId>>,
+    /// Where it was last touched, unless it has opened since.
+    untold_since: Option<Position>,
+    rows_since_told: usize,
+    is_built: bool,
+    upqueries: Upqueries,
+    footprint: Footprint,
+    turn: Option<Turn>,
+}
+
+impl Keeper {
+    async fn run(&mut self) -> Result<Infallible, End> {
+        let told = self.told.clone();
+        let (mut move_on, mut scan_from) = (Instant::now() + PATIENCE, Position(0));
+        loop {
+            self.tell().await;
+            self.tidy()?;
+            let (position, is_settled, scan) = {
+                let shares = self.shares.lock();
+                (shares.graph.position(), shares.is_settled(), shares.scan())
+            };
+            if self.untold_since.is_some() {
+                tokio::task::yield_now().await;
+            }
+            if let Some(scan) = scan.filter(|_| position >= scan_from) {
+                // The stream goes first: a scan can wait, and its window cannot.
+                scan_from = match self.scan(position, scan).await? {
+                    true => told.seat.routed(),
+                    false => told.seat.routed().next(),
+                };
+                continue;
+            }
+            let is_waiting = !is_settled && Instant::now() < move_on;
+            tokio::select! {
+                biased;
+                Ok(()) = self.wanted.changed() => self.retire().await?,
+                run = told.seat.next(position), if !is_waiting => {
+                    self.apply(run.map_err(|Evicted| End::LeftBehind)?).await?;
+                    move_on = Instant::now() + PATIENCE;
+                }
+                // A failed upquery is asked again, and nobody is waiting to be told of it.
+                replies = self.upqueries.next() => self.deliver(replies).await.map(drop)?,
+                () = sleep_until(move_on), if is_waiting => {}
+            }
+        }
+    }
+
+    /// Opens, if it is exact and has yet to say so.
+    async fn tell(&mut self) {
+        let is_exact = |shares: &Shares| shares.is_settled() && shares.is_scanned();
+        let Some(since) = self.untold_since.take_if(|_| is_exact(&self.shares.lock())) else {
+            return;
+        };
+        let is_first = !std::mem::replace(&mut self.is_built, true);
+        let heavy = std::mem::take(&mut self.rows_since_told) > HEAVY_ROWS
+            || self.told.lines.try_lock().is_none_or(|lines| lines.may_wait());
+        let (shares, told) = (self.shares.clone(), self.told.clone());
+        let max_bytes = note_bytes(&self.context);
+        let tell = move || {
+            let changes: Vec<Counted> = shares.lock().take_changes();
+            let bytes: usize = changes.iter().map(|(line, _)| line.len()).sum();
+            // No merger follows a feed before it has asked for its lines.
+            let sent = (!is_first && bytes <= max_bytes).then(|| changes.clone());
+            let mut lines = told.lines.lock();
+            changes.into_iter().for_each(|(line, diff)| lines.add(line, diff));
+            told.seat.open(since, sent);
+        };
+        self.context.compute(heavy, tell).await;
+    }
+
+    /// Sends upqueries, and sees to it that the feed fits in memory.
+    fn tidy(&mut self) -> Result<(), End> {
+        self.ask();
+        self.turn.take_if(|turn| self.is_built || turn.is_over());
+        let mut shares = self.shares.lock();
+        shares.trim(self.footprint.room_for_cache());
+        let Some(lines) = self.told.lines.try_lock() else { return Ok(()) };
+        self.footprint.set(shares.bytes() + lines.bytes()).map_err(|Oversized| End::Oversized)
+    }
+
+    fn ask(&mut self) {
+        let mut shares = self.shares.lock();
+        let is_building = !self.is_built || !shares.is_scanned();
+        let priority = if is_building { Priority::Scan } else { Priority::Miss };
+        self.upqueries.send(shares.graph.take_upqueries(), priority);
+    }
+
+    async fn retire(&mut self) -> Result<(), End> {
+        let wanted = self.wanted.borrow_and_update().clone();
+        for shard in &std::mem::replace(&mut self.shards, wanted.clone()) - &wanted {
+            let told = self.told.clone();
+            let retire = move |shares: &mut Shares| {
+                shares.retire(shard);
+                let mut lines = told.lines.lock();
+                told.seat.retire(shard);
+                let mut pages = Pages::of(&shard.0.to_be_bytes());
+                while let Some(page) = pages.next(&lines).ok()? {
+                    page.into_iter().for_each(|(line, count)| lines.add(line, -count));
+                }
+                Some(())
+            };
+            self.work(HEAVY_ROWS + 1, retire).await?.ok_or(End::LeftBehind)?;
+        }
+        Ok(())
+    }
+
+    /// Reads more of a driving table, and says whether the store would give it.
+    async fn scan(&mut self, at: Position, scan: Scan) -> Result<bool, End> {
+        let page =
+            self.context.shards.page_after(at, scan.lookup, scan.after.as_ref(), Priority::Scan);
+        let Ok(page) = page.await else { return Ok(false) };
+        let rows = 1 + page.found.rows.len() * ROWS_PER_FILL;
+        self.work(rows, |shares| shares.scanned(page)).await?;
+        self.get_ready().await.map(|()| true)
+    }
+
+    async fn apply(&mut self, run: Run) -> Result<(), End> {
+        let (run, room) = (Arc::new(run), self.footprint.room_for_work());
+        if run.is_touched {
+            self.untold_since = Some(run.step.position);
+        }
+        if !run.changes.is_empty() {
+            let run = run.clone();
+            self.work(run.changes.len(), move |shares| shares.prepare(&run, room)).await?;
+            self.get_ready().await?;
+        }
+        self.work(run.changes.len(), move |shares| shares.advance(&run)).await
+    }
+
+    /// Waits for the replies without which the graph cannot leave its position.
+    async fn get_ready(&mut self) -> Result<(), End> {
+        let give_up = Instant::now() + STANDSTILL;
+        while !self.shares.lock().is_ready() {
+            self.ask();
+            let replies = self.upqueries.next().await;
+            if !self.deliver(replies).await? && Instant::now() > give_up {
+                return Err(End::LeftBehind);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Says whether the replies were answers.
+    async fn deliver(&mut self, replies: Replies) -> Result<bool, End> {
+        match self.work(replies.size(), |shares| replies.deliver(&mut shares.graph)).await? {
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => Err(End::Oversized),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    /// Does something with `rows` rows to the shares, and lets them settle.
+    async fn work<T: Send + 'static>(
+        &mut self,
+        rows: usize,
+        work: impl FnOnce(&mut Shares) -> T + Send + 'static,
+    ) -> Result<T, End> {
+        self.rows_since_told += rows;
+        let heavy = rows > HEAVY_ROWS || rows > 0 && self.shares.lock().uses_disk();
+        let shares = self.shares.clone();
+        let work = move || {
+            let mut shares = shares.lock();
+            let result = work(&mut shares);
+            shares.settle();
+            result
+        };
+        let result = self.context.compute(heavy, work).await;
+        if self.shares.lock().is_broken() { Err(End::Oversized) } else { Ok(result) }
+    }
+}
