@@ -7,14 +7,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_plan::{Join, JoinKind, KeyPart, Leaf, LeafKey, Operator, Reduce};
-use weir_types::TableId;
+use weir_plan::{Catalog, Join, JoinKind, KeyPart, Leaf, LeafKey, Operator, Reduce};
+use weir_types::{IndexId, TableId};
 
 /// All that can change some operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Interest {
     /// The tables that they read. With a column, only the rows whose value there is of their shards.
     pub tables: BTreeSet<(TableId, Option<usize>)>,
+    /// The indexes that they read. Once one is gone, the stream no longer tells of all its rows.
+    indexes: BTreeSet<IndexId>,
     /// Whether they change with the time.
     pub clock: bool,
 }
@@ -42,6 +44,11 @@ impl Interest {
         let mut interest = Interest::default();
         interest.add(merge, Asked::Anything);
         interest
+    }
+
+    /// Whether the operators may still follow the stream, where `catalog` is in force.
+    pub fn holds_in(&self, catalog: &Catalog) -> bool {
+        self.indexes.iter().all(|&index| catalog.index(index).is_some())
     }
 
     /// Gives the operator's columns that always have a value of one of the shards.
@@ -92,6 +99,7 @@ impl Interest {
             _ => None,
         };
         self.tables.insert((leaf.table, column));
+        self.indexes.insert(leaf.index);
         let mut own = Vec::from_iter(column);
         if let Some(project) = &leaf.selection.project {
             own = through(&own, project.iter().map(|expr| expr.as_column()));

@@ -23,7 +23,7 @@ const LINE_BYTES: usize = 100;
 
 pub struct Exchange {
     scratch: Scratch,
-    position: Option<Position>,
+    position: Position,
     steady_since: Position,
     merged: Bag,
     /// The places of each shard's feeds.
@@ -66,9 +66,10 @@ impl Feed {
 }
 
 impl Exchange {
-    pub fn new(shard_count: u16, scratch: Scratch) -> Self {
+    /// An exchange that will only move to positions after `position`.
+    pub fn new(position: Position, shard_count: u16, scratch: Scratch) -> Self {
         Self {
-            position: None,
+            position,
             steady_since: Position(0),
             merged: scratch.bag(),
             shards: vec![Vec::new(); shard_count.into()],
@@ -156,7 +157,7 @@ impl Exchange {
             let feeds = self.shards[shard].iter().flat_map(|&place| &self.feeds[place]);
             feeds.filter_map(|feed| feed.exact_by(Position(u64::MAX), marks)).max()
         };
-        let mut candidate = newest(self.slowest).filter(|&newest| Some(newest) > self.position)?;
+        let mut candidate = newest(self.slowest).filter(|&newest| newest > self.position)?;
         let mut exact_by = Vec::new();
         loop {
             exact_by.clear();
@@ -165,12 +166,12 @@ impl Exchange {
             let each = self.shards.iter().map(|feeds| feeds.iter().map(|&f| exact_by[f]).max()?);
             let (least, slowest) = each.zip(0..).min()?;
             self.slowest = slowest;
-            match least.filter(|&least| Some(least) > self.position)? {
+            match least.filter(|&least| least > self.position)? {
                 least if least == candidate => break,
                 least => candidate = least,
             }
         }
-        self.position = Some(candidate);
+        self.position = candidate;
         Some(candidate)
     }
 
@@ -182,7 +183,7 @@ impl Exchange {
     /// About how much the next payment handles.
     pub fn owed_bytes(&self) -> usize {
         let owed = |feed: &Feed| {
-            let due = feed.spans.iter().take_while(|(span, _)| Some(span.since) <= self.position);
+            let due = feed.spans.iter().take_while(|(span, _)| span.since <= self.position);
             feed.owed.bytes() + due.map(|(_, lines)| lines.len() * LINE_BYTES).sum::<usize>()
         };
         self.feeds.iter().flatten().filter(|feed| !feed.spans.is_empty()).map(owed).sum()
@@ -194,7 +195,7 @@ impl Exchange {
         marks: &Marks,
         mut take: impl FnMut(&[Counted]),
     ) -> Result<(), EngineError> {
-        let position = self.position.expect("the exchange has advanced");
+        let position = self.position;
         let mut since = vec![None; self.feeds.len()];
         for (feed, since) in self.feeds.iter_mut().zip(&mut since) {
             let Some(feed) = feed else { continue };

@@ -57,6 +57,8 @@ pub struct Merger {
     context: Context,
     shelf: Arc<Shelf>,
     reader: ReaderId,
+    /// A position at which the view's indexes are complete. Feeds that it shares may be older.
+    start: Position,
     is_keyed: bool,
     interest: Interest,
     merged: Arc<Mutex<Merged>>,
@@ -73,6 +75,7 @@ impl Merger {
     ) -> Arc<Self> {
         Arc::new(Self {
             reader: reader.id,
+            start: context.stream.head().position,
             is_keyed: !reader.key.is_empty(),
             interest: Interest::of_merge(merge),
             merged: Arc::new(Mutex::new(Merged::new(reader, merge, &context))),
@@ -104,8 +107,8 @@ impl Merger {
     /// Merges for as long as it can.
     pub async fn run(self: Arc<Self>, mailbox: Mailbox) -> End {
         let context = self.context.clone();
-        let exchange =
-            Exchange::new(context.placement().shard_count(), context.config.scratch.clone());
+        let (before, scratch) = (self.start.0.saturating_sub(1), context.config.scratch.clone());
+        let exchange = Exchange::new(Position(before), context.placement().shard_count(), scratch);
         let mut editor = Editor {
             inlets: Arc::new(Inlets::new(exchange, note_bytes(&context)).into()),
             footprint: Footprint::new(&context, self.reader),
@@ -219,7 +222,8 @@ impl Editor {
         &self,
         position: Position,
     ) -> Result<(Arc<Step>, Changes, Position), End> {
-        let (stream, Interest { tables, clock }) = (&self.context.stream, &self.merger.interest);
+        let (stream, interest @ Interest { tables, clock, .. }) =
+            (&self.context.stream, &self.merger.interest);
         let (mut last, mut changes, mut changed_at) = (stream.head(), Vec::new(), Position(0));
         if tables.is_empty() && !clock {
             return Ok((last, Changes::default(), changed_at));
@@ -228,6 +232,9 @@ impl Editor {
         while followed < position {
             let steps = stream.after(followed).await.map_err(|_| End::LeftBehind)?;
             for step in steps.into_iter().take_while(|step| step.position <= position) {
+                if !interest.holds_in(&step.state.catalog) {
+                    return Err(End::LeftBehind);
+                }
                 let (is_read, before) = (|table| tables.contains(&(table, None)), changes.len());
                 for rows in step.entry.changes.by_table(&step.state.catalog, is_read) {
                     changes.extend(rows.changes(rows.numbers()));

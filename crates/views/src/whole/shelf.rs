@@ -206,7 +206,8 @@ impl Shelf {
         let head = self.context.stream.head();
         let rows = Rows::Oversized { until: head.entry.time + SUSPENSION_MICROS };
         let edition = Edition { since: head.position, upto: head.position, rows };
-        for merger in mergers(&head.state.placement, source).cloned() {
+        for merger in mergers(&head.state.placement, source) {
+            let merger = merger.clone();
             let (endpoint, request) =
                 (self.context.endpoint.clone(), GiveUp(reader, edition.clone()));
             tokio::spawn(async move { endpoint.call(&merger, request, GIVE_UP_TIMEOUT).await });

@@ -92,11 +92,12 @@ impl Desk {
         shards: BTreeSet<ShardId>,
     ) -> (Seat, Arc<Step>) {
         let mut papers = self.papers.lock();
-        let (feed, tray) = (papers.next_feed, Tray::new(source, interest, shards));
+        let (feed, head) = (papers.next_feed, self.context.stream.head());
+        let tray = Tray::new(source, interest, shards, head.position);
         let seat = Seat::new(self.clone(), FeedId(self.reporter, feed), &tray);
-        papers.trays.insert(feed, tray);
+        papers.trays.extend(tray.interest.holds_in(&head.state.catalog).then_some((feed, tray)));
         (papers.next_feed, papers.routes) = (feed + 1, None);
-        (seat, papers.routed.clone())
+        (seat, head)
     }
 
     /// Has every feed named in the next few reports.
@@ -146,9 +147,7 @@ impl Desk {
                     beat.for_each(|step| papers.route(step));
                 }
                 Err(gap) => {
-                    Vec::from_iter(papers.trays.keys().copied())
-                        .into_iter()
-                        .for_each(|feed| papers.evict(feed));
+                    papers.evict_where(|_| true);
                     papers.routed = gap.restart;
                 }
             }
@@ -199,6 +198,9 @@ impl Desk {
 
 impl Papers {
     fn route(&mut self, step: Arc<Step>) {
+        if !Arc::ptr_eq(&step.state.catalog, &self.routed.state.catalog) {
+            self.evict_where(|tray| tray.is_outdated_by(&step));
+        }
         let routes = self.routes.get_or_insert_with(|| Routes::to(&self.trays));
         routes.each_touch(&step, |feed, changes| {
             self.trays.get_mut(&feed).expect("a route leads to a tray").touch(&step, changes);
@@ -207,9 +209,13 @@ impl Papers {
     }
 
     fn wake(&mut self) {
-        let left_behind = self.trays.iter().filter(|(_, tray)| tray.is_left_behind());
-        Vec::from_iter(left_behind.map(|(&feed, _)| feed)).into_iter().for_each(|f| self.evict(f));
+        self.evict_where(Tray::is_left_behind);
         self.trays.values().for_each(Tray::wake_if_closed);
+    }
+
+    fn evict_where(&mut self, is_doomed: impl Fn(&Tray) -> bool) {
+        let doomed = self.trays.iter().filter(|(_, tray)| is_doomed(tray));
+        Vec::from_iter(doomed.map(|(&feed, _)| feed)).into_iter().for_each(|feed| self.evict(feed));
     }
 
     fn evict(&mut self, feed: u32) {

@@ -32,6 +32,8 @@ pub struct Tray {
     source: Source,
     pub interest: Interest,
     pub shards: BTreeSet<ShardId>,
+    /// Where the feed started. The desk may not be there yet.
+    start: Position,
     touches: VecDeque<Touch>,
     /// `None` until the first build ends.
     span: Option<Span>,
@@ -134,11 +136,17 @@ impl Drop for Seat {
 }
 
 impl Tray {
-    pub fn new(source: Source, interest: Interest, shards: BTreeSet<ShardId>) -> Tray {
+    pub fn new(
+        source: Source,
+        interest: Interest,
+        shards: BTreeSet<ShardId>,
+        start: Position,
+    ) -> Tray {
         Tray {
             source,
             interest,
             shards,
+            start,
             touches: VecDeque::new(),
             span: None,
             reported_events: 0,
@@ -150,6 +158,9 @@ impl Tray {
     }
 
     pub fn touch(&mut self, step: &Arc<Step>, changes: Vec<Change>) {
+        if step.position <= self.start {
+            return;
+        }
         if self.touches.back().is_none_or(|last| last.position != step.position) {
             let (position, step) = (step.position, Arc::downgrade(step));
             self.is_awaited |= self.is_open();
@@ -226,6 +237,10 @@ impl Tray {
 
     pub fn has_opened(&self) -> bool {
         self.has_opened
+    }
+
+    pub fn is_outdated_by(&self, step: &Step) -> bool {
+        step.position > self.start && !self.interest.holds_in(&step.state.catalog)
     }
 
     pub fn is_left_behind(&self) -> bool {

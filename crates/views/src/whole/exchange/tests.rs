@@ -34,6 +34,7 @@ fn add(sum: &mut Lines, lines: impl IntoIterator<Item = Counted>) {
 
 fn exchange(shards: u16, allowance: usize) -> Exchange {
     Exchange::new(
+        Position(0),
         shards,
         Scratch::new(Arc::new(MemoryEngine::default()), allowance, <_>::default()),
     )
