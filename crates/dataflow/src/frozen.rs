@@ -3,7 +3,7 @@
 //! Most held keys are never changed while they are held, and their cells weigh many times what their
 //! answers do. A frozen key keeps its rows, packed, and a *tripwire* on each leaf key that it
 //! consulted. While no change crosses one, the answer is exact. The first that does makes it a hole,
-//! and leaves a stub to say that this key had better keep its cells next time.
+//! and leaves a stub to say that this key, if it was being read, had better keep its cells next time.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -22,6 +22,11 @@ use crate::sieve::Sieve;
 /// An index into the entries.
 type Place = u32;
 
+/// A key that is read this often between two changes is cheaper to keep up to date than to compute.
+const READS_FOR_CELLS: u8 = 2;
+/// Marks that share a stamp cost a key that is being computed only its first stay.
+const STAMPS: usize = 1 << 14;
+
 #[derive(Default)]
 pub(crate) struct Frozen {
     entries: Vec<Entry>,
@@ -35,6 +40,8 @@ pub(crate) struct Frozen {
     records_weight: usize,
     /// The answers of each output that has entries, and the weight of its records.
     holdings: HashMap<OutputId, Holding>,
+    /// For each mark, a position after which it has not been crossed. Empty until that is of use.
+    stamps: Vec<Position>,
 }
 
 /// Has its key's hash with it, so that the table can grow without reading any entry.
@@ -140,6 +147,22 @@ impl Frozen {
         self.find(output, key).is_some()
     }
 
+    /// Whether `key` lost its answer to a change while it was in demand.
+    pub fn needs_cells(&self, output: OutputId, key: &Key) -> bool {
+        let entry = self.find(output, key).map(|place| &self.entries[place as usize]);
+        entry.is_some_and(|entry| entry.reads >= READS_FOR_CELLS)
+    }
+
+    /// Makes [`Frozen::may_have_changed`] work for the present position and later ones.
+    pub fn watch_changes(&mut self) {
+        self.stamps.resize(STAMPS, Position(0));
+    }
+
+    /// Whether a change after `position` could have crossed one of `tripwires`.
+    pub fn may_have_changed(&self, tripwires: &[Tripwire], position: Position) -> bool {
+        tripwires.iter().any(|wire| self.stamps[wire.mark as usize % STAMPS] > position)
+    }
+
     /// The keys of `output` that have been read lately.
     pub fn keys_in_use(&self, output: OutputId) -> impl Iterator<Item = Key> {
         let is_in_use = move |entry: &&Entry| entry.output == output && entry.credit > 0;
@@ -166,19 +189,27 @@ impl Frozen {
     ) {
         let bytes = encode(key.as_bytes(), since, tripwires, rows);
         let entry = Entry { output, bytes, ..Entry::default() };
-        let place = match self.find(output, key) {
-            Some(place) => {
-                self.replace(place, entry);
-                place
-            }
-            None => self.push(entry, standing),
-        };
+        let place = self.put(key, entry, standing);
         self.tripwires.extend(tripwires.iter().map(|&tripwire| (tripwire, place)));
         if self.marks.is_full() {
             self.renew_marks();
         } else {
             tripwires.iter().for_each(|tripwire| self.marks.insert(tripwire.mark));
         }
+    }
+
+    /// Notes that a key changes too quickly to be held without cells.
+    pub fn insert_stub(&mut self, (output, key): (OutputId, &Key), standing: Standing) {
+        let bytes = encode(key.as_bytes(), Position(0), &[], &[]);
+        let stub = Entry { output, credit: 0, reads: READS_FOR_CELLS, is_stub: true, bytes };
+        self.put(key, stub, standing);
+    }
+
+    fn put(&mut self, key: &Key, mut entry: Entry, standing: Standing) -> Place {
+        let Some(place) = self.find(entry.output, key) else { return self.push(entry, standing) };
+        Plea::earn(&mut entry.credit);
+        self.replace(place, entry);
+        place
     }
 
     fn renew_marks(&mut self) {
@@ -231,7 +262,10 @@ impl Frozen {
     }
 
     /// Makes holes of the keys that have a tripwire on `mark` in an output that a change `matters` to.
-    pub fn trip(&mut self, mark: u32, mut matters: impl FnMut(OutputId) -> bool) {
+    pub fn trip(&mut self, mark: u32, at: Position, mut matters: impl FnMut(OutputId) -> bool) {
+        if let Some(stamp) = self.stamps.get_mut(mark as usize % STAMPS) {
+            *stamp = at;
+        }
         if !self.marks.may_contain(mark) {
             return;
         }

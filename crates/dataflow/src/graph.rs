@@ -9,6 +9,7 @@ use weir_expr::SortKey;
 use weir_plan::{Catalog, ChangedRows, Changes, Found, Operator};
 use weir_types::{HashMap, Key, Position, Value};
 
+use crate::computation::Computation;
 use crate::delta::Delta;
 use crate::fuse::Fuse;
 use crate::map::Weigh;
@@ -111,7 +112,7 @@ impl Graph {
     pub fn add(&mut self, operator: &Arc<Operator>, order: &[SortKey]) -> OutputId {
         let id = self.outputs.next_id();
         let root = self.network.attach(operator, Reader::Output(id));
-        self.outputs.add(operator, root, order.to_vec());
+        self.outputs.add(operator, root, order.to_vec(), self.network.recipe(root));
         if operator.operators().any(|operator| matches!(operator, Operator::Exchange(_))) {
             // All keys of a merge are narrowed from the same one, so holding any will do.
             let anchor = match &**operator {
@@ -208,6 +209,23 @@ impl Graph {
         let answer = self.outputs.read(output, key, &mut self.network);
         self.check_fuse();
         answer
+    }
+
+    /// A way to fill a hole that is cheaper than a pin, unless the key has shown that it needs cells.
+    pub fn computation(&mut self, output: OutputId, key: &Key) -> Option<Computation> {
+        self.outputs.computation(output, key)
+    }
+
+    /// Whether `computation` is of this graph, and its output is still there.
+    pub fn owns(&self, computation: &Computation) -> bool {
+        self.outputs.owns(computation)
+    }
+
+    /// The answer of a computation that is done, and that it [owns](Graph::owns). The key is held from
+    /// now on unless it may have changed meanwhile. Then the answer ends where it was computed.
+    pub fn conclude(&mut self, computation: Computation) -> Answer {
+        assert!(self.owns(&computation), "a computation ends in the graph that began it");
+        self.outputs.conclude(computation)
     }
 
     /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.

@@ -13,13 +13,14 @@
 //!    query at the graph's position.
 //!
 //! A key that is not being changed needs no cells at all. It is *frozen*: only its answer is kept,
-//! until a change reaches something that it consulted.
+//! until a change reaches something that it consulted. A small key starts so, from a [`Computation`].
 //!
 //! Only a leaf ever sees two positions, when it rolls a reply forward. The graph does no I/O, reads
 //! no clock and never waits.
 
 mod cell;
 mod compile;
+mod computation;
 mod delta;
 mod diagram;
 mod eviction;
@@ -40,6 +41,7 @@ mod summary;
 mod upquery;
 
 pub use compile::{Compiled, compile};
+pub use computation::{AtHand, Computation, Progress};
 pub use delta::Delta;
 pub use diagram::{Diagrams, Vertex};
 pub use explain::explain;

@@ -15,7 +15,7 @@ use weir_types::{HashMap, HashSet, Key};
 use crate::delta::{Batch, Delta, Update};
 use crate::fuse::Fuse;
 use crate::map::Weigh;
-use crate::operators;
+use crate::operators::{self, Recipe};
 use crate::output::{OutputId, Outputs};
 use crate::routes::Routes;
 use crate::upquery::Upqueries;
@@ -67,6 +67,7 @@ struct Vertex {
     operator: Arc<Operator>,
     /// Absent while it runs.
     node: Option<Box<dyn Node>>,
+    recipe: Option<Arc<Recipe>>,
     inputs: Vec<(NodeId, Port)>,
     readers: Vec<Reader>,
 }
@@ -114,7 +115,10 @@ impl Network {
             self.vertex_mut(input).readers.push(Reader::Node(id, port));
         }
         let node = Some(operators::start(id, operator, &sources, self.time, self.shards));
-        let vertex = Vertex { operator: operator.clone(), node, inputs, readers: Vec::new() };
+        let recipes = sources.iter().map(|&input| self.recipe(input)).collect::<Option<_>>();
+        let recipe = recipes.and_then(|inputs| Recipe::of(id, operator, inputs)).map(Arc::new);
+        let vertex =
+            Vertex { operator: operator.clone(), node, recipe, inputs, readers: Vec::new() };
         self.vertices.push(Some(Box::new(vertex)));
         self.by_operator.insert(operator.clone(), id);
         id
@@ -160,6 +164,11 @@ impl Network {
 
     pub fn find(&self, operator: &Operator) -> Option<NodeId> {
         self.by_operator.get(operator).copied()
+    }
+
+    /// How to compute a key of node `id` without it, if only a change to a table can change its rows.
+    pub fn recipe(&self, id: NodeId) -> Option<Arc<Recipe>> {
+        self.vertex(id).recipe.clone()
     }
 
     pub fn is_running(&self, id: NodeId) -> bool {

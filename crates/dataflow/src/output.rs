@@ -3,8 +3,8 @@
 //! An answer is a shared, sorted slice. Changes to a long one wait in a backlog, and are merged in
 //! when it is next read or when they are many: no change sorts it again, and few copy it.
 //!
-//! A key is *live*, with cells that keep it up to date, while it is new, or often read, or known to
-//! be changing. After that it is [frozen](crate::frozen), and only after that evicted.
+//! A key is *live*, with cells that keep it up to date, while it is costly to compute, or often read,
+//! or read more often than it changes. Otherwise it is [frozen](crate::frozen), and only then evicted.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,11 +15,13 @@ use weir_plan::{Leaf, Operator, total_order};
 use weir_types::{Key, Position, Result, Row};
 
 use crate::cell::Cells;
+use crate::computation::Computation;
 use crate::delta::{Backlog, Delta, Update};
 use crate::eviction::{Clock, Ghosts, Plea, Standing};
 use crate::frozen::{self, Frozen};
 use crate::map::{BLOCK_OVERHEAD, Weigh};
 use crate::network::{Network, NodeId, Reader};
+use crate::operators::Recipe;
 use crate::roots::Roots;
 use crate::routes::Tripwire;
 
@@ -30,7 +32,7 @@ const ROWS_PER_DEFERRED_CHANGE: usize = 8;
 const LIVE_ON_PROBATION: usize = 4096;
 
 /// When memory is short, live keys get one part in this many of it.
-const LIVE_SHARE: usize = 8;
+const LIVE_SHARE: usize = 3;
 
 /// Names an operator that was added to a graph. Never reused within it.
 #[derive(
@@ -127,8 +129,8 @@ struct Output {
     /// The leaves that it would have if it shared none, which tell the changes that matter to it.
     leaves: Vec<Leaf>,
     order: Vec<SortKey>,
-    /// Whether only a change to a table can change its rows.
-    can_freeze: bool,
+    /// Present if only a change to a table can change its rows, so that its keys can be frozen.
+    recipe: Option<Arc<Recipe>>,
     answers: Cells<Sorted>,
     watches: Cells<Backlog>,
 }
@@ -196,20 +198,16 @@ impl Outputs {
     }
 
     /// Adds an output that reads `operator`, which is running as `root`.
-    pub fn add(&mut self, operator: &Operator, root: NodeId, order: Vec<SortKey>) {
-        // A gather stays live for the sake of the next miss, which would otherwise scan a table.
-        let can_freeze = !operator.operators().any(|operator| {
-            matches!(operator, Operator::Exchange(_) | Operator::Window(_) | Operator::Gather(_))
-        });
+    pub fn add(&mut self, operator: &Operator, root: NodeId, order: Vec<SortKey>, recipe: Option<Arc<Recipe>>) {
         let leaves = operator.operators().filter_map(|operator| match operator {
-            Operator::Leaf(leaf) if can_freeze => Some(leaf.clone()),
+            Operator::Leaf(leaf) if recipe.is_some() => Some(leaf.clone()),
             _ => None,
         });
         self.outputs.push(Some(Box::new(Output {
             roots: Roots::new(Reader::Output(self.next_id()), root),
             leaves: leaves.collect(),
             order,
-            can_freeze,
+            recipe,
             answers: Cells::Empty,
             watches: Cells::Empty,
         })));
@@ -242,7 +240,7 @@ impl Outputs {
 
     /// Makes holes of the frozen keys that have a tripwire on `mark`, if a change `matters` to them.
     pub fn trip(&mut self, mark: u32, matters: impl Fn(&Leaf) -> bool) {
-        self.frozen.trip(mark, |id| {
+        self.frozen.trip(mark, self.position, |id| {
             let output = self.outputs[id.0 as usize].as_ref().expect("an output with frozen keys");
             output.leaves.iter().any(&matters)
         });
@@ -318,6 +316,46 @@ impl Outputs {
         Some(Answer { rows, since: cell.state.since, upto: self.position })
     }
 
+    pub fn computation(&mut self, id: OutputId, key: &Key) -> Option<Computation> {
+        let output = self.get(id).filter(|output| !output.answers.contains(key))?;
+        let recipe = output.recipe.clone().filter(|_| !self.frozen.needs_cells(id, key))?;
+        self.frozen.watch_changes();
+        Some(Computation::new(id, key.clone(), self.position, recipe))
+    }
+
+    pub fn owns(&self, computation: &Computation) -> bool {
+        let output = self.outputs.get(computation.output.0 as usize).and_then(Option::as_ref);
+        let recipe = output.and_then(|output| output.recipe.as_ref());
+        recipe.is_some_and(|recipe| Arc::ptr_eq(recipe, &computation.recipe))
+    }
+
+    pub fn conclude(&mut self, computation: Computation) -> Answer {
+        let Computation { output: id, key, at, rows, mut tripwires, .. } = computation;
+        tripwires.sort_unstable();
+        tripwires.dedup();
+        let (mut rows, output) = (rows.expect("it is done"), self.get(id).expect("it is owned"));
+        rows.sort_unstable_by(|a, b| total_order(&output.order, a, b));
+        let (standing, is_awaited) = (self.standing(id, &key), output.is_awaited(&key));
+        let upto = if self.frozen.may_have_changed(&tripwires, at) {
+            self.frozen.insert_stub((id, &key), standing);
+            at
+        } else {
+            self.frozen.insert((id, &key), (&rows, at), &tripwires, standing);
+            if is_awaited {
+                self.completed.insert((id, key));
+            }
+            self.position
+        };
+        Answer { rows: Ok(rows.into()), since: at, upto }
+    }
+
+    /// That of a key which has just been filled.
+    fn standing(&self, id: OutputId, key: &Key) -> Standing {
+        let is_back =
+            self.frozen.knows(id, key) || self.ghosts.contains(frozen::hash(id, key.as_bytes()));
+        if is_back { Standing::Established } else { Standing::Probation }
+    }
+
     pub fn pin(&mut self, id: OutputId, key: &Key, network: &mut Network) {
         let position = self.position;
         let is_new = self.change(id, |output| {
@@ -335,10 +373,7 @@ impl Outputs {
             is_new
         });
         if is_new == Some(true) {
-            let is_back = self.frozen.knows(id, key)
-                || self.ghosts.contains(frozen::hash(id, key.as_bytes()));
-            let standing = if is_back { Standing::Established } else { Standing::Probation };
-            self.clock.admit((id, key.clone()), standing);
+            self.clock.admit((id, key.clone()), self.standing(id, key));
         }
         self.announce_if_complete(id, key);
     }
@@ -459,7 +494,7 @@ impl Outputs {
     /// Makes a frozen copy of a live key, if it can have one.
     fn freeze(&mut self, id: OutputId, key: &Key, standing: Standing, network: &Network) -> bool {
         let Some(root) =
-            self.get(id).filter(|output| output.can_freeze).map(|output| output.roots.of(key))
+            self.get(id).filter(|output| output.recipe.is_some()).map(|output| output.roots.of(key))
         else {
             return false;
         };

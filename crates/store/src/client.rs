@@ -16,8 +16,10 @@ use weir_net::{Endpoint, Host};
 use weir_plan::{Found, Lookup};
 use weir_types::{Key, Position, Result};
 
+use crate::bundles::{Bundle, Known};
 use crate::fetch::{Extent, Fetch};
 use crate::messages::{Declined, Keep, Question};
+use crate::read::name_of;
 use crate::routing::Routing;
 use crate::server::Server;
 use crate::{Backfills, Page, Priority, keys};
@@ -35,6 +37,16 @@ pub enum Deferred {
     /// It reads many rows. Here are the first, for [`Shards::finish_lookup`].
     Large(Page),
     /// Its shard is not here at that position, or the disk is slow.
+    NotAtHand,
+}
+
+/// What a quick look tells of a lookup.
+pub enum Glance {
+    /// Its whole answer.
+    Found(Found),
+    /// Its key's first column has many rows.
+    Many,
+    /// Its rows are elsewhere, or the disk is slow.
     NotAtHand,
 }
 
@@ -81,18 +93,53 @@ impl Shards {
     }
 
     /// The whole answer to a lookup, true at exactly `at`, if it is a few rows on this worker.
-    pub fn try_lookup(&self, at: Position, lookup: &Lookup) -> Result<Found, Deferred> {
+    pub fn try_lookup(
+        &self,
+        at: Position,
+        lookup: &Lookup,
+        priority: Priority,
+    ) -> Result<Found, Deferred> {
+        if let Glance::Found(found) = self.glance(at, lookup, priority) {
+            return Ok(found);
+        }
         let local = &self.0.local;
         let version = local.history.at(at).map_err(|_| Deferred::NotAtHand)?;
         let question = [(lookup.clone(), None)];
-        match local.answer_inline(&version, Priority::Miss, &question).pop() {
-            Some(Ok(Page { found, resume: None })) => {
+        match local.answer_inline((at, &version), Priority::Cold, &question).pop() {
+            Some(Ok(Page { found, resume: None, .. })) => {
                 self.0.shards_asked.inc();
                 Ok(found)
             }
             Some(Ok(first)) => Err(Deferred::Large(first)),
             Some(Err(_)) | None => Err(Deferred::NotAtHand),
         }
+    }
+
+    /// Looks for the answer at exactly `at` in the cache and on this worker, and reads few rows.
+    pub fn glance(&self, at: Position, lookup: &Lookup, priority: Priority) -> Glance {
+        let Some(name) = name_of(lookup) else { return Glance::Many };
+        let Ok(version) = self.0.local.history.at(at) else { return Glance::NotAtHand };
+        match self.0.local.bundle_inline((at, &version), priority, name) {
+            Some(Known::Few(bundle)) if let Ok(found) = version.select(lookup, name, &bundle) => {
+                self.0.shards_asked.inc();
+                Glance::Found(found)
+            }
+            Some(Known::Many) => Glance::Many,
+            _ => Glance::NotAtHand,
+        }
+    }
+
+    /// The whole answer to each lookup that a [glance](Self::glance) did not find at hand, or `None`
+    /// if one turns out to have many rows.
+    pub async fn lookup_few(
+        &self,
+        at: Position,
+        lookups: Vec<Lookup>,
+        priority: Priority,
+    ) -> Result<Option<Vec<Found>>> {
+        let questions = lookups.into_iter().map(|lookup| (lookup, None)).collect();
+        let pages = self.0.fetch(at, questions, priority, Extent::OnePage).await?;
+        Ok(pages.into_iter().map(|page| page.resume.is_none().then_some(page.found)).collect())
     }
 
     /// The whole answer to each lookup, in order, true at exactly `at`. For answers known to be small.
@@ -191,7 +238,7 @@ impl Shared {
             Ok(version)
                 if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) =>
             {
-                self.local.answer_inline(&version, priority, &questions)
+                self.local.answer_inline((at, &version), priority, &questions)
             }
             _ => Vec::new(),
         };
@@ -202,6 +249,13 @@ impl Shared {
         }
         // Boxed, so that the common case above has a small future.
         Box::pin(Fetch::new(self, at, priority, extent, questions).run(inline)).await
+    }
+
+    /// Keeps the bundle that came with the first page of a miss's lookup, or notes that none did.
+    pub fn remember(&self, at: Position, lookup: &Lookup, bundle: Option<Bundle>) {
+        if let (Some(name), Ok(version)) = (name_of(lookup), self.local.history.at(at)) {
+            version.remember(name, at, &bundle.map_or(Known::Many, Known::Few));
+        }
     }
 
     /// A scan visits the workers one after another, so those that it has yet to reach must be told.

@@ -113,7 +113,7 @@ impl<'a> Fetch<'a> {
         questions: Vec<Question>,
     ) -> Self {
         let item = |(lookup, resume)| {
-            let answer = Page { found: Found::default(), resume };
+            let answer = Page { resume, ..Page::default() };
             Item { lookup, answer, pages: 0, round: Round::default() }
         };
         Self {
@@ -299,7 +299,12 @@ impl<'a> Fetch<'a> {
         let (had, brought) = (entries(&item.answer.found), entries(&page.found));
         let page_bytes = page.found.heap_size();
         match item.pages {
-            0 => item.answer.found = page.found,
+            0 => {
+                if self.priority == Priority::Miss && item.answer.resume.is_none() {
+                    self.shared.remember(self.at, &item.lookup, page.bundle);
+                }
+                item.answer.found = page.found;
+            }
             _ => item.lookup.selection.merge(&mut item.answer.found, page.found),
         }
         if let Extent::Whole(charge) = &mut self.extent {

@@ -7,8 +7,11 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use weir_plan::{Catalog, Table};
 use weir_types::{HashMap, IndexId, Key, PackedRow, ShardId, TableId, Value};
+
+use crate::bundles::Name;
 
 /// The start of every key that is not a row's.
 pub const RECORDS: &[u8] = &[0; 4];
@@ -31,6 +34,14 @@ pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
 pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
     let (length, bytes) = key.stored_order();
     [&shard_prefix(index, shard)[..], &[length], bytes].concat()
+}
+
+/// The start of every key of a bundle.
+pub fn bundle_prefix(name: Name, shard: ShardId) -> SmallVec<[u8; 32]> {
+    let mut prefix = SmallVec::from_slice(&shard_prefix(name.index, shard));
+    prefix.push(name.first_column.len().try_into().expect("a name is short"));
+    prefix.extend_from_slice(name.first_column);
+    prefix
 }
 
 /// Sorts after every key of an index whose leading columns are `key`, and before any other that does.

@@ -7,6 +7,7 @@
 
 mod admission;
 mod backfill;
+mod bundles;
 mod client;
 pub mod engine;
 mod fetch;
@@ -28,7 +29,7 @@ mod writer;
 
 pub use admission::Priority;
 pub use backfill::Backfills;
-pub use client::{Deferred, Shards};
+pub use client::{Deferred, Glance, Shards};
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;
 pub use scratch::{Bag, Counted, Pairs, Scratch};

@@ -37,7 +37,7 @@ impl Bench {
         let directory = tempfile::tempdir().unwrap();
         let engine = Arc::new(RocksEngine::open(directory.path(), memory_mib << 20).unwrap());
         let history = Arc::<History>::default();
-        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
+        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None, 0);
         let (state, position) = Default::default();
         let mut bench = Self { writer, engine, history, state, position, _directory: directory };
 

@@ -8,8 +8,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_plan::{Found, Lookup, Target};
-use weir_types::{IndexId, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
+use crate::bundles::{self, Bundle, Bundler, Known, Name};
 use crate::engine::EngineError;
 use crate::history::Version;
 use crate::keys;
@@ -26,6 +27,8 @@ pub struct Page {
     /// Where the next page starts, if there may be one. It is good on any replica, and at any
     /// later position.
     pub resume: Option<Bytes>,
+    /// The bundle that it was made from, if the asker should keep that.
+    pub(crate) bundle: Option<Bundle>,
 }
 
 /// Keys and rows as they are stored, for a new replica.
@@ -67,6 +70,12 @@ impl Budget {
         self.bytes = self.bytes.saturating_sub(kept_bytes);
     }
 
+    /// Charges for a bundle that was at hand.
+    pub fn charge_bundle(&mut self, bundle: &[u8]) {
+        self.rows = self.rows.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(bundle.len());
+    }
+
     fn charge_seek(&mut self) {
         self.rows = self.rows.saturating_sub(SEEK_ROWS);
     }
@@ -87,7 +96,60 @@ impl From<EngineError> for ReadError {
     }
 }
 
+/// The name of the bundle that has all the rows of a lookup, if there could be one.
+pub fn name_of(lookup: &Lookup) -> Option<Name<'_>> {
+    let Target::Key(key) = &lookup.target else { return None };
+    Name::of(lookup.index, key)
+}
+
 impl Version {
+    /// What the cache knows of a bundle at `at`, one of this version's positions.
+    pub fn recall(&self, name: Name, at: Position) -> Option<Known> {
+        self.bundles.as_ref()?.get(name, at)
+    }
+
+    /// Tells the cache what was read at `at`, one of this version's positions.
+    pub fn remember(&self, name: Name, at: Position, known: &Known) {
+        self.bundles.iter().for_each(|bundles| bundles.put(name, at, known));
+    }
+
+    /// Whether every row of a bundle is on this disk.
+    pub fn has_all_of(&self, name: Name) -> bool {
+        let shard = name.digest.shard(self.shard_count);
+        self.holds(shard) && !self.debts.lacks(name.index, shard)
+    }
+
+    /// Reads a bundle that it [has all of](Self::has_all_of).
+    pub fn read_bundle(&self, name: Name, budget: &mut Budget) -> Result<Known, ReadError> {
+        let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
+        let prefix = keys::bundle_prefix(name, name.digest.shard(self.shard_count));
+        let (mut bundler, mut are_few) = (Bundler::default(), true);
+        let mut visit = |key: &[u8], row: &[u8]| {
+            budget.charge_row(row.len());
+            are_few = bundler.push(&key[prefix.len()..], row);
+            if are_few { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        if layout.columns.len() > 1 {
+            self.rows.scan(&prefix, &prefix, &mut visit)?;
+        } else if let Some(row) = self.rows.get(&prefix)? {
+            let _ = visit(&prefix, &row);
+        }
+        budget.charge_seek();
+        Ok(if are_few { Known::Few(bundler.finish()) } else { Known::Many })
+    }
+
+    /// The answer to a lookup, given the bundle of that `name`, which has its rows.
+    pub fn select(&self, lookup: &Lookup, name: Name, bundle: &[u8]) -> Result<Found, ReadError> {
+        let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
+        let Target::Key(key) = &lookup.target else { unreachable!("only a key has a name") };
+        let (mut collector, mut values) = (lookup.selection.collector(), Vec::new());
+        for row in bundles::rows(bundle, &key.as_bytes()[name.first_column.len()..]) {
+            layout.unpack(row, &mut values);
+            collector.push(&values);
+        }
+        Ok(collector.finish())
+    }
+
     pub fn page(
         &self,
         lookup: &Lookup,
@@ -137,7 +199,7 @@ impl Version {
             let _ = visit(&prefix, &row);
         }
         budget.charge_seek();
-        Ok(Page { found: collector.finish(), resume: next })
+        Ok(Page { found: collector.finish(), resume: next, bundle: None })
     }
 
     /// The rows of every index of a shard, from the key `from` on.

@@ -48,8 +48,15 @@ impl Store {
     }
 
     /// Follows `stream`, which has just been started, and serves peers for the life of the node.
-    /// `threads` is how many cores reads may keep busy.
-    pub fn start(self, host: Host, endpoint: Endpoint, stream: Stream, threads: usize) -> Shards {
+    /// `threads` is how many cores reads may keep busy, and `cache_bytes` the memory for rows in use.
+    pub fn start(
+        self,
+        host: Host,
+        endpoint: Endpoint,
+        stream: Stream,
+        threads: usize,
+        cache_bytes: usize,
+    ) -> Shards {
         let follower = stream.follower();
         let history = Arc::new(History::default());
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads));
@@ -58,6 +65,7 @@ impl Store {
             history.clone(),
             endpoint.address().clone(),
             self.records,
+            cache_bytes,
         );
         stream.report(writer.progress());
         let replica = Arc::new(Replica {

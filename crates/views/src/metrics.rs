@@ -18,6 +18,7 @@ use crate::usage::Meter;
 pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
+    pub computed: Counter,
     pub forwards: Counter,
     pub visits: Counter,
     pub shed: Counter,
@@ -36,6 +37,7 @@ impl Metrics {
         Self {
             hits: host.metric("view_hits", "Keys answered from what was held"),
             misses: host.metric("view_misses", "Keys whose read waited for an upquery"),
+            computed: host.metric("view_keys_computed", "Misses that were filled without cells"),
             forwards: host.metric("view_forwards", "Reads sent on to another worker"),
             visits: host
                 .metric("whole_view_visits", "Calls made to report on whole views and fetch them"),

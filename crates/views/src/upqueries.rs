@@ -93,7 +93,7 @@ impl Upqueries {
         let (mut ids, mut found, mut large, mut others) = (vec![], vec![], vec![], vec![]);
         for upquery in queue.drain(..queue.len().min(LOCAL_BATCH)) {
             let at = misplaced(upquery.at).unwrap_or(upquery.at);
-            match self.context.shards.try_lookup(at, &upquery.lookup) {
+            match self.context.shards.try_lookup(at, &upquery.lookup, priority) {
                 Ok(rows) => {
                     ids.push(upquery.id);
                     found.push(rows);

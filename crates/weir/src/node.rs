@@ -173,8 +173,9 @@ impl Node {
         let config = Config {
             voters,
             zone: self.zone.clone(),
-            memory_bytes: memory.usable - memory.engine - memory.scratch,
+            memory_bytes: memory.usable - memory.engine - memory.rows - memory.scratch,
             view_memory_bytes: memory.views,
+            row_cache_bytes: memory.rows,
             threads,
         };
         let worker = Worker::start(host, endpoint, Arc::new(engine), Arc::new(scratch), config);

@@ -44,6 +44,8 @@ pub struct Memory {
     pub usable: u64,
     /// Of that, a worker's storage engine.
     pub engine: u64,
+    /// Of that, a worker's cache of rows.
+    pub rows: u64,
     /// Of that, the engine for what a worker's views keep on disk.
     pub scratch: u64,
     /// Of that, the most for a worker's held keys.
@@ -56,7 +58,14 @@ impl Limits {
         ensure!(total >= LEAST_MEMORY, "--memory must be at least 128MiB");
         let usable = total - FIXED_OVERHEAD;
         let views = self.view_memory.map_or(usable, |size| size.as_u64().min(usable));
-        Ok(Memory { total, usable, engine: usable / 4, scratch: usable / 32, views })
+        Ok(Memory {
+            total,
+            usable,
+            engine: usable / 16 * 3,
+            rows: usable / 16,
+            scratch: usable / 32,
+            views,
+        })
     }
 
     /// The threads for each of `nodes` that share this machine.

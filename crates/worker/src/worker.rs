@@ -41,6 +41,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The most of it for the views' evictable state.
     pub view_memory_bytes: u64,
+    /// The memory, besides those, for the store's cache of rows.
+    pub row_cache_bytes: u64,
     /// How many threads the node's runtime has.
     pub threads: usize,
 }
@@ -79,12 +81,19 @@ impl Worker {
         scratch: Arc<dyn Engine>,
         config: Config,
     ) -> Result<Worker, EngineError> {
-        let Config { voters, zone, memory_bytes, view_memory_bytes, threads } = config;
+        let Config { voters, zone, memory_bytes, view_memory_bytes, row_cache_bytes, threads } =
+            config;
         let (address, shares) = (endpoint.address().clone(), Shares::of(memory_bytes as usize));
         let store = Store::open(engine)?;
         let following = StreamConfig { voters, zone, window_bytes: shares.window_bytes };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
-        let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), threads);
+        let shards = store.start(
+            host.clone(),
+            endpoint.clone(),
+            stream.clone(),
+            threads,
+            row_cache_bytes as usize,
+        );
         let holding = weir_views::Config {
             view_memory: view_memory_bytes as usize,
             lanes: threads,

@@ -177,6 +177,7 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
                 zone: format!("zone{}", shape.zone_of(name)),
                 memory_bytes: shape.worker_memory_bytes,
                 view_memory_bytes: shape.view_memory_bytes,
+                row_cache_bytes: shape.view_memory_bytes,
                 threads: shape.lanes,
             };
             engine.limit_pages(shape.rows_per_page);

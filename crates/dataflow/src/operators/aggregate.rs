@@ -20,7 +20,7 @@ pub(crate) struct Grouping {
 
 impl Grouping {
     /// Adds `diff` copies of the row for a group, which may have no rows of its own.
-    fn emit(&self, group: Option<&Group>, diff: i64, out: &mut Delta) {
+    pub(super) fn emit(&self, group: Option<&Group>, diff: i64, out: &mut Delta) {
         match group {
             Some(group) => out.push(group.finish(&self.aggregates), diff),
             None if self.group.is_empty() => {

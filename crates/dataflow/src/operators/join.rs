@@ -41,10 +41,10 @@ pub(super) struct Join {
 }
 
 /// What a join makes of rows, apart from where they are kept.
-struct Rule(weir_plan::Join);
+pub(super) struct Rule(pub weir_plan::Join);
 
 impl Rule {
-    fn partner(&self, key: &Key, row: &Row) -> Option<Key> {
+    pub fn partner(&self, key: &Key, row: &Row) -> Option<Key> {
         if self.0.not_null.iter().any(|&column| row[column].is_null()) {
             return None;
         }
@@ -59,7 +59,7 @@ impl Rule {
     }
 
     /// The partner that any left row of `key` would name, if that is known without the rows.
-    fn foreseen_partner(&self, key: &Key) -> Option<Key> {
+    pub fn foreseen_partner(&self, key: &Key) -> Option<Key> {
         let columns = self.0.partner.iter().map(|part| match *part {
             KeyPart::Key(column) => Some(column),
             KeyPart::Column(_) => None,
@@ -68,7 +68,7 @@ impl Rule {
     }
 
     /// Emits the pairs of `copies` left rows with some right rows, and counts the matches.
-    fn pair(
+    pub fn pair(
         &self,
         left: &Row,
         copies: i64,
@@ -110,7 +110,7 @@ impl Rule {
     }
 
     /// Emits what `copies` left rows yield, besides their pairs, for having so many matches.
-    fn judge(&self, left: &Row, copies: i64, matches: i64, out: &mut Delta) {
+    pub fn judge(&self, left: &Row, copies: i64, matches: i64, out: &mut Delta) {
         match (self.0.kind, matches) {
             (JoinKind::Left, 0) => {
                 let padding = std::iter::repeat_n(Value::Null, self.0.right_width);

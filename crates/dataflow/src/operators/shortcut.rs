@@ -39,21 +39,23 @@ struct Paths {
     full: NodeId,
 }
 
-impl Paths {
-    /// How many of `rows`, the short input's, nothing can displace. `None` if that is all there are.
-    fn sure_rows(&self, key: &Key, rows: &[(Row, i64)], network: &Network) -> Option<usize> {
-        let prefix = network.contents(self.prefix, key).delta.rows;
-        // A prefix lists its rows one by one, in order.
-        let (last, _) = prefix.get(self.spec.length - 1)?;
-        let is_before_last = |row: &Row| {
-            let keys = self.spec.order.iter();
-            let mut orders =
-                keys.map(|(key, column)| key.compare(&row[*column], &last[key.column]));
-            orders.find(|order| order.is_ne()) == Some(Ordering::Less)
-        };
-        Some(rows.iter().filter(|(row, _)| is_before_last(row)).map(|(_, n)| *n as usize).sum())
-    }
+/// How many of `rows`, the short input's, nothing can displace. `None` if that is all there are.
+pub(super) fn sure_rows(
+    spec: &weir_plan::Shortcut,
+    prefix: &[(Row, i64)],
+    rows: &[(Row, i64)],
+) -> Option<usize> {
+    // A prefix lists its rows one by one, in order.
+    let (last, _) = prefix.get(spec.length - 1)?;
+    let is_before_last = |row: &Row| {
+        let keys = spec.order.iter();
+        let mut orders = keys.map(|(key, column)| key.compare(&row[*column], &last[key.column]));
+        orders.find(|order| order.is_ne()) == Some(Ordering::Less)
+    };
+    Some(rows.iter().filter(|(row, _)| is_before_last(row)).map(|(_, n)| *n as usize).sum())
+}
 
+impl Paths {
     /// Makes the choice that the inputs now call for, and adds to `out` what that changes.
     fn choose(&self, key: &Key, choice: &mut Choice, out: &mut Update, network: &mut Network) {
         let short = network.contents(self.short, key);
@@ -61,7 +63,8 @@ impl Paths {
             return;
         }
         let ample = self.spec.needed.midpoint(self.spec.length);
-        let next = match self.sure_rows(key, &short.delta.rows, network) {
+        let prefix = network.contents(self.prefix, key).delta.rows;
+        let next = match sure_rows(&self.spec, &prefix, &short.delta.rows) {
             Some(sure) if sure < self.spec.needed => Choice::Full,
             Some(sure) if sure < ample && *choice != Choice::Short => Choice::Wary,
             _ => Choice::Short,

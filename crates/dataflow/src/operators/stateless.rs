@@ -22,7 +22,7 @@ pub(super) enum Step {
 }
 
 impl Step {
-    fn apply(&self, mut update: Update, fuse: &Fuse) -> Update {
+    pub fn apply(&self, mut update: Update, fuse: &Fuse) -> Update {
         match self {
             Step::Pass => {}
             Step::Map { filter, project } => {

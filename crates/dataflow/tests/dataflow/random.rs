@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_dataflow::{Answer, Graph, OutputId, Upquery, explain, share};
+use weir_dataflow::{Answer, AtHand, Computation, Graph, OutputId, Progress, Upquery, explain, share};
 use weir_expr::SortKey;
-use weir_plan::{Flow, Plan};
+use weir_plan::{Flow, Lookup, Plan};
 use weir_types::{Key, Position, Row, ShardId};
 
 use crate::generate::Generator;
@@ -116,7 +116,6 @@ impl View {
                 (view.plan.display(&store.catalog), explain(&view.shared, &store.catalog));
             format!("key {key:?} on {:?} of\n{plan}{flow}", view.key)
         };
-        assert_eq!(answer.upto, store.position());
         let Ok(rows) = &answer.rows else {
             if self.was_rerouted {
                 return;
@@ -145,6 +144,7 @@ struct Coverage {
     failed_answers: usize,
     frozen_keys: usize,
     reroutings: usize,
+    computed_keys: usize,
 }
 
 struct Run<'a> {
@@ -153,6 +153,8 @@ struct Run<'a> {
     graph: Graph,
     views: Vec<View>,
     in_flight: Vec<Upquery>,
+    /// Each with what it needs.
+    computations: Vec<(Computation, Vec<Lookup>)>,
     coverage: &'a mut Coverage,
 }
 
@@ -262,8 +264,34 @@ impl Run<'_> {
             }
             _ => Key::of(view.key.iter().map(|_| self.generator.key_value())),
         };
-        if let Some(answer) = view.running.read(&key, &mut self.graph, &self.store) {
+        if let Running::Keyed { output, .. } = view.running
+            && !self.graph.is_complete(output, &key)
+            && self.generator.one_in(2)
+            && let Some(computation) = self.graph.computation(output, &key)
+        {
+            self.compute(computation);
+        } else if let Some(answer) = view.running.read(&key, &mut self.graph, &self.store) {
+            assert_eq!(answer.upto, self.store.position());
             self.check(index, &key, &answer);
+        }
+    }
+
+    /// Takes a computation one round further, with a store that has some rows at hand.
+    fn compute(&mut self, mut computation: Computation) {
+        let (at, output, key) = (computation.at, computation.output, computation.key.clone());
+        let progress = computation.run(|lookup| match self.generator.one_in(4) {
+            true => AtHand::Absent,
+            false => AtHand::Found(self.store.look_up(lookup, at)),
+        });
+        match progress {
+            Progress::Needs(lookups) => self.computations.push((computation, lookups)),
+            Progress::Done if self.graph.owns(&computation) => {
+                let answer = self.graph.conclude(computation);
+                let is_it = |view: &View| matches!(view.running, Running::Keyed { output: o, .. } if o == output);
+                self.check(self.views.iter().position(is_it).unwrap(), &key, &answer);
+                self.coverage.computed_keys += 1;
+            }
+            Progress::Done | Progress::GivenUp => {}
         }
     }
 
@@ -281,6 +309,12 @@ impl Run<'_> {
     }
 
     fn reply(&mut self) {
+        for (mut computation, lookups) in std::mem::take(&mut self.computations) {
+            let found = lookups.iter().map(|lookup| self.store.look_up(lookup, computation.at));
+            if computation.supply(found.collect()) {
+                self.compute(computation);
+            }
+        }
         let mut replies = Vec::new();
         for _ in 0..self.generator.below(self.in_flight.len() + 1) {
             let upquery = self.in_flight.swap_remove(self.generator.below(self.in_flight.len()));
@@ -358,8 +392,15 @@ fn run(seed: u64, coverage: &mut Coverage) {
     let mut store = Store::new();
     let generator = Generator::new(StdRng::seed_from_u64(seed), &mut store);
     let graph = store.graph();
-    let mut run =
-        Run { generator, store, graph, views: Vec::new(), in_flight: Vec::new(), coverage };
+    let mut run = Run {
+        generator,
+        store,
+        graph,
+        views: Vec::new(),
+        in_flight: Vec::new(),
+        computations: Vec::new(),
+        coverage,
+    };
     (0..3).for_each(|_| run.write(80));
     (0..4).for_each(|_| run.add_view());
     (0..STEPS).for_each(|_| run.step());
@@ -382,9 +423,8 @@ fn random_views_agree_with_recomputation() {
     }
     println!("{coverage:?}");
     let runs = seeds.count();
-    let Coverage { keyed_answers, whole_answers, failed_answers, frozen_keys, reroutings } =
-        coverage;
-    assert!(runs < 100 || reroutings > runs);
-    assert!(runs < 100 || frozen_keys > 5 * runs);
+    let Coverage { keyed_answers, whole_answers, failed_answers, frozen_keys, .. } = coverage;
+    assert!(runs < 100 || coverage.reroutings > runs);
+    assert!(runs < 100 || frozen_keys.min(coverage.computed_keys) > 5 * runs);
     assert!(runs < 100 || keyed_answers.min(whole_answers) > 5 * runs && failed_answers > runs / 5);
 }

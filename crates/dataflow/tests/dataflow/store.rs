@@ -134,7 +134,7 @@ impl Store {
         self.look_up(&upquery.lookup, upquery.at)
     }
 
-    fn look_up(&self, lookup: &Lookup, at: Position) -> Found {
+    pub fn look_up(&self, lookup: &Lookup, at: Position) -> Found {
         let index = self.catalog.index(lookup.index).expect("an index that exists");
         let table = self.catalog.table(index.table).unwrap();
         // Two pages, as a real store might send.

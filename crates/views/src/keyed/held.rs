@@ -2,11 +2,15 @@
 //!
 //! A waiting read pins its keys, and is answered at the first moment that all of them are complete,
 //! before anything can be evicted. So a read gets its answer however little memory there is.
+//!
+//! A read of one key tries a [`Computation`] first, which whoever started it runs without the lock.
+//! That counts among its view's fills until the lane's next round, so a view whose misses never wait
+//! for the store must still take turns.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::{sync::oneshot, time::Instant};
-use weir_dataflow::{Graph, Holding, OutputId};
+use weir_dataflow::{Computation, Graph, Holding, OutputId};
 use weir_log::Step;
 use weir_plan::{Catalog, Flow};
 use weir_types::{HashMap, Key, ReaderId};
@@ -32,6 +36,10 @@ pub struct Held {
     blocked: HashMap<(OutputId, Key), Vec<u64>>,
     /// Misses that have yet to become waiters.
     lines: Lines<OutputId, Miss>,
+    /// The reads that wait for each computation. The first started it.
+    computing: HashMap<(OutputId, Key), Vec<oneshot::Sender<Outcome>>>,
+    /// The views of those that have ended in this round.
+    computed: Vec<OutputId>,
 }
 
 struct Miss {
@@ -53,8 +61,9 @@ struct Waiter {
 /// How a read began.
 pub enum Begun {
     Hit(Answer),
-    /// The channel closes unanswered if the graph is replaced.
-    Miss(oneshot::Receiver<Outcome>),
+    /// The channel closes unanswered if the graph is replaced, and may bring an answer that ended
+    /// before the read began. The caller must see the computation through, if there is one.
+    Miss(oneshot::Receiver<Outcome>, Option<Box<Computation>>),
 }
 
 impl Held {
@@ -71,6 +80,8 @@ impl Held {
             next_waiter: 0,
             blocked: HashMap::default(),
             lines: Lines::default(),
+            computing: HashMap::default(),
+            computed: Vec::new(),
         };
         held.adopt(&step.state.catalog);
         held
@@ -109,6 +120,8 @@ impl Held {
             for (_, waiter) in self.waiters.extract_if(.., |_, waiter| waiter.output == output) {
                 let _ = waiter.reply.send(Err(ReadError::Gone));
             }
+            self.computing.retain(|(computed_for, _), _| *computed_for != output);
+            self.computed.retain(|computed_for| *computed_for != output);
             for miss in self.lines.remove(output) {
                 let _ = miss.reply.send(Err(ReadError::Gone));
             }
@@ -153,17 +166,49 @@ impl Held {
         let (reply, outcome) = oneshot::channel();
         let miss = Miss { output, keys: keys.to_vec(), reply };
         let part = self.part(&miss);
-        match self.lines.judge(output, part) {
+        let computation = match self.lines.judge(output, part) {
             Verdict::Start => self.start(miss, part, needs),
-            Verdict::Wait => self.lines.join(output, miss),
+            Verdict::Wait => {
+                self.lines.join(output, miss);
+                None
+            }
             Verdict::Shed => return Err(ReadError::Shed),
+        };
+        self.recover();
+        Ok(Begun::Miss(outcome, computation))
+    }
+
+    /// Answers the reads that waited for a computation, or has cells filled for them if it gave up.
+    pub fn conclude(&mut self, computation: Computation, is_done: bool) {
+        self.recover();
+        if !self.graph.owns(&computation) {
+            return;
+        }
+        let (output, key) = (computation.output, computation.key.clone());
+        let replies = self.computing.remove(&(output, key.clone())).expect("it was started here");
+        (1..replies.len()).for_each(|_| self.lines.finish(output, Part::Follows));
+        if is_done {
+            let answer = self.graph.conclude(computation);
+            replies.into_iter().for_each(|reply| drop(reply.send(Ok(answer.clone()))));
+            self.computed.push(output);
+            return;
+        }
+        self.lines.finish(output, Part::Leads);
+        for reply in replies {
+            let miss = Miss { output, keys: vec![key.clone()], reply };
+            let part = self.part(&miss);
+            self.pin(miss, part, 0);
         }
         self.recover();
-        Ok(Begun::Miss(outcome))
+    }
+
+    /// Lets each view have as many computations again.
+    pub fn start_round(&mut self) {
+        self.computed.drain(..).for_each(|output| self.lines.finish(output, Part::Leads));
     }
 
     /// Starts the misses in line whose turn has come. Says whether there were any.
-    pub fn admit(&mut self) -> bool {
+    pub fn admit(&mut self, computations: &mut Vec<Computation>) -> bool {
         let mut any = false;
         while let Some(miss) = self.lines.next() {
             any = true;
@@ -172,7 +217,7 @@ impl Held {
                 Err(_) if miss.reply.is_closed() => {}
                 Err(needs) => {
                     let part = self.part(&miss);
-                    self.start(miss, part, needs);
+                    computations.extend(self.start(miss, part, needs).map(|boxed| *boxed));
                     self.recover();
                 }
             }
@@ -182,12 +227,34 @@ impl Held {
 
     fn part(&self, miss: &Miss) -> Part {
         match &miss.keys[..] {
-            [key] if self.blocked.contains_key(&(miss.output, key.clone())) => Part::Follows,
+            [key] if self.is_being_filled(&(miss.output, key.clone())) => Part::Follows,
             _ => Part::Leads,
         }
     }
 
-    fn start(&mut self, Miss { output, keys, reply }: Miss, part: Part, needs: usize) {
+    fn is_being_filled(&self, key: &(OutputId, Key)) -> bool {
+        self.blocked.contains_key(key) || self.computing.contains_key(key)
+    }
+
+    fn start(&mut self, miss: Miss, part: Part, needs: usize) -> Option<Box<Computation>> {
+        if let [key] = &miss.keys[..] {
+            let name = (miss.output, key.clone());
+            if let Some(replies) = self.computing.get_mut(&name) {
+                self.lines.start(miss.output, Part::Follows);
+                replies.push(miss.reply);
+                return None;
+            }
+            if let Some(computation) = self.graph.computation(miss.output, key) {
+                self.lines.start(miss.output, Part::Leads);
+                self.computing.insert(name, vec![miss.reply]);
+                return Some(Box::new(computation));
+            }
+        }
+        self.pin(miss, part, needs);
+        None
+    }
+
+    fn pin(&mut self, Miss { output, keys, reply }: Miss, part: Part, needs: usize) {
         keys.iter().for_each(|key| self.graph.pin(output, key));
         self.lines.start(output, part);
         self.next_waiter += 1;
@@ -204,7 +271,9 @@ impl Held {
             for waiter in std::mem::take(&mut self.waiters).into_values() {
                 let _ = waiter.reply.send(Err(ReadError::TooLarge));
             }
-            // Those in line start again.
+            // Those in line start again, and those that were being computed.
+            self.computing.clear();
+            self.computed.clear();
             self.lines = Lines::default();
             self.outputs.clear();
             self.adopt(&self.catalog.clone());

@@ -9,9 +9,11 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
-use weir_dataflow::Holding;
-use weir_store::Priority;
+use weir_dataflow::{AtHand, Computation, Holding, Progress};
+use weir_plan::Lookup;
+use weir_store::{Glance, Priority};
 use weir_types::{Cache, Key, Position, ReaderId, SqlState};
 
 use super::gate::Gate;
@@ -56,7 +58,12 @@ impl Lane {
         self.held.lock().is_complete(reader, key)
     }
 
-    pub async fn read(&self, reader: ReaderId, keys: Vec<Key>, mut floor: Position) -> Outcome {
+    pub async fn read(
+        self: &Arc<Self>,
+        reader: ReaderId,
+        keys: Vec<Key>,
+        mut floor: Position,
+    ) -> Outcome {
         let metrics = &self.context.metrics;
         // The caller's catalog is no newer than this, and may be newer than the lane's.
         let bound_at = self.context.stream.head().position;
@@ -68,12 +75,14 @@ impl Lane {
                     metrics.hits.inc_by(keys.len() as u64);
                     return Ok(answer);
                 }
-                Ok(Begun::Miss(outcome)) => {
+                Ok(Begun::Miss(outcome, computation)) => {
                     metrics.misses.inc_by(keys.len() as u64);
                     metrics.meter.missed(reader, keys.len());
-                    self.missed.notify_one();
-                    if let Ok(outcome) = outcome.await {
-                        return outcome;
+                    self.pursue(computation.map(|boxed| *boxed), Priority::Miss);
+                    match outcome.await {
+                        Ok(Ok(answer)) if answer.upto < floor => {}
+                        Ok(outcome) => return outcome,
+                        Err(_) => {}
                     }
                 }
                 Err(ReadError::Gone) if floor < bound_at => floor = bound_at,
@@ -100,14 +109,58 @@ impl Lane {
     }
 
     /// Fills `keys` although nobody is reading them. Says whether `reader` is still there.
-    pub async fn fill(&self, reader: ReaderId, keys: &[Key]) -> bool {
+    pub async fn fill(self: &Arc<Self>, reader: ReaderId, keys: &[Key]) -> bool {
         let begun = self.held.lock().begin(reader, keys);
         let is_gone = matches!(begun, Err(ReadError::Gone));
-        if let Ok(Begun::Miss(outcome)) = begun {
-            self.missed.notify_one();
+        if let Ok(Begun::Miss(outcome, computation)) = begun {
+            self.pursue(computation.map(|boxed| *boxed), Priority::Cold);
             let _ = outcome.await;
         }
         !is_gone
+    }
+
+    /// Sees a miss on its way. A computation that must wait has a task, since others wait for it.
+    fn pursue(self: &Arc<Self>, computation: Option<Computation>, priority: Priority) {
+        let Some(mut computation) = computation else { return self.missed.notify_one() };
+        match self.run(&mut computation, priority) {
+            Progress::Needs(lookups) => {
+                tokio::spawn(self.clone().see_through(computation, lookups, priority));
+            }
+            end => self.conclude(computation, &end),
+        }
+    }
+
+    async fn see_through(
+        self: Arc<Self>,
+        mut computation: Computation,
+        lookups: Vec<Lookup>,
+        priority: Priority,
+    ) {
+        let mut progress = Progress::Needs(lookups);
+        while let Progress::Needs(lookups) = progress {
+            let found = self.context.shards.lookup_few(computation.at, lookups, priority).await;
+            progress = match found.ok().flatten().is_some_and(|found| computation.supply(found)) {
+                true => self.run(&mut computation, priority),
+                false => Progress::GivenUp,
+            };
+        }
+        self.conclude(computation, &progress);
+    }
+
+    fn run(&self, computation: &mut Computation, priority: Priority) -> Progress {
+        let at = computation.at;
+        computation.run(|lookup| match self.context.shards.glance(at, lookup, priority) {
+            Glance::Found(found) => AtHand::Found(found),
+            Glance::Many => AtHand::Costly,
+            Glance::NotAtHand => AtHand::Absent,
+        })
+    }
+
+    fn conclude(&self, computation: Computation, end: &Progress) {
+        let is_done = matches!(end, Progress::Done);
+        self.context.metrics.computed.inc_by(is_done.into());
+        self.held.lock().conclude(computation, is_done);
+        self.missed.notify_one();
     }
 
     async fn reach(&self, floor: Position) -> Result<(), ReadError> {
@@ -156,7 +209,12 @@ impl Feeder {
         let lane = self.lane.clone();
         let stream = &lane.context.stream;
         loop {
-            let longest_wait = self.tend();
+            let mut admitted = Vec::new();
+            let longest_wait = self.tend(&mut admitted);
+            if !admitted.is_empty() {
+                admitted.into_iter().for_each(|each| lane.pursue(Some(each), Priority::Cold));
+                yield_now().await;
+            }
             let paused = self.pause_for(longest_wait);
             let look_again = if paused { self.pause_ends } else { Instant::now() + PATIENCE };
             let position = *lane.position.borrow();
@@ -216,7 +274,7 @@ impl Feeder {
     }
 
     /// Answers, evicts and sends upqueries. Returns how long the oldest read has waited.
-    fn tend(&mut self) -> Option<Duration> {
+    fn tend(&mut self, admitted: &mut Vec<Computation>) -> Option<Duration> {
         let lane = self.lane.clone();
         let mut held = lane.held.lock();
         held.answer_waiters();
@@ -226,7 +284,8 @@ impl Feeder {
         held.give_up(DEADLINE, || ReadError::unavailable("the store is taking too long"));
 
         self.ask(&mut held, Priority::Miss);
-        while held.admit() {
+        held.start_round();
+        while held.admit(admitted) {
             self.ask(&mut held, Priority::Cold);
             held.answer_waiters();
         }

@@ -3,7 +3,7 @@
 //! Each worker warms its own lanes, so every key ends up wherever it was held before. It only saves
 //! misses: a worker that is slow or gone is not waited for.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,7 @@ impl Keyed {
     }
 }
 
-async fn warm(lane: &Lane, Warm { old, new, since }: Warm) {
+async fn warm(lane: &Arc<Lane>, Warm { old, new, since }: Warm) {
     for _ in 0..ROUNDS {
         for keys in lane.cold_keys(old, new, since).await.chunks(KEYS_AT_ONCE) {
             let began = Instant::now();
