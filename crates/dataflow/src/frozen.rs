@@ -5,7 +5,6 @@
 //! consulted. While no change crosses one, the answer is exact. The first that does makes it a hole,
 //! and leaves a stub to say that this key, if it was being read, had better keep its cells next time.
 
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -17,10 +16,10 @@ use crate::eviction::{Clock, Ghosts, Plea, Standing};
 use crate::map::{Weigh, block_size};
 use crate::output::{Holding, OutputId, share};
 use crate::routes::Tripwire;
-use crate::sieve::Sieve;
+use crate::tripwires::Tripwires;
 
 /// An index into the entries.
-type Place = u32;
+pub(crate) type Place = u32;
 
 /// A key that is read this often between two changes is cheaper to keep up to date than to compute.
 const READS_FOR_CELLS: u8 = 2;
@@ -32,9 +31,7 @@ pub(crate) struct Frozen {
     entries: Vec<Entry>,
     vacancies: Vec<Place>,
     places: HashTable<Listing>,
-    tripwires: BTreeSet<(Tripwire, Place)>,
-    /// The marks of the tripwires, and of some that are gone.
-    marks: Sieve,
+    tripwires: Tripwires,
     clock: Clock<Place>,
     stubs: usize,
     records_weight: usize,
@@ -190,12 +187,7 @@ impl Frozen {
         let bytes = encode(key.as_bytes(), since, tripwires, rows);
         let entry = Entry { output, bytes, ..Entry::default() };
         let place = self.put(key, entry, standing);
-        self.tripwires.extend(tripwires.iter().map(|&tripwire| (tripwire, place)));
-        if self.marks.is_full() {
-            self.renew_marks();
-        } else {
-            tripwires.iter().for_each(|tripwire| self.marks.insert(tripwire.mark));
-        }
+        tripwires.iter().for_each(|&tripwire| self.tripwires.insert(tripwire, place));
     }
 
     /// Notes that a key changes too quickly to be held without cells.
@@ -210,14 +202,6 @@ impl Frozen {
         Plea::earn(&mut entry.credit);
         self.replace(place, entry);
         place
-    }
-
-    fn renew_marks(&mut self) {
-        self.marks = match self.tripwires.len() {
-            0 => Sieve::default(),
-            len => Sieve::with_capacity(len * 3 / 2),
-        };
-        self.tripwires.iter().for_each(|(tripwire, _)| self.marks.insert(tripwire.mark));
     }
 
     fn push(&mut self, entry: Entry, standing: Standing) -> Place {
@@ -254,32 +238,22 @@ impl Frozen {
             holding.bytes -= block_size(old.bytes.len());
             let tripwires: Vec<Tripwire> =
                 postcard::from_bytes(old.record().0.tripwires).expect("a record has tripwires");
-            tripwires
-                .into_iter()
-                .for_each(|tripwire| _ = self.tripwires.remove(&(tripwire, place)));
+            tripwires.into_iter().for_each(|tripwire| self.tripwires.remove(tripwire, place));
         }
         old
     }
 
     /// Makes holes of the keys that have a tripwire on `mark` in an output that a change `matters` to.
-    pub fn trip(&mut self, mark: u32, at: Position, mut matters: impl FnMut(OutputId) -> bool) {
+    pub fn trip(&mut self, mark: u32, at: Position, matters: impl FnMut(OutputId) -> bool) {
         if let Some(stamp) = self.stamps.get_mut(mark as usize % STAMPS) {
             *stamp = at;
         }
-        if !self.marks.may_contain(mark) {
-            return;
-        }
-        let mut from = (Tripwire { mark, output: OutputId::default() }, 0);
-        while let Some(&(tripwire, _)) = self.tripwires.range(from..).next()
-            && tripwire.mark == mark
-        {
-            from = (tripwire, Place::MAX);
-            if matters(tripwire.output) {
-                while let Some(&(_, place)) = self.tripwires.range((tripwire, 0)..from).next() {
-                    let entry = &self.entries[place as usize];
-                    let bytes = encode(entry.key(), Position(0), &[], &[]);
-                    self.replace(place, Entry { is_stub: true, bytes, ..*entry });
-                }
+        // A row may be under thousands of keys, so their other wires stay until their stubs go.
+        for place in self.tripwires.cross(mark, matters) {
+            let entry = &mut self.entries[place as usize];
+            if !std::mem::replace(&mut entry.is_stub, true) {
+                self.stubs += 1;
+                self.holdings.entry(entry.output).or_default().keys -= 1;
             }
         }
     }
@@ -329,9 +303,7 @@ impl Frozen {
         }
         self.places.iter_mut().for_each(|listing| listing.place = moved_to[listing.place as usize]);
         self.places.shrink_to_fit(Listing::hash);
-        let tripwires = std::mem::take(&mut self.tripwires).into_iter();
-        self.tripwires.extend(tripwires.map(|(wire, place)| (wire, moved_to[place as usize])));
-        self.renew_marks();
+        self.tripwires.renumber(&moved_to);
         self.vacancies = Vec::new();
         self.clock.end_sweep();
     }
@@ -339,10 +311,8 @@ impl Frozen {
 
 impl Weigh for Frozen {
     fn weight(&self) -> usize {
-        // A B-tree's nodes are taken to be two thirds full, and a few are inner ones.
-        let tripwires = self.tripwires.len() * size_of::<(Tripwire, Place)>() * 7 / 4;
         let places = self.places.allocation_size() + self.vacancies.capacity() * size_of::<Place>();
         let entries = self.entries.capacity() * size_of::<Entry>() + self.records_weight;
-        tripwires + self.marks.weight() + places + entries + self.clock.weight()
+        self.tripwires.weight() + places + entries + self.clock.weight()
     }
 }

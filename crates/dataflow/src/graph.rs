@@ -278,10 +278,23 @@ impl Graph {
     pub fn reply_all(&mut self, replies: impl IntoIterator<Item = (UpqueryId, Found)>) {
         for (id, found) in replies {
             let Some((leaf, key)) = self.asker(id) else { continue };
-            let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, found, network);
+            let fill =
+                |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, found, true, network);
             let update = self.network.with(leaf, fill);
             self.network.send(leaf, &key, update, &mut self.outputs);
         }
+        self.network.settle(&mut self.outputs);
+        self.check_fuse();
+    }
+
+    /// Takes some of the rows or groups that answer an upquery, so that a long reply need not keep the
+    /// graph busy for long. Some must be left for [`Graph::reply`]. First rows cannot come in parts.
+    pub fn reply_in_part(&mut self, id: UpqueryId, part: Found) {
+        let asker = self.network.upqueries.asker(id);
+        let Some((leaf, key)) = asker.filter(|asker| self.waits(asker, id)) else { return };
+        let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, part, false, network);
+        let update = self.network.with(leaf, fill);
+        self.network.send(leaf, &key, update, &mut self.outputs);
         self.network.settle(&mut self.outputs);
         self.check_fuse();
     }
@@ -295,10 +308,11 @@ impl Graph {
 
     /// Closes an upquery, and finds the cell that still waits for it.
     fn asker(&mut self, id: UpqueryId) -> Option<(NodeId, Key)> {
-        let (leaf, key) = self.network.upqueries.close(id)?;
-        let waits =
-            self.network.is_running(leaf) && self.network.get::<Leaf>(leaf).awaits(&key, id);
-        waits.then_some((leaf, key))
+        self.network.upqueries.close(id).filter(|asker| self.waits(asker, id))
+    }
+
+    fn waits(&self, (leaf, key): &(NodeId, Key), id: UpqueryId) -> bool {
+        self.network.is_running(*leaf) && self.network.get::<Leaf>(*leaf).awaits(key, id)
     }
 
     /// Freezes and evicts keys until [`Stats::bytes`] is at most `bytes`, or none that is left may go.

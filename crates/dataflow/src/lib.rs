@@ -38,6 +38,7 @@ mod routes;
 mod share;
 mod sieve;
 mod summary;
+mod tripwires;
 mod upquery;
 
 pub use compile::{Compiled, compile};

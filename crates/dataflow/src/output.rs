@@ -198,7 +198,13 @@ impl Outputs {
     }
 
     /// Adds an output that reads `operator`, which is running as `root`.
-    pub fn add(&mut self, operator: &Operator, root: NodeId, order: Vec<SortKey>, recipe: Option<Arc<Recipe>>) {
+    pub fn add(
+        &mut self,
+        operator: &Operator,
+        root: NodeId,
+        order: Vec<SortKey>,
+        recipe: Option<Arc<Recipe>>,
+    ) {
         let leaves = operator.operators().filter_map(|operator| match operator {
             Operator::Leaf(leaf) if recipe.is_some() => Some(leaf.clone()),
             _ => None,
@@ -493,8 +499,10 @@ impl Outputs {
 
     /// Makes a frozen copy of a live key, if it can have one.
     fn freeze(&mut self, id: OutputId, key: &Key, standing: Standing, network: &Network) -> bool {
-        let Some(root) =
-            self.get(id).filter(|output| output.recipe.is_some()).map(|output| output.roots.of(key))
+        let Some(root) = self
+            .get(id)
+            .filter(|output| output.recipe.is_some())
+            .map(|output| output.roots.of(key))
         else {
             return false;
         };

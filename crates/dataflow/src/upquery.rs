@@ -65,6 +65,11 @@ impl Upqueries {
         UpqueryId(self.issued)
     }
 
+    /// Who asked, if the question is open.
+    pub fn asker(&self, id: UpqueryId) -> Option<(NodeId, Key)> {
+        self.outstanding.get(&id).cloned()
+    }
+
     /// Who asked, unless the question was closed before.
     pub fn close(&mut self, id: UpqueryId) -> Option<(NodeId, Key)> {
         self.outstanding.remove(&id)

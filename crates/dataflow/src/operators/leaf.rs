@@ -38,6 +38,8 @@ struct Asked {
     id: UpqueryId,
     /// The changes since the position at which it was asked.
     changes: Backlog,
+    /// Whether the cell has a part of the reply, in place of what it had before.
+    has_begun: bool,
 }
 
 /// How a leaf reduces its rows.
@@ -78,6 +80,20 @@ impl Shape {
         };
         out.add(self.result(&held));
         held
+    }
+
+    /// Adds a further part of a reply to what the earlier ones came to.
+    fn load_more(&self, held: &mut Held, found: Found, out: &mut Delta) {
+        match (held, self.load(found, out)) {
+            (Held::Rows(rows), Held::Rows(more)) => {
+                more.iter().for_each(|(row, count)| rows.add(row, *count));
+            }
+            (Held::Groups(groups), Held::Groups(mut more)) => {
+                more.iter_mut()
+                    .for_each(|(key, new)| groups.update(key, |slot| *slot = new.take()));
+            }
+            _ => unreachable!("a prefix comes whole"),
+        }
     }
 
     fn result(&self, held: &Held) -> Delta {
@@ -141,7 +157,7 @@ impl Leaf {
     pub fn ask(&mut self, key: &Key, at: Position, network: &mut Network) -> Option<Upquery> {
         self.cells.get(key).filter(|cell| !cell.is_complete() && cell.state.asked.is_none())?;
         let id = network.upqueries.issue(self.id, key);
-        let asked = Some(Box::new(Asked { id, changes: Backlog::default() }));
+        let asked = Some(Box::new(Asked { id, changes: Backlog::default(), has_begun: false }));
         self.cells.update(key, |cell| cell.state.asked = asked);
 
         let target = match self.spec.by {
@@ -164,13 +180,29 @@ impl Leaf {
         network.upqueries.enqueue(self.id, key);
     }
 
-    /// Replaces what a waiting cell has with the store's reply, rolled forward.
-    pub fn fill(&mut self, key: &Key, found: Found, network: &mut Network) -> Update {
+    /// Replaces what a waiting cell has with the store's reply, or a part of it. The last part is
+    /// rolled forward, and closes the hole.
+    pub fn fill(
+        &mut self,
+        key: &Key,
+        found: Found,
+        is_last: bool,
+        network: &mut Network,
+    ) -> Update {
         let mut out = Update::default();
-        out.subtract(self.contents(key, network));
         self.cells.update(key, |cell| {
             let mut asked = cell.state.asked.take().expect("a cell that asked");
-            cell.state.held = self.shape.load(found, &mut out.delta);
+            if std::mem::replace(&mut asked.has_begun, true) {
+                self.shape.load_more(&mut cell.state.held, found, &mut out.delta);
+            } else {
+                out.subtract(cell.contents(self.shape.result(&cell.state.held).rows));
+                cell.state.held = self.shape.load(found, &mut out.delta);
+            }
+            out.holes = -i64::from(is_last);
+            if !is_last {
+                cell.state.asked = Some(asked);
+                return cell.pass(out);
+            }
             out.add(self.shape.update(&mut cell.state.held, asked.changes.take()));
             let out = cell.pass(out);
             if !cell.is_complete() {

@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_dataflow::{Answer, AtHand, Computation, Graph, OutputId, Progress, Upquery, explain, share};
+use weir_dataflow::{
+    Answer, AtHand, Computation, Graph, OutputId, Progress, Upquery, explain, share,
+};
 use weir_expr::SortKey;
-use weir_plan::{Flow, Lookup, Plan};
+use weir_plan::{Flow, Found, Lookup, Plan, Reduce};
 use weir_types::{Key, Position, Row, ShardId};
 
 use crate::generate::Generator;
@@ -320,7 +322,8 @@ impl Run<'_> {
             let upquery = self.in_flight.swap_remove(self.generator.below(self.in_flight.len()));
             match self.generator.below(8) {
                 0 => self.graph.retry(upquery.id),
-                1..4 => self.graph.reply(upquery.id, self.store.answer(&upquery)),
+                1 => self.reply_in_parts(&upquery),
+                2..4 => self.graph.reply(upquery.id, self.store.answer(&upquery)),
                 _ => replies.push((upquery.id, self.store.answer(&upquery))),
             }
             if self.generator.one_in(8) {
@@ -328,6 +331,22 @@ impl Run<'_> {
             }
         }
         self.graph.reply_all(replies);
+    }
+
+    /// Answers a row or a group at a time, while writes go on, and sometimes gives up halfway.
+    fn reply_in_parts(&mut self, upquery: &Upquery) {
+        let mut rest = self.store.answer(upquery);
+        let is_divisible = !matches!(upquery.lookup.selection.reduce, Reduce::First { .. });
+        while is_divisible && rest.rows.len() + rest.groups.len() > 1 && !self.generator.one_in(4) {
+            let (rows, groups) =
+                (Vec::from_iter(rest.rows.pop()), Vec::from_iter(rest.groups.pop()));
+            self.graph.reply_in_part(upquery.id, Found { rows, groups, errors: Vec::new() });
+            self.write(2);
+            if self.generator.one_in(8) {
+                return self.graph.retry(upquery.id);
+            }
+        }
+        self.graph.reply(upquery.id, rest);
     }
 
     /// Serves the reads that were waiting for a fill, and gives up on a few of the others.
