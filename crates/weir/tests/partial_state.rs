@@ -91,8 +91,9 @@ fn a_miss_asks_one_shard_and_a_vote_on_a_held_story_reads_no_other_votes() {
 
     let before = counts();
     assert_eq!(read(&mut client, 1).1, 5000);
-    // One lookup for the story and one for its votes. A lookup goes to one shard.
-    assert_eq!(since(before), [2, 2, 1 + 5000]);
+    // One upquery for the story and one for its votes, after a try without cells that read the
+    // story and gave up at the 65th vote. A lookup goes to one shard.
+    assert_eq!(since(before), [2, 3, 1 + 65 + 5000]);
 
     let before = counts();
     client.batch_execute("INSERT INTO votes VALUES (5000, 1)").unwrap();
