@@ -35,7 +35,7 @@ pub struct Shards(Arc<Shared>);
 /// Why a lookup has to wait.
 pub enum Deferred {
     /// It reads many rows. Here are the first, for [`Shards::finish_lookup`].
-    Large(Page),
+    Large(Box<Page>),
     /// Its shard is not here at that position, or the disk is slow.
     NotAtHand,
 }
@@ -110,7 +110,7 @@ impl Shards {
                 self.0.shards_asked.inc();
                 Ok(found)
             }
-            Some(Ok(first)) => Err(Deferred::Large(first)),
+            Some(Ok(first)) => Err(Deferred::Large(Box::new(first))),
             Some(Err(_)) | None => Err(Deferred::NotAtHand),
         }
     }

@@ -142,7 +142,7 @@ impl Upqueries {
                     found.push(reply);
                 }
                 Err(Deferred::Large(first)) => {
-                    large.push((upquery, first));
+                    large.push((upquery, *first));
                     break;
                 }
                 Err(Deferred::NotAtHand) => others.entry(upquery.at).or_default().push(upquery),
