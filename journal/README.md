@@ -22,7 +22,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it.
 - [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim.
 - [keys-that-do-not-trace](keys-that-do-not-trace.md): keeping a view partial when its key does not reach every table.
-- [which-views-share](which-views-share.md): which views hold their state once, and why not all.
+- [which-views-share](which-views-share.md): how sibling views come to hold their state once, and what that saves.
 - [first-rows](first-rows.md): the first rows of a join, without holding the join.
 - [whole-views](whole-views.md): views with no key are spread over the workers, with no all-pairs exchange.
 - [summaries](summaries.md): rankings and totals are kept without the rows that they are made from.

@@ -61,7 +61,7 @@ short, so many of the misses that remain are of keys never read before.
 Those runs gave live keys a third of the memory. With an eighth, at 6 MiB, there were 18,730 keys and 32% missed,
 so an eighth it is. That was a later build on a quieter machine, and heavier writes would favour live keys more.
 
-A tripwire names its leaf, so an update of a column that the view does not read, or of a row that it filters
+A tripwire names its view, so an update of a column that the view does not read, or of a row that it filters
 out, crosses none. The price: the first write to a frozen key costs its next reader a miss; a hit on one unpacks
 its rows, until 256 of those bring it back to life; and freezing adds to the cost of a fill. Keys of views
 with a window on the clock are never frozen. With a join's first partner left without a tripwire, the random

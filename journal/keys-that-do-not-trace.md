@@ -20,11 +20,6 @@ Every graph holds its own copy, and can evict it. So this is done only if the st
 or if every key is joined to all of the part anyway. A part that joins tables would be held in full by every
 thread of every worker, and there the whole view is still the lesser evil.
 
-**Views that differ in a filter or a projection** had no operator in common, because both are pushed to the
-leaves. Never pushing them would make a view of a user's ten unread notices hold all hundred thousand. Widening
-a view when a sibling appears would make it cold. So a new view is built on an existing one only if that has
-all its rows and columns already. The price is that the order of creation matters.
-
 # Views that explode
 
 `generate_series(1, 99999)` joined to itself is a short view of ten billion rows. A whole one would have
