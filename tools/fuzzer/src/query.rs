@@ -212,7 +212,11 @@ impl<'a> Generator<'a> {
         {
             let comparison = self.dice.pick(&[">", "<="]);
             let time = &time.name;
-            conditions.push(match self.dice.below(3) {
+            conditions.push(match self.dice.below(4) {
+                3 => format!(
+                    "({time} {comparison} now()) IS NOT {}",
+                    self.dice.pick(&["TRUE", "FALSE"])
+                ),
                 0 => format!("now() - {time} {comparison} interval '1 month'"),
                 1 => format!("({time} IS NULL OR {time} {comparison} now())"),
                 _ => format!("{time} {comparison} now() - interval '2 days'"),

@@ -50,7 +50,7 @@ pub(super) fn as_window(test: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
 
 fn refuse_clock(expr: &Expr) -> Result<()> {
     if expr.uses_now() {
-        let hint = "A view may compare with the time in WHERE, as in created_at > now() - interval '2 days'.";
+        let hint = "A view may only compare a column with the time, as in created_at > now() - interval '2 days'.";
         return Err(Error::unsupported("this use of now() in a materialized view").with_hint(hint));
     }
     Ok(())
