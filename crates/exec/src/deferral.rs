@@ -71,6 +71,9 @@ impl Transaction {
     }
 
     pub(crate) fn defers(&self, key: &ForeignKey) -> bool {
+        if self.before_chain.is_some() {
+            return true;
+        }
         let Some(modes) = &self.modes else { return false };
         let mode = modes.named.get(&key.name).copied().or(modes.all);
         key.timing != Timing::NotDeferrable

@@ -4,6 +4,7 @@
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
 
+mod chain;
 mod constraint;
 mod deferral;
 mod effects;
@@ -20,6 +21,7 @@ mod transaction;
 mod violation;
 mod write;
 
+pub use chain::Chain;
 pub use constraint::Constraint;
 pub use deferral::Due;
 pub use effects::LastValues;

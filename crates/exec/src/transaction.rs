@@ -43,6 +43,8 @@ pub struct Transaction {
     undo: Vec<(RowId, Option<Version>)>,
     /// Absent if its only statement ends it, so that nothing need wait.
     pub(crate) modes: Option<Modes>,
+    /// During a [chain](crate::Chain), what its statements read.
+    pub(crate) before_chain: Option<Scope>,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
 }
@@ -55,7 +57,14 @@ impl Transaction {
         let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
         let scope =
             Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
-        Transaction { scope, undo: Vec::new(), modes: None, suspects: Suspects::default(), lease }
+        Transaction {
+            scope,
+            undo: Vec::new(),
+            modes: None,
+            before_chain: None,
+            suspects: Suspects::default(),
+            lease,
+        }
     }
 
     /// The visible columns of a query, in order. Its views must have been inlined. Of `context`, here
@@ -74,8 +83,9 @@ impl Transaction {
         context: &Context,
         view: Option<Arc<[Row]>>,
     ) -> Result<Arc<Planned>> {
-        let step = Planner::new(&self.scope, context, view).root(&query.plan)?;
-        let (scope, order, width) = (self.scope.clone(), query.order.clone(), query.columns.len());
+        let step = Planner::new(self.source(), context, view).root(&query.plan)?;
+        let (scope, order, width) =
+            (self.source().clone(), query.order.clone(), query.columns.len());
         Ok(Arc::new(Planned { step, scope, order, width }))
     }
 

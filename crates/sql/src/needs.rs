@@ -53,13 +53,16 @@ impl Needs {
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
             Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),
+            Chain(steps) => steps.iter().for_each(|step| self.add(step)),
             Explain(subject) => self.add(subject),
             Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
             Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}
             Begin(_) | StartTransaction(_) | Commit { .. } | Rollback { .. } => {}
             Savepoint(_) | Release(_) | RollbackTo(_) | SetConstraints { .. } => {}
             SetTransaction(_) | SetSessionCharacteristics(_) | Set { .. } | Reset(_) | Show(_) => {}
-            Perform { effect: Effect::SetConfig, .. } | DiscardAll | DiscardSequences => {}
+            Perform { effect: Effect::SetConfig | Effect::Sleep, .. }
+            | DiscardAll
+            | DiscardSequences => {}
             // What these run is bound, and so checked, by itself.
             Declare { .. } | Fetch { .. } | Close(_) => {}
             Prepare { .. } | Execute { .. } | Deallocate(_) => {}

@@ -1,6 +1,6 @@
 //! Bound statements: everything that a session can be asked to do, with every name resolved.
 
-use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Query, Update};
+use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
 use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
 
@@ -40,6 +40,9 @@ pub enum Statement {
     Update(Update),
     /// `DELETE`.
     Delete(Delete),
+    /// The writes of a `WITH` clause, and last the query or write that it belongs to. Each column
+    /// that one returns becomes a further parameter for those after it: an array of its values.
+    Chain(Vec<Statement>),
     /// `CALL weir_cancel_migration(id)`.
     CancelMigration(u64),
     /// `TRUNCATE`, of tables that no table outside the list refers to.
@@ -168,13 +171,29 @@ pub enum Effect {
     SetValue,
     /// `set_config`, of two strings and a boolean.
     SetConfig,
+    /// `pg_sleep`, of a `double precision`.
+    Sleep,
 }
 
 impl Statement {
+    /// The plans that its rows start from.
+    pub fn plans_mut(&mut self) -> Vec<&mut Plan> {
+        match self {
+            Statement::Query { query: Query { plan, .. }, .. }
+            | Statement::CopyOut { query: Query { plan, .. }, .. }
+            | Statement::Insert(Insert { source: plan, .. })
+            | Statement::Update(Update { source: plan, .. })
+            | Statement::Delete(Delete { source: plan, .. }) => vec![plan],
+            Statement::Chain(steps) => steps.iter_mut().flat_map(Statement::plans_mut).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// The columns of a query, or of a write's `RETURNING`.
     pub fn columns(&self) -> Option<&[OutputColumn]> {
         match self {
             Statement::Query { query, .. } => Some(&query.columns),
+            Statement::Chain(steps) => steps.last()?.columns(),
             Statement::Perform { column, .. } => Some(std::slice::from_ref(column)),
             Statement::Insert(Insert { returning, .. })
             | Statement::Update(Update { returning, .. })

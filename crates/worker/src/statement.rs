@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
+use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -102,16 +102,15 @@ impl Binding {
     pub(crate) fn over_tables(&self) -> Result<&Statement> {
         let inline = || {
             let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
-            if !plan_of(&self.statement).is_some_and(|plan| plan.operators().any(is_view)) {
+            let steps = match &self.statement {
+                Statement::Chain(steps) => steps,
+                only => std::slice::from_ref(only),
+            };
+            if !steps.iter().filter_map(plan_of).flat_map(Plan::operators).any(is_view) {
                 return Ok(None);
             }
             let mut statement = self.statement.clone();
-            if let Statement::Query { query: Query { plan, .. }, .. }
-            | Statement::CopyOut { query: Query { plan, .. }, .. }
-            | Statement::Insert(Insert { source: plan, .. })
-            | Statement::Update(Update { source: plan, .. })
-            | Statement::Delete(Delete { source: plan, .. }) = &mut statement
-            {
+            for plan in statement.plans_mut() {
                 *plan = weir_sql::inline_views(plan, &self.catalog)?;
             }
             Ok(Some(statement))

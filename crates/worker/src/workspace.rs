@@ -5,13 +5,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use weir_cluster::Submission;
-use weir_exec::{Page, RowStream, Snapshot, Transaction};
+use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{Catalog, Found, Lookup, Query, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
-use weir_types::{Result, Row, SequenceId, TableId};
+use weir_types::{Result, Row, SequenceId, TableId, Value};
 
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
@@ -84,9 +84,9 @@ impl Workspace {
         let (statement, context) = (binding.over_tables()?, &Context::new(input.params(), now));
         let transaction = &mut self.transaction;
         let written = match (statement, input) {
-            (Statement::Insert(insert), _) => transaction.insert(insert, context).await?,
-            (Statement::Update(update), _) => transaction.update(update, context).await?,
-            (Statement::Delete(delete), _) => transaction.delete(delete, context).await?,
+            (Statement::Chain(steps), _) => {
+                Box::pin(run_chain(transaction, steps, context)).await?
+            }
             (Statement::CopyIn(copy), Input::Rows(lines)) => {
                 transaction.copy(copy, lines, context).await?
             }
@@ -94,7 +94,7 @@ impl Workspace {
                 transaction.truncate(tables).await?;
                 return Ok(Outcome::done(verb(statement)));
             }
-            (other, _) => unreachable!("{other:?} is not a write, or lacks its input"),
+            (write, _) => run_write(transaction, write, context).await?,
         };
         let tag = Tag::counted(verb(statement), written.count);
         Ok(match statement.columns() {
@@ -114,6 +114,40 @@ impl Workspace {
         let (reads, changes) = self.transaction.finish();
         Submission { reads, changes, amendments, ..self.snapshot.submission() }
     }
+}
+
+async fn run_write(
+    transaction: &mut Transaction,
+    write: &Statement,
+    context: &Context<'_>,
+) -> Result<Written> {
+    match write {
+        Statement::Insert(insert) => transaction.insert(insert, context).await,
+        Statement::Update(update) => transaction.update(update, context).await,
+        Statement::Delete(delete) => transaction.delete(delete, context).await,
+        other => unreachable!("{other:?} is not a write, or lacks its input"),
+    }
+}
+
+/// Runs the steps of a [`Statement::Chain`], and gives what the last comes to.
+async fn run_chain(
+    transaction: &mut Transaction,
+    steps: &[Statement],
+    context: &Context<'_>,
+) -> Result<Written> {
+    let (mut chain, mut params) = (transaction.chain(), context.params.to_vec());
+    let mut written = Written::default();
+    for step in steps {
+        let context = &Context::new(&params, context.now);
+        written = match step {
+            Statement::Query { query, .. } => chain.collect(query, context).await?,
+            write => run_write(&mut chain, write, context).await?,
+        };
+        let values =
+            |column: usize| Vec::from_iter(written.rows.iter().map(|row| row[column].clone()));
+        params.extend((0..step.columns().map_or(0, <[_]>::len)).map(|c| Value::from(values(c))));
+    }
+    chain.end().await.map(|()| written)
 }
 
 struct StoreAt {

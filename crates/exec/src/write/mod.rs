@@ -16,6 +16,7 @@ use self::amend::Candidate;
 use self::writer::{Edit, Writer};
 use crate::planner::Planner;
 use crate::run::{self, evaluate};
+use crate::scope::Scope;
 use crate::{Transaction, Written, violation};
 
 impl Transaction {
@@ -23,7 +24,7 @@ impl Transaction {
     pub async fn insert(&mut self, insert: &Insert, context: &Context<'_>) -> Result<Written> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(insert.table)?;
-        let rows = writer.read(&insert.source).await?;
+        let rows = writer.read_source(&insert.source).await?;
         let scope = &writer.transaction.scope;
         let candidate = match &rows[..] {
             [only] => Candidate::upsert(scope, &table, insert, only, context),
@@ -102,15 +103,28 @@ impl Writer<'_> {
         self.transaction.scope.table(id).cloned()
     }
 
+    /// The rows of `plan` as the writes so far have left them.
     async fn read(&mut self, plan: &Plan) -> Result<Vec<Row>> {
-        let scope = &self.transaction.scope;
+        self.read_in(&self.transaction.scope.clone(), plan).await
+    }
+
+    /// The rows that the statement starts from.
+    async fn read_source(&mut self, plan: &Plan) -> Result<Vec<Row>> {
+        self.read_in(&self.transaction.source().clone(), plan).await
+    }
+
+    async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {
         let step = Planner::new(scope, self.context, None).root(plan)?;
         run::collect(run::run(&step, scope, None), &mut self.lease).await
     }
 
     /// The rows of `source`, which start with a row of `table`: one for each such row.
     async fn targets(&mut self, table: &Table, source: &Plan) -> Result<Vec<Row>> {
-        let mut rows = self.read(source).await?;
+        let mut rows = self.read_source(source).await?;
+        if self.transaction.before_chain.is_some() {
+            let primary = self.primary(table);
+            rows.retain(|row| !self.transaction.is_spent(&(table.id, row.key(&primary.columns))));
+        }
         if rows.len() > 1 {
             let (primary, mut seen) = (self.primary(table), HashSet::default());
             rows.retain(|row| seen.insert(row.key(&primary.columns)));

@@ -321,7 +321,7 @@ impl Binder<'_> {
                     "current_setting of two arguments that are not constants",
                 ));
             }
-            ("setval" | "set_config", _) => {
+            ("setval" | "set_config" | "pg_sleep", _) => {
                 return Err(Error::unsupported(format!("{name} in this place"))
                     .with_hint("It must be all that a plain SELECT selects."));
             }

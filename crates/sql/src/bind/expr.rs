@@ -14,7 +14,7 @@ use crate::ast::{self, bail, cast};
 use crate::limits;
 
 /// The protocol counts parameters in sixteen bits.
-const MAX_PARAMS: usize = 65535;
+pub(super) const MAX_PARAMS: usize = 65535;
 
 /// Subscripts are a list in the syntax, but nest in an expression.
 const MAX_SUBSCRIPTS: usize = 16;

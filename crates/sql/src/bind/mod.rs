@@ -2,6 +2,7 @@
 //! operators of [`Plan`](weir_plan::Plan).
 
 mod call;
+mod chain;
 mod control;
 mod copy;
 mod deferred;
@@ -155,6 +156,10 @@ struct Binder<'a> {
     ctes: Vec<Cte>,
     /// The `WINDOW` clause of the `SELECT` being bound.
     windows: Vec<WindowDef>,
+    /// Whether the next `WITH` clause is the statement's own, and so may write.
+    is_outermost: bool,
+    /// The writes that it has.
+    writes: Vec<Statement>,
     deferred: Vec<Deferred>,
     uses: BTreeSet<ObjectId>,
     locking: bool,
@@ -171,6 +176,8 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             ctes: Vec::new(),
             windows: Vec::new(),
+            is_outermost: false,
+            writes: Vec::new(),
             deferred: Vec::new(),
             uses: BTreeSet::new(),
             locking: false,
@@ -188,21 +195,10 @@ impl<'a> Binder<'a> {
             NodeEnum::DeclareCursorStmt(declare) => self.declare(declare, parsed.text())?,
             NodeEnum::FetchStmt(fetch) => session::fetch(fetch)?,
             NodeEnum::VacuumStmt(vacuum) => self.vacuum(vacuum)?,
-            NodeEnum::SelectStmt(select) => {
-                let rows = self.query(select)?;
-                let rows = self.with_names_for_oids(rows)?;
-                Statement::Query { query: self.finish(rows)?, locking: self.locking }
-            }
-            NodeEnum::InsertStmt(insert) => {
-                let bind = |binder: &mut Self| binder.insert(insert, &parsed.later_rows);
-                Statement::Insert(self.with(&insert.with_clause, bind)?)
-            }
-            NodeEnum::UpdateStmt(update) => {
-                Statement::Update(self.with(&update.with_clause, |binder| binder.update(update))?)
-            }
-            NodeEnum::DeleteStmt(delete) => {
-                Statement::Delete(self.with(&delete.with_clause, |binder| binder.delete(delete))?)
-            }
+            NodeEnum::SelectStmt(_)
+            | NodeEnum::InsertStmt(_)
+            | NodeEnum::UpdateStmt(_)
+            | NodeEnum::DeleteStmt(_) => self.chain(node, &parsed.later_rows)?,
             NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,

@@ -51,7 +51,8 @@ impl Rows {
 /// A query of a `WITH` clause. Each reference gets a copy, to be optimized where it stands.
 pub(super) struct Cte {
     name: String,
-    rows: Rows,
+    /// Absent for a write with no `RETURNING`.
+    rows: Option<Rows>,
     used: bool,
 }
 
@@ -128,6 +129,7 @@ impl Binder<'_> {
         clause: &Option<WithClause>,
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
+        let may_write = std::mem::take(&mut self.is_outermost);
         let Some(clause) = clause else { return bind(self) };
         refuse(clause.recursive, "WITH RECURSIVE")?;
         let first = self.ctes.len();
@@ -143,8 +145,18 @@ impl Binder<'_> {
             refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE")?;
             let query = ast::required(&cte.ctequery)?;
             let writes = !matches!(query.node, Some(NodeEnum::SelectStmt(_)));
-            refuse(writes, "INSERT, UPDATE or DELETE in WITH")?;
-            let mut rows = self.subselect(query)?;
+            if writes && !may_write {
+                bail!(
+                    FEATURE_NOT_SUPPORTED,
+                    "WITH clause containing a data-modifying statement must be at the top level"
+                );
+            }
+            let rows =
+                if writes { self.write_in_with(query)? } else { Some(self.subselect(query)?) };
+            let Some(mut rows) = rows else {
+                self.ctes.push(Cte { name, rows: None, used: false });
+                continue;
+            };
             let (available, specified) = (rows.columns.len(), cte.aliascolnames.len());
             if specified > available {
                 bail!(
@@ -155,7 +167,7 @@ impl Binder<'_> {
             for (column, alias) in rows.columns.iter_mut().zip(ast::names(&cte.aliascolnames)?) {
                 column.name = alias.to_owned();
             }
-            self.ctes.push(Cte { name, rows, used: false });
+            self.ctes.push(Cte { name, rows: Some(rows), used: false });
         }
         let result = bind(self);
         self.ctes.truncate(first);
@@ -164,7 +176,9 @@ impl Binder<'_> {
 
     pub(super) fn cte(&mut self, name: &str) -> Result<Option<Rows>> {
         let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == name) else { return Ok(None) };
-        let Rows { plan, order, columns } = &cte.rows;
+        let Some(Rows { plan, order, columns }) = &cte.rows else {
+            bail!(FEATURE_NOT_SUPPORTED, "WITH query \"{name}\" does not have a RETURNING clause");
+        };
         let plan = if cte.used { self.budget.repeat(plan)? } else { self.budget.copy(plan)? };
         cte.used = true;
         Ok(Some(Rows { plan, order: order.clone(), columns: columns.clone() }))

@@ -1,5 +1,5 @@
 //! Statements in which the session runs a query on its own behalf: cursors, and calls of the
-//! functions that change a setting or a sequence.
+//! functions that change a setting or a sequence, or wait.
 
 use pg_query::protobuf::{
     self, DeclareCursorStmt, FetchDirection, FetchStmt, ResTarget, SelectStmt, TypeCast, TypeName,
@@ -46,6 +46,7 @@ impl Binder<'_> {
                 (Effect::SetValue, [&["regclass", "oid"], &["int8"], &["bool"]], Type::Int8)
             }
             ("set_config", 3) => (Effect::SetConfig, [&["text"], &["text"], &["bool"]], Type::Text),
+            ("pg_sleep", 1) => (Effect::Sleep, [&["float8"], &[], &[]], Type::Void),
             _ => return Ok(None),
         };
         // These could name the column, which is about to be replaced.

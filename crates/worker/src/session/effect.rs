@@ -1,14 +1,21 @@
-//! `SELECT setval(..)` and `SELECT set_config(..)`, which act on the cluster or the session.
+//! `SELECT` of `setval`, `set_config` or `pg_sleep`, which act on the cluster or the session.
 //!
 //! An expression can neither wait nor reach the session. So a query computes the arguments, and the
 //! session makes the call, once for each of its rows.
 
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::sleep;
 use weir_sql::{Effect, Environment, Parsed};
 use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
 use super::Session;
 use crate::outcome::{Outcome, Rows};
 use crate::statement::Prepared;
+
+/// A year, which is as good as for ever and fits any clock.
+const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
 
 impl Session {
     pub(super) async fn perform(
@@ -22,7 +29,12 @@ impl Session {
         let (mut lease, mut results) = (self.lease(), Vec::<Row>::new());
         while let Some(call) = self.next_row(&mut calls, columns.len()).await? {
             let flag = call.get(2).is_none_or(Value::is_true);
-            let result = match (effect, &call[0], &call[1]) {
+            let result = match (effect, &call[0], call.get(1).unwrap_or(&Value::Null)) {
+                (Effect::Sleep, &Value::Float(seconds), _) => {
+                    let pause = Duration::try_from_secs_f64(seconds.clamp(0.0, MAX_SLEEP_S));
+                    self.guard.run(sleep(pause.unwrap_or_default()).map(Ok)).await?;
+                    Value::text("")
+                }
                 (Effect::SetConfig, Value::Text(name), value) => {
                     let name = name.to_ascii_lowercase();
                     self.set(&name, value.as_str(), flag)?;

@@ -202,6 +202,7 @@ impl Session {
             Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
+            | Statement::Chain(_)
             | Statement::Truncate(_)
             | Statement::CopyIn(_) => {
                 self.check_writable(writes::verb(&binding.statement))?;

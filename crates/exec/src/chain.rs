@@ -1,0 +1,82 @@
+//! Several writes, and perhaps a query, that are one statement.
+//!
+//! All read the tables as they were before the first. A row that one has changed is passed over by
+//! the rest, and foreign keys are checked once all are done. Unless that succeeds, all are undone.
+
+use std::ops::{Deref, DerefMut};
+
+use weir_expr::Context;
+use weir_plan::Query;
+use weir_types::Result;
+
+use crate::overlay::RowId;
+use crate::scope::Scope;
+use crate::{Due, Savepoint, Transaction, Written, run};
+
+/// A transaction whose statements, until [`Chain::end`], count as one.
+pub struct Chain<'a> {
+    transaction: &'a mut Transaction,
+    /// Where to go back to, until it has succeeded.
+    start: Option<Savepoint>,
+}
+
+impl Transaction {
+    /// Begins a chain.
+    pub fn chain(&mut self) -> Chain<'_> {
+        self.before_chain = Some(self.scope.clone());
+        Chain { start: Some(self.savepoint()), transaction: self }
+    }
+
+    /// What a statement takes its rows from.
+    pub(crate) fn source(&self) -> &Scope {
+        self.before_chain.as_ref().unwrap_or(&self.scope)
+    }
+
+    /// Whether an earlier write of the chain has changed a row.
+    pub(crate) fn is_spent(&self, id: &RowId) -> bool {
+        let [then, now] =
+            [self.source(), &self.scope].map(|scope| scope.overlay.get(id).map(|v| &v.after));
+        then != now
+    }
+}
+
+impl Chain<'_> {
+    /// All the rows of a query, which must be known before the writes can be kept.
+    pub async fn collect(&mut self, query: &Query, context: &Context<'_>) -> Result<Written> {
+        let rows = run::collect(self.query(query, context)?, &mut self.transaction.lease).await?;
+        Ok(Written { count: rows.len() as u64, rows })
+    }
+
+    /// Keeps its writes, unless they leave a foreign key broken that is not deferred.
+    pub async fn end(mut self) -> Result<()> {
+        self.transaction.before_chain = None;
+        // Redone one after another, its writes would see each other.
+        self.transaction.scope.shared.reads.lock().forget_revisions();
+        self.transaction.check_references(Due::Now).await?;
+        self.start = None;
+        Ok(())
+    }
+}
+
+impl Drop for Chain<'_> {
+    fn drop(&mut self) {
+        self.transaction.before_chain = None;
+        if let Some(start) = &self.start {
+            self.transaction.roll_back(start);
+        }
+    }
+}
+
+impl Deref for Chain<'_> {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        self.transaction
+    }
+}
+
+impl DerefMut for Chain<'_> {
+    fn deref_mut(&mut self) -> &mut Transaction {
+        self.transaction
+    }
+}
