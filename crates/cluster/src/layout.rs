@@ -24,6 +24,11 @@ const MAX_GIFTS: usize = 32;
 
 /// Among equally good workers, only so many are compared by the shards that they have in common.
 const FINALISTS: usize = 32;
+/// Repairs stop at one copy for this many workers, or [`MIN_REPAIRS`] if that is more. So a lost
+/// zone is rebuilt by a few workers at a time, and little is wasted if it comes back.
+const WORKERS_PER_REPAIR: usize = 4;
+/// More than one worker holds, so that the loss of one is repaired all at once.
+const MIN_REPAIRS: usize = 32;
 
 /// A worker that may keep replicas.
 struct Host {
@@ -46,6 +51,8 @@ pub(crate) struct Layout<'a> {
     placement: &'a Placement,
     hosts: BTreeMap<WorkerId, Host>,
     shards: Vec<Vec<Replica>>,
+    /// How many more copies repairs may start.
+    repairs_left: usize,
     /// How many shards each pair of workers has in common.
     shared: HashMap<(WorkerId, WorkerId), usize>,
 }
@@ -102,13 +109,16 @@ impl<'a> Layout<'a> {
             let next = zones.len();
             *zones.entry(zone).or_insert(next)
         };
+        let repairs = (placement.up_workers().len() / WORKERS_PER_REPAIR).max(MIN_REPAIRS);
+        let repairs_left = repairs.saturating_sub(placement.copies());
         let hosts = placement
             .workers
             .iter()
             .filter(|(worker, member)| !member.draining && !lost.contains(worker))
             .map(|(&id, m)| (id, Host { zone: number(&m.zone), up: m.up, load: 0, incoming: 0 }))
             .collect();
-        let mut layout = Self { placement, hosts, shards: Vec::new(), shared: HashMap::default() };
+        let mut layout =
+            Self { placement, hosts, shards: Vec::new(), repairs_left, shared: HashMap::default() };
         for (shard, (_, replicas)) in placement.shards().enumerate() {
             layout.shards.push(Vec::new());
             for &replica in replicas {
@@ -131,10 +141,14 @@ impl<'a> Layout<'a> {
                 self.hosts.entry(replica.worker).and_modify(|host| host.load += 1);
                 continue;
             }
+            if self.repairs_left == 0 {
+                return false;
+            }
             // Wait for the best host to have room: settling for another would mean a second move.
             match self.best_host(shard, |host| host.up) {
                 Some(worker) if self.sources(shard) > 0 && self.hosts[&worker].has_room() => {
                     self.add(shard, worker);
+                    self.repairs_left -= 1;
                 }
                 _ => return false,
             }

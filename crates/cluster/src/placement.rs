@@ -150,6 +150,12 @@ impl Placement {
         self.shards.get(usize::from(shard.0)).map_or(&[], Arc::as_ref)
     }
 
+    /// How many replicas are being copied, by workers that are up.
+    pub fn copies(&self) -> usize {
+        let replicas = self.shards().flat_map(|(_, replicas)| replicas);
+        replicas.filter(|r| !r.serving && self.is_up(r.worker)).count()
+    }
+
     /// The workers that serve a shard and are up.
     pub fn live_replicas(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
         let serving = self.replicas(shard).iter().filter(|replica| replica.serving);

@@ -3,6 +3,9 @@
 //! A shard that is being copied follows the stream like any other, and each page of its older rows
 //! is read at the position that this worker has reached. So nothing is spooled, no snapshot is
 //! held for long, any replica can give the next page, and a restart resumes where it was.
+//!
+//! What is copied must be flushed and compacted, on a disk that clients' reads, and perhaps a
+//! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,10 +13,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_net::Address;
 use weir_types::ShardId;
 
+use crate::Backfills;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory};
 use crate::store::Replica;
@@ -25,8 +29,13 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Enough to overlap one shard's round trips with another's writes.
 const CONCURRENT_COPIES: usize = 2;
 
+/// The bytes a second that a worker's copies take their share of, and the least that they get:
+/// however much clients suffer, the shards are at risk until they are copied.
+const FULL_RATE: f32 = 64e6;
+const LEAST_RATE: f32 = 8e6;
+
 /// Runs for the life of the node.
-pub async fn run(replica: Arc<Replica>) {
+pub async fn run(replica: Arc<Replica>, backfills: Backfills) {
     loop {
         let copying: Vec<ShardId> = {
             let writer = replica.writer.lock().await;
@@ -35,24 +44,34 @@ pub async fn run(replica: Arc<Replica>) {
             partial.map(|(&shard, _)| shard).collect()
         };
         stream::iter(copying)
-            .for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard))
+            .for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard, &backfills))
             .await;
         sleep(CHECK_INTERVAL).await;
     }
 }
 
 /// Copies until the shard is whole or no longer wanted, or until no peer gives the next page.
-async fn copy(replica: &Replica, shard: ShardId) {
+async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
     for peer in peers(replica, shard) {
         loop {
+            let began = Instant::now();
             let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
             let reply =
                 replica.endpoint.call(&peer, CopyPage { at, shard, from }, CALL_TIMEOUT).await;
             let page = reply.ok().and_then(Result::ok);
-            let rows = page.as_ref().map(|page| page.rows.len() as u64);
+            let size = page.as_ref().map(|page| {
+                let bytes = page.rows.iter().map(|(key, row)| key.len() + row.len());
+                (page.rows.len() as u64, bytes.sum::<usize>())
+            });
             replica.write(move |writer| writer.finish_page(shard, page)).await;
-            let Some(rows) = rows else { break };
+            let Some((rows, bytes)) = size else { break };
             replica.rows_copied.inc_by(rows);
+            let has_spare = replica.stream.head().state.placement.live_replicas(shard).count() > 1;
+            if has_spare && backfills.share() < 1.0 {
+                let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE);
+                let due = Duration::from_secs_f32((bytes * CONCURRENT_COPIES) as f32 / rate);
+                sleep_until(began + due).await;
+            }
         }
     }
 }

@@ -86,8 +86,8 @@ impl Store {
         tokio::spawn(replica.clone().keep_durable(server.clone()));
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
-        tokio::spawn(repair::run(replica.clone()));
-        let backfills = Backfills::start(replica, server.clone());
+        let backfills = Backfills::start(replica.clone(), server.clone());
+        tokio::spawn(repair::run(replica, backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
     }
 }

@@ -97,6 +97,25 @@ fn a_worker_that_stays_away_is_replaced_by_all_the_others() {
 }
 
 #[test]
+fn a_lost_zone_is_rebuilt_a_little_at_a_time_and_no_further_once_it_returns() {
+    let mut rig = Rig::new(&Vec::from_iter(["a", "b", "c"].into_iter().cycle().take(200)));
+    let silence =
+        |rig: &mut Rig, silent| (0..200).step_by(3).for_each(|n| rig.worker(n).silent = silent);
+    silence(&mut rig, true);
+    rig.run_ms(59_000);
+    assert_eq!(rig.copies_made, 0);
+    for _ in 0..20 {
+        rig.run_ms(100);
+        assert!(rig.placement().copies() <= 133 / 4, "{}", rig.placement().copies());
+    }
+    let begun = rig.copies_made;
+    assert!((33..200).contains(&begun), "{begun}");
+    silence(&mut rig, false);
+    rig.settle();
+    assert!(rig.copies_made < 3 * begun, "{} copies after {begun}", rig.copies_made);
+}
+
+#[test]
 fn a_lost_worker_with_no_replacement_is_waited_for() {
     let mut rig = Rig::new(&["a"; 3]);
     rig.worker(0).silent = true;

@@ -101,7 +101,7 @@ impl Backfills {
         self.0.share.store(share.to_bits(), Ordering::Relaxed);
     }
 
-    fn share(&self) -> f32 {
+    pub(crate) fn share(&self) -> f32 {
         f32::from_bits(self.0.share.load(Ordering::Relaxed))
     }
 

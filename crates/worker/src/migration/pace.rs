@@ -1,4 +1,4 @@
-//! Makes backfills yield to this worker's clients, by watching how long they wait.
+//! Makes backfills, and copies of shards, yield to this worker's clients, by watching how long they wait.
 //!
 //! While nothing is being backfilled it learns the usual 99th percentile of three delays: of commits,
 //! of reads that go beyond this worker's memory, and of the threads that serve all other reads. During
@@ -137,7 +137,9 @@ impl Traffic {
             let steps = stream.after(began.position).await;
             let others =
                 steps.map_or(true, |steps| steps.iter().any(|s| !s.entry.changes.is_empty()));
-            let backfilling = [began, ended].iter().any(|step| !step.state.migrations.is_empty());
+            let backfilling = [began, ended]
+                .iter()
+                .any(|step| !step.state.migrations.is_empty() || step.state.placement.copies() > 0);
             let windows = [&self.commits, &self.reads, &self.threads].map(Delays::take);
             let share = throttle.after(windows, backfilling, others);
             backfills.set_share(share);

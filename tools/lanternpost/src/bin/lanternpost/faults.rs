@@ -5,6 +5,7 @@
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +21,8 @@ const GIVE_UP_S: f64 = 5.0;
 const OBSERVED_S: f64 = 15.0;
 /// A slow worker runs for this long, and is then frozen for nine times as long.
 const SLICE: Duration = Duration::from_millis(2);
+/// A worker that uses fewer hundredths of a core than this is not compacting.
+const IDLE_TICKS: u64 = 25;
 const BALLAST_ROW_BYTES: u64 = 1000;
 const BALLAST_BATCH_ROWS: u64 = 2000;
 const BALLAST_LOADERS: u64 = 8;
@@ -194,6 +197,7 @@ impl Bench<'_> {
         let target = Target::weir(self.cluster);
         load_ballast(&target, holding_mb * 1_000_000 * self.cluster.workers.len() as u64 / 3)?;
         self.cluster.wait_healthy()?;
+        wait_settled(self.cluster)?;
         let (record, (victim, bytes, time)) = self.play(|scene, cluster| {
             target
                 .execute_all(&[format!("ALTER SYSTEM SET weir.give_up_after = '{GIVE_UP_S}s'")])?;
@@ -242,6 +246,27 @@ fn replicated(cluster: &Cluster, lost: &str) -> Result<()> {
     let serving: u64 = rest.filter_map(|worker| worker["serving"].as_u64()).sum();
     let shards = status["shards"].as_u64().context("no leader")?;
     ensure!(serving >= 3 * shards, "{}", status["problems"]);
+    Ok(())
+}
+
+/// Waits until a load has been flushed and compacted, and so no longer raises what is normal.
+fn wait_settled(cluster: &Cluster) -> Result<()> {
+    let loaded = cluster.status()?["cluster"]["position"].as_u64();
+    wait_for("the load to be flushed", || {
+        let status = &cluster.status()?["cluster"];
+        let mut workers = status["workers"].as_array().context("no leader")?.iter();
+        ensure!(workers.all(|worker| worker["durable"].as_u64() >= loaded), "{status}");
+        Ok(())
+    })?;
+    wait_for("the workers to be idle", || {
+        let ticks = || cluster.workers.iter().map(|worker| worker.cpu_ticks().unwrap_or(0));
+        let before: Vec<_> = ticks().collect();
+        std::thread::sleep(Duration::from_secs(1));
+        let most = ticks().zip(before).map(|(after, before)| after - before).max();
+        ensure!(most < Some(IDLE_TICKS), "one used {most:?} ticks in a second");
+        Ok(())
+    })?;
+    ensure!(Command::new("sync").status()?.success(), "the disk could not be synced");
     Ok(())
 }
 
