@@ -198,6 +198,9 @@ impl Bench<'_> {
         load_ballast(&target, holding_mb * 1_000_000 * self.cluster.workers.len() as u64 / 3)?;
         self.cluster.wait_healthy()?;
         wait_settled(self.cluster)?;
+        // The load has emptied the views, and the search for the peak is what fills them.
+        self.trial = self.rig.busy_trial(self.load)?;
+        let rate = self.trial.rate.unwrap_or_default();
         let (record, (victim, bytes, time)) = self.play(|scene, cluster| {
             target
                 .execute_all(&[format!("ALTER SYSTEM SET weir.give_up_after = '{GIVE_UP_S}s'")])?;
@@ -215,8 +218,8 @@ impl Bench<'_> {
             Ok((victim, bytes, time))
         })?;
         let line = format!(
-            "worker with {} MB destroyed: 3 replicas {:.1} s after giving it up [60]; {} [write 2x]; \
-             errors {}",
+            "worker with {} MB destroyed at {rate} reads/s: 3 replicas {:.1} s after giving it up \
+             [60]; {} [write 2x]; errors {}",
             bytes / 1_000_000,
             time.end - time.start,
             p99s(record, time),
