@@ -63,7 +63,7 @@ impl Controller {
     }
 
     /// What to append next, if anything. Call it about every 100 ms. Until the command shows in
-    /// `state` it is given again, and the repeat fails [`ClusterState::check`].
+    /// `state`, which must be committed, it is given again, and the repeat fails [`ClusterState::check`].
     pub fn tick(
         &mut self,
         state: &ClusterState,
@@ -75,6 +75,9 @@ impl Controller {
         self.reports.prune(placement, now);
         state.id?;
         self.retention.observe(placement, &self.reports, state.settings.give_up_after, now);
+        if let Some(heir) = state.voters.heir() {
+            return Some(Command::Seat(heir.clone()));
+        }
 
         // Each kind of decision waits for the one before to be in the placement that it sees.
         let lost = self.lost(state, now);

@@ -109,6 +109,15 @@ pub enum Command {
     },
     /// Moves every shard off a worker.
     Drain(Address),
+    /// Begins to replace a voter: see [`Roster`](crate::Roster).
+    Vacate {
+        /// The voter that is to count no more.
+        old: Address,
+        /// The node that is to have its seat.
+        heir: Address,
+    },
+    /// Gives a vacant seat to its heir. The controller makes this once it sees the vacancy committed.
+    Seat(Address),
     /// Edits the catalog, and perhaps starts a migration.
     Declare {
         /// The version of the catalog that the edits were bound against.

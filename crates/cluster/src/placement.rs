@@ -80,8 +80,6 @@ pub enum Adjustment {
 pub struct Placement {
     /// Grows with every change.
     pub version: u64,
-    /// The nodes that keep the log.
-    pub voters: Vec<Address>,
     /// The members.
     pub workers: BTreeMap<WorkerId, Member>,
     /// How many workers must be up before the shards are placed.
@@ -95,8 +93,8 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub(crate) fn new(voters: Vec<Address>, initial_workers: u32) -> Self {
-        Self { version: 1, voters, initial_workers, ..Self::default() }
+    pub(crate) fn new(initial_workers: u32) -> Self {
+        Self { version: 1, initial_workers, ..Self::default() }
     }
 
     /// The number of shards: a power of two, fixed by `weir init`.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, Edit};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState};
 
-use crate::{Backfill, Command, Entry, MigrationId, Placement, RunningMigration};
+use crate::{Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration};
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
 const ABORTS_REMEMBERED: usize = 32;
@@ -24,6 +24,8 @@ pub struct ClusterState {
     pub id: Option<u64>,
     /// Tables, indexes, views and sequences.
     pub catalog: Arc<Catalog>,
+    /// The nodes that keep the log.
+    pub voters: Arc<Roster>,
     /// Members and shards.
     pub placement: Arc<Placement>,
     /// Migrations in progress.
@@ -98,6 +100,11 @@ impl ClusterState {
                 expect(*base == self.placement.version, "the placement has changed")
             }
             Command::Drain(address) => self.placement.check_drain(address),
+            Command::Vacate { heir, .. } if self.placement.worker_at(heir).is_some() => {
+                Err(Error::new(SqlState::DUPLICATE_OBJECT, format!("{heir} is a worker")))
+            }
+            Command::Vacate { old, heir } => self.voters.check_vacate(old, heir),
+            Command::Seat(heir) => expect(self.voters.heir() == Some(heir), "the seat is taken"),
             Command::Declare { .. } if !self.placement.is_placed() => {
                 Err(not_ready("the cluster is waiting for its workers"))
             }
@@ -138,12 +145,15 @@ impl ClusterState {
         match command {
             Command::Init { id, voters, workers } => {
                 self.id = Some(*id);
-                self.placement = Arc::new(Placement::new(voters.clone(), *workers));
+                self.placement = Arc::new(Placement::new(*workers));
+                self.voters = Arc::new(Roster::founding(voters));
             }
             Command::Adjust { adjustments, .. } => {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
+            Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
+            Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
                 if let Some(migration) = migration {

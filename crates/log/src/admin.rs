@@ -1,11 +1,12 @@
-//! What an operator does to the log from outside: create it, inspect it, drain a worker.
+//! What an operator does to the log from outside: create it, inspect it, drain a worker, replace
+//! a voter. The list of voters that is given may be an old one.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, Status, Submission, SubmissionId};
+use weir_cluster::{Command, Roster, Status, Submission, SubmissionId};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -65,7 +66,7 @@ pub enum VoterRole {
 
 /// Asks the voters how things stand. This needs no leader, and says why if there is none.
 pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
-    let before = inquire(endpoint, voters).await;
+    let (voters, before) = inquire_of_present(endpoint, voters).await;
     let answering = voters.iter().zip(&before).filter(|(_, standing)| standing.is_ok());
     let led = find_leader(endpoint, answering.map(|(voter, _)| voter)).await;
     let (leader, mut cluster) = led.unzip();
@@ -123,6 +124,20 @@ type Answer = Result<Standing, CallError>;
 
 async fn inquire(endpoint: &Endpoint, voters: &[Address]) -> Vec<Answer> {
     join_all(voters.iter().map(|voter| endpoint.call(voter, Inquire, CALL_TIMEOUT))).await
+}
+
+/// Like [`inquire`], once `listed` has been corrected for the voters that have been replaced.
+async fn inquire_of_present(
+    endpoint: &Endpoint,
+    listed: &[Address],
+) -> (Vec<Address>, Vec<Answer>) {
+    let (mut voters, answers) = (listed.to_vec(), inquire(endpoint, listed).await);
+    let newest = answers.iter().flatten().max_by_key(|standing| standing.last);
+    if let Some(newest) = newest.filter(|newest| !newest.voters.retired().is_empty()) {
+        newest.voters.amend(&mut voters);
+    }
+    let answers = if voters == listed { answers } else { inquire(endpoint, &voters).await };
+    (voters, answers)
 }
 
 async fn find_leader(
@@ -184,21 +199,22 @@ fn describe(
 /// the blank ones have lost theirs, and are left to recover.
 pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Result<()> {
     let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
-    let mut voters = voters.to_vec();
-    voters.sort();
-    voters.dedup();
+    let founding = Roster::founding(voters);
+    let voters = founding.seats().to_vec();
     if workers == 0 || voters.is_empty() {
         return Err(invalid("a cluster needs a voter and a worker".into()));
     }
     let mut placed = None;
     loop {
-        let standings: Vec<_> = inquire(endpoint, &voters).await.into_iter().flatten().collect();
-        if let Some(other) = standings.iter().find(|standing| *standing.voters != voters) {
-            return Err(invalid(format!("a voter was started with the voters {:?}", other.voters)));
+        let (_, answers) = inquire_of_present(endpoint, &voters).await;
+        let standings: Vec<_> = answers.into_iter().flatten().collect();
+        let is_original = standings.iter().all(|standing| standing.voters.retired().is_empty());
+        if let Some(other) = standings.iter().find(|s| is_original && s.voters.seats() != voters) {
+            let theirs = other.voters.seats();
+            return Err(invalid(format!("a voter was started with the voters {theirs:?}")));
         }
         let cluster = standings.iter().find_map(|standing| standing.cluster);
-        let answering: Vec<_> =
-            standings.iter().map(|standing| &voters[standing.id as usize]).collect();
+        let answering = standings.iter().map(|standing| &standing.address);
         match (cluster, find_leader(endpoint, answering).await) {
             (None, _) if standings.len() == voters.len() => {
                 // Always the same voter, so that of two runs at once only one founds anything.
@@ -244,6 +260,42 @@ pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> 
     }
 }
 
+/// Gives the seat of `old`, which must not answer, to the node at `heir`, which need not run yet.
+pub async fn replace_voter(
+    endpoint: &Endpoint,
+    voters: &[Address],
+    old: Address,
+    heir: Address,
+) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        let (present, answers) = inquire_of_present(endpoint, voters).await;
+        let standings = || answers.iter().flatten().filter(|standing| standing.applied.is_some());
+        let has_seated = |standing: &&Standing| {
+            standing.voters.retired().contains(&old) && standing.voters.seats().contains(&heir)
+        };
+        if standings().filter(has_seated).count() > present.len() / 2 {
+            return Ok(());
+        }
+        let is_begun = |Standing { voters, .. }: &Standing| {
+            let seats = voters.next_seats();
+            seats.contains(&heir) && !seats.contains(&old)
+        };
+        if !standings().any(is_begun) {
+            // It might be needed for the majority, or be the leader.
+            if standings().any(|standing| standing.address == old) {
+                let message = format!("voter {old} is running: stop it first");
+                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
+            let vacate = Command::Vacate { old: old.clone(), heir: heir.clone() };
+            command(endpoint, &present, vacate).await?;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    let message = format!("{heir} has not been given the seat of {old}");
+    Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message).with_hint("See `weir status`."))
+}
+
 /// Tells `voter`, if it is recovering, to go ahead without the voters that do not answer.
 ///
 /// This is for when they are gone for good. If its own disk is not the one that it last ran with,
@@ -258,7 +310,9 @@ async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> R
     let submission = Submission { commands: vec![command], ..Submission::new(id, Position(0)) };
     let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
     while Instant::now() < deadline {
-        if let Some((leader, status)) = find_leader(endpoint, voters).await {
+        let (_, answers) = inquire_of_present(endpoint, voters).await;
+        let answering = answers.iter().flatten().map(|standing| &standing.address);
+        if let Some((leader, status)) = find_leader(endpoint, answering).await {
             let envelope = sent.get_or_insert_with(|| Envelope::new(&submission, status.position));
             let reply = endpoint.call(&leader, Submit(vec![envelope.clone()]), CALL_TIMEOUT).await;
             if let Some(verdict) = reply.unwrap_or_default().pop().flatten() {

@@ -38,7 +38,7 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
         };
         advice.push(format!(
             "Start voter {} with its usual command line. If its disk or machine is lost, start it at \
-             the same address with an empty --dir. {stakes}",
+             the same address with an empty --dir, or see `weir replace-voter`. {stakes}",
             list(&down)
         ));
     }

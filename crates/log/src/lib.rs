@@ -18,7 +18,9 @@ mod protocol;
 mod stream;
 mod voter;
 
-pub use admin::{LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, status};
+pub use admin::{
+    LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, status,
+};
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{MAX_SUBMISSION_BYTES, Refusal};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};

@@ -1,5 +1,5 @@
-//! `weir init`, `status`, `drain` and `force-recovery`: short-lived clients of the voters. Each is safe
-//! to run again.
+//! `weir init`, `status`, `drain`, `replace-voter` and `force-recovery`: short-lived clients of the
+//! voters. Each is safe to run again.
 
 use std::fmt;
 use std::str::FromStr;
@@ -149,6 +149,29 @@ impl ForceRecovery {
         ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
         weir_log::force_recovery(&client.endpoint, &self.voter).await?;
         println!("{} will go ahead with the voters that answer", self.voter);
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceVoter {
+    #[command(flatten)]
+    voters: Voters,
+    /// The voter that is gone, or has been stopped for good.
+    #[arg(value_name = "OLD", value_parser = Address::from_str)]
+    old: Address,
+    /// The address of the node that is to take its place. It must never have been a voter's.
+    #[arg(value_name = "NEW", value_parser = Address::from_str)]
+    new: Address,
+}
+
+impl ReplaceVoter {
+    pub async fn run(self) -> Result<()> {
+        let (client, Self { old, new, .. }) = (self.voters.client()?, &self);
+        weir_log::replace_voter(&client.endpoint, client.voters, old.clone(), new.clone()).await?;
+        let voters = client.status().await.voters;
+        let voters: Vec<_> = voters.iter().map(|voter| voter.address.as_str()).collect();
+        println!("{new} has the seat of {old}. Start it with --log {}", voters.join(","));
         Ok(())
     }
 }

@@ -46,6 +46,8 @@ enum Command {
     Drain(admin::Drain),
     /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
     Certs(certs::Certs),
+    /// Gives the seat of a voter that is gone to a node at another address.
+    ReplaceVoter(admin::ReplaceVoter),
     /// Lets a restarted voter go ahead without voters that are gone for good. If its disk is not
     /// the one that it last ran with, acknowledged writes may be lost.
     ForceRecovery(admin::ForceRecovery),
@@ -68,6 +70,7 @@ fn run(command: Command) -> ExitCode {
         Command::Migrate(migrate) => block_on(1, migrate.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
         Command::Certs(certs) => certs.run(),
+        Command::ReplaceVoter(replace) => block_on(1, replace.run()),
         Command::ForceRecovery(force) => block_on(1, force.run()),
     };
     match outcome {

@@ -129,6 +129,17 @@ impl Cluster {
         Ok(self.workers.push_mut(node))
     }
 
+    /// Starts a node that is to replace a voter, and gives the old one back. Only the new one
+    /// is told of the change.
+    pub fn launch_heir(&mut self, index: usize) -> Result<Node> {
+        let place = Place::claim(self.network.as_mut())?;
+        let (old, new) = (self.voters[index].listen().to_string(), place.address(0).to_string());
+        let voters = self.log_flag.split(',').map(|voter| if voter == old { &new } else { voter });
+        let (log_flag, root) = (Vec::from_iter(voters).join(","), self.root.path());
+        let heir = Node::launch("heir", index, place, root, &log_flag, &self.options)?;
+        Ok(std::mem::replace(&mut self.voters[index], heir))
+    }
+
     /// `weir SUBCOMMAND --log A,B,C`, ready for more arguments.
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.options.binary);

@@ -49,6 +49,7 @@ pub enum Fault {
     FillADisk,
     StepAClock,
     SwapAVotersDisk,
+    ReplaceAVoter,
     SwapAWorkersDisk,
     CorruptAStore,
     LoseAZone,
@@ -70,6 +71,8 @@ pub struct Nemesis {
     /// The last moment at which workers lost data, until the cluster has been healthy since.
     replicas_lost_at: Option<Millis>,
     draining: BTreeMap<Name, JoinHandle<()>>,
+    /// The voter that is being replaced, or has been, and the operator's command.
+    replacing: Option<(Name, JoinHandle<()>)>,
     indexes: u64,
     pub faults: u64,
 }
@@ -91,6 +94,7 @@ impl Nemesis {
             forgetful: BTreeSet::new(),
             replicas_lost_at: None,
             draining: BTreeMap::new(),
+            replacing: None,
             indexes: 0,
             faults: 0,
         }
@@ -119,6 +123,15 @@ impl Nemesis {
     pub fn relent(mut self, world: &mut World) -> Result<()> {
         self.remedies.drain(..).for_each(|(_, remedy)| remedy(world));
         info!("every fault is over");
+        if let Some((old, command)) = self.replacing.take() {
+            world.until(500, |world| {
+                // For as long as it leads, the operator finds no leader.
+                world.node(old).hand_over();
+                ensure!(command.is_finished(), "{old} is never replaced");
+                Ok(())
+            })?;
+            world.nodes.remove(&old).expect("it ran on").kill();
+        }
         world.until(100, |world| {
             self.retire_the_drained(world);
             let (left, status) = (self.draining.keys(), world.status_since(0));
@@ -231,6 +244,7 @@ impl Nemesis {
             Fault::FillADisk => self.fill_a_disk(world),
             Fault::StepAClock => self.step_a_clock(world),
             Fault::SwapAVotersDisk => self.swap_a_voters_disk(world),
+            Fault::ReplaceAVoter => self.replace_a_voter(world),
             Fault::SwapAWorkersDisk => self.swap_a_workers_disk(world),
             Fault::CorruptAStore => self.corrupt_a_store(world),
             Fault::LoseAZone => self.lose_a_zone(world),
@@ -359,6 +373,25 @@ impl Nemesis {
         if self.may_forget(world, name) {
             self.swap_disk(world, name, duration);
         }
+    }
+
+    /// The old voter is out of the operator's reach alone: it runs on, and may even lead. No
+    /// other node is ever given the new list.
+    fn replace_a_voter(&mut self, world: &mut World) {
+        let (old, heir) = (voter(world), Name::Voter(world.shape.voters));
+        if self.replacing.is_some() || !self.may_forget(world, heir) {
+            return;
+        }
+        info!("{old} is to be replaced by {heir}");
+        world.network.cut((Name::Outside, old));
+        world.add(heir);
+        let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+        let command = world.outside.spawn(async move {
+            let replace =
+                || weir_log::replace_voter(&endpoint, &voters, old.address(), heir.address());
+            while replace().await.is_err() {}
+        });
+        self.replacing = Some((old, command));
     }
 
     fn swap_a_workers_disk(&mut self, world: &mut World) {
@@ -508,7 +541,8 @@ fn leader(world: &World) -> Option<Name> {
 
 /// The leader, more often than the others.
 fn voter(world: &mut World) -> Name {
-    let any = Name::Voter(world.random.random_range(0..world.shape.voters));
+    let voters = world.voters();
+    let any = one_of(&mut world.random, &voters);
     leader(world).filter(|_| world.random.random_ratio(1, 3)).unwrap_or(any)
 }
 

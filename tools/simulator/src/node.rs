@@ -165,10 +165,12 @@ impl Node {
 /// What `weir node` does, less the flags and the files.
 async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Result<Role> {
     let endpoint = Endpoint::bind(host.clone(), &name.address(), name.address()).await?;
-    let voters = shape.voter_addresses();
+    let mut voters = shape.voter_addresses();
     match disk {
         Disk::Log(disk) => {
             let memory = shape.voter_memory_bytes;
+            // An heir is not among the first voters.
+            voters.push(name.address());
             Ok(Role::Voter(Voter::start(host, endpoint, Box::new(disk), voters, memory).await?))
         }
         Disk::Store(engine) => {

@@ -97,7 +97,7 @@ impl World {
         name
     }
 
-    fn add(&mut self, name: Name) {
+    pub fn add(&mut self, name: Name) {
         let quirks = Quirks {
             skew_ms: self.random.random_range(-2000..=2000).into(),
             drift_ppm: self.random.random_range(-MAX_DRIFT_PPM..=MAX_DRIFT_PPM),
@@ -125,7 +125,7 @@ impl World {
     }
 
     pub fn voters(&self) -> Vec<Name> {
-        (0..self.shape.voters).map(Name::Voter).collect()
+        self.nodes.keys().copied().filter(|name| matches!(name, Name::Voter(_))).collect()
     }
 
     pub fn workers(&self) -> Vec<Name> {

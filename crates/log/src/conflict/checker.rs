@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Entry, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
 use weir_plan::Read;
 use weir_planted::Bug;
 use weir_types::{Change, Position, TableId};
@@ -29,6 +29,8 @@ pub struct Proposal {
     pub refused: Vec<(SubmissionId, Refusal)>,
     /// The last position that the workers can do without.
     pub floor: Position,
+    /// The voters from here on, if the entry changes them.
+    pub voters: Option<Arc<Roster>>,
 }
 
 impl fmt::Display for Proposal {
@@ -85,6 +87,7 @@ impl Checker {
         self.position = self.position.next();
         self.time = self.time.max(wall_clock_micros);
         self.reservations.expire(wall_clock_micros);
+        let voters_before = self.state.voters.clone();
         let mut batch = Batch {
             entry: Entry { time: self.time, ..Entry::default() },
             changes: Vec::new(),
@@ -98,7 +101,9 @@ impl Checker {
         let Batch { mut entry, changes, span, refused, .. } = batch;
         entry.changes = changes.into_iter().collect();
         self.proposed.push_back(span);
-        (Proposal { position: self.position, entry: Encoded::of(&entry), refused, floor }, verdicts)
+        let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
+        let (position, entry) = (self.position, Encoded::of(&entry));
+        (Proposal { position, entry, refused, floor, voters }, verdicts)
     }
 }
 

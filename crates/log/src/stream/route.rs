@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tokio::time::Instant;
-use weir_cluster::Placement;
+use weir_cluster::ClusterState;
 use weir_net::Address;
 
 /// Long enough for the placement to drop a dead parent, and for the voters to replace a leader.
@@ -27,8 +27,9 @@ impl Route {
         self.voters.contains(peer)
     }
 
-    pub fn choose(&mut self, placement: &Placement) -> Address {
-        let now = Instant::now();
+    pub fn choose(&mut self, state: &ClusterState) -> Address {
+        let (placement, now) = (&state.placement, Instant::now());
+        state.voters.amend(&mut self.voters);
         self.shunned_until.retain(|_, until| *until > now);
         let lineage =
             std::iter::successors(placement.worker_at(&self.me), |&w| placement.parent(w));

@@ -37,7 +37,7 @@ impl Shared {
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
         let mut slack = MIN_SLACK;
         loop {
-            let peer = self.route.lock().choose(&self.window.head().state.placement);
+            let peer = self.route.lock().choose(&self.window.head().state);
             let sent = Instant::now();
             let reply = self.confirm(&peer, false, HOLD + slack).await;
             let resume = match reply {

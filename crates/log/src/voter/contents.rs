@@ -3,7 +3,10 @@
 //! The same [`Contents::apply`] runs when a record is written and when it is read back after a
 //! restart, so the two cannot disagree.
 
-use std::{collections::VecDeque, io, ops::Range};
+use std::{collections::VecDeque, io, ops::Range, sync::Arc};
+
+use openraft::EntryPayload;
+use weir_cluster::Roster;
 
 use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
 use super::types::{Checkpoint, LogId, Vote};
@@ -33,6 +36,8 @@ pub struct Contents {
     pub purged: Option<LogId>,
     /// The entries that follow it.
     slots: VecDeque<Slot>,
+    /// The entries that changed the voters, by their index.
+    rosters: Vec<(u64, Arc<Roster>)>,
     pub first_segment: u64,
     /// Where the next record goes.
     pub end: Place,
@@ -72,7 +77,7 @@ impl Contents {
     }
 
     fn has_peers(&self) -> bool {
-        self.base.as_ref().is_some_and(|base| base.voters.len() > 1)
+        self.base.as_ref().is_some_and(|base| base.voters.seats().len() > 1)
     }
 
     fn replay(&mut self, segment: u64, bytes: &[u8]) -> io::Result<()> {
@@ -94,9 +99,18 @@ impl Contents {
                 let last = self.slots.back().map(|slot| slot.id.index);
                 assert!(last.is_none_or(|last| id.index == last + 1), "the log has no holes");
                 self.slots.push_back(Slot { id, place: self.end, length });
+                if let EntryPayload::Normal(proposal) = &entry.payload
+                    && let Some(voters) = &proposal.voters
+                    && proposal.position.0 == id.index
+                {
+                    self.rosters.push((id.index, voters.clone()));
+                }
             }
             Record::Vote(vote) => self.vote = Some(*vote),
-            Record::Truncate(from) => self.slots.truncate(self.count_before(*from)),
+            Record::Truncate(from) => {
+                self.slots.truncate(self.count_before(*from));
+                self.rosters.retain(|(index, _)| index < from);
+            }
             Record::Base(base) => {
                 (self.base, self.base_segment) = (Some(base.clone()), self.end.segment)
             }
@@ -118,6 +132,13 @@ impl Contents {
     pub fn slots(&self, indexes: Range<u64>) -> impl Iterator<Item = &Slot> {
         let start = self.count_before(indexes.start);
         self.slots.range(start..self.count_before(indexes.end).max(start))
+    }
+
+    /// The voters at the end of the log, unless it is blank.
+    pub fn voters(&self) -> Option<&Arc<Roster>> {
+        let base = self.base.as_ref()?;
+        let changed = self.rosters.last().filter(|(index, _)| *index > base.id.index);
+        Some(changed.map_or(&base.voters, |(_, voters)| voters))
     }
 
     pub fn last(&self) -> Option<LogId> {

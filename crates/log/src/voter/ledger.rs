@@ -133,6 +133,9 @@ impl Ledger {
         if entry.alters_state() {
             Arc::make_mut(&mut after.state).apply(&entry);
         }
+        if let Some(voters) = proposal.as_ref().and_then(|proposal| proposal.voters.clone()) {
+            after.voters = voters;
+        }
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
         let state = after.state.clone();
         self.0.applied.send_replace(after);

@@ -25,6 +25,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::time::{Instant, sleep, timeout};
+use weir_cluster::Roster;
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
@@ -54,9 +55,8 @@ pub struct Voter(Arc<Shared>);
 struct Shared {
     host: Host,
     endpoint: Endpoint,
-    /// Sorted.
-    voters: Arc<[Address]>,
-    id: u64,
+    /// The voters that it was started with.
+    listed: Arc<Roster>,
     storage: Storage,
     /// Why recovery has not ended yet.
     obstacle: Mutex<String>,
@@ -71,6 +71,7 @@ struct Shared {
 /// The parts of a voter that has caught up.
 #[derive(Clone)]
 struct Member {
+    seat: u64,
     raft: Raft,
     ledger: Ledger,
     metrics: Metrics,
@@ -105,31 +106,26 @@ impl Metrics {
 
 impl Voter {
     /// Starts the voter at `endpoint`'s address, which must be among `voters`, to live within
-    /// `memory_bytes`. It returns once the disk is read, without waiting for any peer.
+    /// `memory_bytes`. It returns once the disk is read, without waiting for any peer. Once it has a
+    /// log, that says who the voters are.
     pub async fn start(
         host: Host,
         endpoint: Endpoint,
         disk: Box<dyn LogDisk>,
-        mut voters: Vec<Address>,
+        voters: Vec<Address>,
         memory_bytes: u64,
     ) -> io::Result<Self> {
-        let invalid = |message: String| io::Error::new(io::ErrorKind::InvalidInput, message);
-        voters.sort();
-        voters.dedup();
         let me = endpoint.address();
-        let id = voters.binary_search(me).map_err(|_| invalid(format!("{me} is not a voter")))?;
-        let storage = Storage::open(disk).await?;
-        if let Some(base) = &storage.contents().base {
-            if *base.voters != voters {
-                return Err(invalid(format!("this log belongs to the voters {:?}", base.voters)));
-            }
-            endpoint.join_cluster(base.cluster);
+        if !voters.contains(me) {
+            let message = format!("{me} is not a voter");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let storage = Storage::open(disk).await?;
+        storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
         let shared = Arc::new(Shared {
             host,
             endpoint,
-            voters: voters.into(),
-            id: id as u64,
+            listed: Arc::new(Roster::founding(&voters)),
             storage,
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
@@ -156,10 +152,10 @@ impl Voter {
     /// Prepares to stop: if this voter leads, it passes that on, so that writes pause for moments
     /// instead of an election timeout. It will not stand again.
     pub async fn hand_over(&self) {
-        let Some(Member { raft, .. }) = self.0.member.get() else { return };
+        let Some(Member { seat, raft, .. }) = self.0.member.get() else { return };
         raft.runtime_config().elect(false);
         let replication = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let others = replication.into_iter().filter(|(id, _)| *id != self.0.id);
+        let others = replication.into_iter().filter(|(id, _)| id != seat);
         let Some((heir, _)) = others.max_by_key(|(_, matched)| *matched) else { return };
         let began = Instant::now();
         if raft.trigger().transfer_leader(heir).await.is_ok() {
@@ -174,15 +170,15 @@ impl Voter {
 impl Shared {
     async fn run(self: Arc<Self>, memory_bytes: u64) {
         let metrics = Metrics::register(&self.host);
-        self.recover().await;
+        let seat = self.recover().await;
         let storage = self.storage.clone();
         let ledger =
             Ledger::new(self.host.clone(), storage.clone(), memory_bytes / HISTORY_DIVISOR);
-        let peers = Peers::new(self.endpoint.clone(), self.voters.clone());
-        let raft = Raft::new(self.id, types::config(), peers, storage, ledger.clone()).await;
+        let peers = Peers::new(self.endpoint.clone(), storage.clone());
+        let raft = Raft::new(seat, types::config(), peers, storage, ledger.clone()).await;
         let raft = raft.unwrap_or_else(|error| panic!("the log cannot start: {error}"));
         tracing::info!("this voter has caught up");
-        let member = self.member.get_or_init(|| Member { raft, ledger, metrics });
+        let member = self.member.get_or_init(|| Member { seat, raft, ledger, metrics });
         let intake_bytes = (memory_bytes / INTAKE_DIVISOR) as usize;
         tokio::join!(biased; self.lead_when_elected(member, intake_bytes), member.keep_house());
     }
@@ -205,6 +201,11 @@ impl Shared {
             *self.leadership.lock() = None;
             member.metrics.leading.set(0);
         }
+    }
+
+    /// The voters by its own log, or else as it was started.
+    fn voters(&self) -> Arc<Roster> {
+        self.storage.contents().voters().unwrap_or(&self.listed).clone()
     }
 
     fn leadership(&self) -> Option<Arc<Leadership>> {
@@ -270,7 +271,7 @@ impl Shared {
             }
             let heard = self.leader_heard.lock().filter(|(_, at)| at.elapsed() < LEADER_ALIVE);
             if let Some((leader, _)) = heard {
-                return Err(self.voters[leader as usize].clone());
+                return Err(self.voters().seats()[leader as usize].clone());
             }
             sleep(LEADER_POLL).await;
         }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use weir_net::{Address, Endpoint, Request};
 
 use super::Shared;
+use super::storage::Storage;
 use super::types::{Checkpoint, LogId, Snapshot, Types, Vote};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -107,7 +108,7 @@ impl Shared {
 /// Makes the connections to the other voters.
 pub struct Peers {
     endpoint: Endpoint,
-    voters: Arc<[Address]>,
+    storage: Storage,
     candidacy: Arc<Candidacy>,
 }
 
@@ -118,8 +119,8 @@ type Candidacy = Mutex<Option<(Vote, Instant)>>;
 pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(1);
 
 impl Peers {
-    pub fn new(endpoint: Endpoint, voters: Arc<[Address]>) -> Self {
-        Self { endpoint, voters, candidacy: Arc::default() }
+    pub fn new(endpoint: Endpoint, storage: Storage) -> Self {
+        Self { endpoint, storage, candidacy: Arc::default() }
     }
 }
 
@@ -127,14 +128,15 @@ impl RaftNetworkFactory<Types> for Peers {
     type Network = Peer;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Peer {
-        let address = self.voters[target as usize].clone();
-        Peer { endpoint: self.endpoint.clone(), address, candidacy: self.candidacy.clone() }
+        let (endpoint, storage) = (self.endpoint.clone(), self.storage.clone());
+        Peer { endpoint, storage, seat: target as usize, candidacy: self.candidacy.clone() }
     }
 }
 
 pub struct Peer {
     endpoint: Endpoint,
-    address: Address,
+    storage: Storage,
+    seat: usize,
     candidacy: Arc<Candidacy>,
 }
 
@@ -143,12 +145,19 @@ fn unreachable(reason: impl ToString) -> Unreachable<Types> {
 }
 
 impl Peer {
+    /// Who holds the seat by this voter's log. A voter that has itself lost its seat calls nobody.
+    fn address(&self) -> Option<Address> {
+        let contents = self.storage.contents();
+        let voters = contents.voters()?;
+        voters.seat_of(self.endpoint.address()).and(voters.holder(self.seat)).cloned()
+    }
+
     async fn call<T, R>(&self, request: R, timeout: Duration) -> Result<T, Unreachable<Types>>
     where
         R: Request<Reply = Option<T>>,
     {
-        let reply =
-            self.endpoint.call(&self.address, request, timeout).await.map_err(unreachable)?;
+        let address = self.address().ok_or_else(|| unreachable("a seat is vacant"))?;
+        let reply = self.endpoint.call(&address, request, timeout).await.map_err(unreachable)?;
         reply.ok_or_else(|| unreachable("it is catching up"))
     }
 }

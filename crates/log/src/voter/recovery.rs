@@ -22,12 +22,17 @@
 //! candidate has lost, or has won with the vote of someone in the majority, who says so.
 //!
 //! Either way, what the earlier life promised is true again, or void, before the new one speaks.
+//!
+//! Whom to survey is itself in the log (see [`Roster`]). A voter that finds a better log with other
+//! voters copies it and starts again. While a seat is vacant it cannot tell whether it made promises
+//! to the old holder or to the heir, so its survey must be enough with either in the seat.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use weir_cluster::Roster;
 use weir_net::{Address, Request};
 use weir_planted::Bug;
 
@@ -63,15 +68,18 @@ impl Request for CopyLog {
     type Reply = Option<Copied>;
 }
 
-/// Whether the answers of some of the other voters are enough to go ahead on.
-pub(super) fn suffices(answers: &[Standing], voters: usize, quarantined: bool) -> bool {
-    let caught_up = || answers.iter().filter(|answer| answer.applied.is_some());
+/// Whether the answers of some of the others are enough for the holder of one of `seats`.
+pub(super) fn suffices(answers: &[Standing], seats: &[Address], quarantined: bool) -> bool {
+    let seated = || answers.iter().filter(|answer| seats.contains(&answer.address));
+    let caught_up = || seated().filter(|answer| answer.applied.is_some());
     let highest =
         answers.iter().filter_map(|answer| answer.vote).reduce(|a, b| if a < b { b } else { a });
     let has_leader = highest.is_some_and(|vote| {
-        vote.committed && caught_up().any(|a| a.id == vote.leader_id.node_id && a.vote == highest)
+        let leader = seats.get(vote.leader_id.node_id as usize);
+        vote.committed && caught_up().any(|a| Some(&a.address) == leader && a.vote == highest)
     });
-    answers.len() + 1 == voters || (quarantined && caught_up().count() > voters / 2 && has_leader)
+    seated().count() + 1 == seats.len()
+        || (quarantined && caught_up().count() > seats.len() / 2 && has_leader)
 }
 
 impl Shared {
@@ -79,30 +87,40 @@ impl Shared {
         self.serve(|voter, CopyLog { after }| async move { voter.copy_out(after).await });
     }
 
-    /// Returns once this voter may take part.
-    pub(super) async fn recover(&self) {
-        if Bug::VoteAfterRollback.is_planted() && self.storage.contents().base.is_some() {
-            return;
+    /// Returns this voter's seat, once it may take part.
+    pub(super) async fn recover(&self) -> u64 {
+        if Bug::VoteAfterRollback.is_planted()
+            && self.storage.contents().base.is_some()
+            && let Ok(seat) = self.seat(&self.voters())
+        {
+            return seat;
         }
         let started = Instant::now();
-        while let Err(obstacle) = self.try_to_recover(started.elapsed() >= QUARANTINE).await {
-            if *self.obstacle.lock() != obstacle {
-                tracing::info!("this voter takes no part yet: {obstacle}");
-                *self.obstacle.lock() = obstacle;
+        loop {
+            match self.try_to_recover(started.elapsed() >= QUARANTINE).await {
+                Ok(seat) => return seat,
+                Err(obstacle) if *self.obstacle.lock() == obstacle => {}
+                Err(obstacle) => {
+                    tracing::info!("this voter takes no part yet: {obstacle}");
+                    *self.obstacle.lock() = obstacle;
+                }
             }
             sleep(SURVEY_PAUSE).await;
         }
     }
 
-    async fn try_to_recover(&self, quarantined: bool) -> Result<(), String> {
-        let (answers, missing) = self.survey().await;
-        if !suffices(&answers, self.voters.len(), quarantined) && !self.is_forced() {
-            return Err(format!(
-                "to be sure that it has lost nothing, it needs {}",
-                missing.join(" or ")
-            ));
-        }
+    async fn try_to_recover(&self, quarantined: bool) -> Result<u64, String> {
+        let voters = self.voters();
+        let (answers, missing) = self.survey(&voters).await;
+        let enough = |seats: &[Address]| suffices(&answers, seats, quarantined);
+        let is_sure = enough(voters.seats()) && enough(&voters.next_seats()) || self.is_forced();
         let ours = self.standing();
+        let best = answers.iter().max_by_key(|answer| answer.last).filter(|b| b.last > ours.last);
+        if !is_sure && best.is_none_or(|best| best.voters == voters) {
+            self.seat(&voters)?;
+            let missing = missing.join(" or ");
+            return Err(format!("to be sure that it has lost nothing, it needs {missing}"));
+        }
         let mut clusters = answers.iter().chain([&ours]).filter_map(|answer| answer.cluster);
         let cluster = clusters.next().ok_or("the cluster has not been created: run `weir init`")?;
         if clusters.any(|other| other != cluster) {
@@ -114,25 +132,45 @@ impl Shared {
                 self.storage.write(Record::Vote(vote));
             }
         }
-        let best = answers.iter().max_by_key(|answer| answer.last);
-        if let Some(best) = best.filter(|best| best.last > ours.last) {
-            let source = &self.voters[best.id as usize];
+        if let Some(Standing { address: source, last, .. }) = best {
             *self.obstacle.lock() = format!("it is copying the log from {source}");
-            self.copy_in(source, best.last)
+            self.copy_in(source, *last)
                 .await
                 .ok_or(format!("could not copy the log from {source}"))?;
         }
         self.storage.flush().await;
         self.endpoint.join_cluster(cluster);
-        Ok(())
+        if !is_sure || self.voters() != voters {
+            return Err("it has just learned who the voters are".into());
+        }
+        self.seat(&voters)
+    }
+
+    fn seat(&self, voters: &Roster) -> Result<u64, String> {
+        let me = self.endpoint.address();
+        match voters.seat_of(me) {
+            Some(seat) => Ok(seat as u64),
+            None if voters.retired().contains(me) => Err("it has been replaced: stop it".into()),
+            None => Err(format!("its log gives it no seat among {:?}", voters.seats())),
+        }
     }
 
     /// The answers of the other voters, and the names of those that gave none and why.
-    async fn survey(&self) -> (Vec<Standing>, Vec<String>) {
-        let others = self.voters.iter().filter(|voter| *voter != self.endpoint.address());
-        let calls = others.map(async |voter| {
+    async fn survey(&self, voters: &Roster) -> (Vec<Standing>, Vec<String>) {
+        let me = self.endpoint.address();
+        let is_blank = self.storage.contents().base.is_none();
+        // An heir whose copy of the log is still short knows the present voters only by its list.
+        let listed = self.listed.seats().iter().filter(|_| voters.seat_of(me).is_none());
+        let known: BTreeSet<_> = voters.seats().iter().chain(voters.heir()).chain(listed).collect();
+        // A blank voter has no cluster to tell a stranger by, and only its list to go on.
+        let is_kin = |answer: &Standing| match (is_blank, answer.cluster) {
+            (false, Some(_)) => true,
+            (true, Some(_)) => answer.voters.mentions(me),
+            (_, None) => *answer.voters == *voters || voters.heir() == Some(&answer.address),
+        };
+        let calls = known.into_iter().filter(|voter| *voter != me).map(async |voter| {
             match self.endpoint.call(voter, Inquire, SURVEY_TIMEOUT).await {
-                Ok(answer) if answer.voters == self.voters => Ok(answer),
+                Ok(answer) if answer.address == *voter && is_kin(&answer) => Ok(answer),
                 Ok(_) => Err(format!("{voter} (which lists other voters)")),
                 Err(error) => Err(format!("{voter} ({error})")),
             }

@@ -48,7 +48,13 @@ impl<'a> Sequencer<'a> {
     /// Waits until all that is in the log has been applied, and nothing more is on its way there.
     pub async fn start(leadership: &'a Leadership) -> Option<Self> {
         let (entry, nowhere) = (Encoded::default(), Position(0));
-        let barrier = Proposal { position: nowhere, entry, refused: Vec::new(), floor: nowhere };
+        let barrier = Proposal {
+            position: nowhere,
+            entry,
+            refused: Vec::new(),
+            floor: nowhere,
+            voters: None,
+        };
         let id = send(leadership, barrier).await?.await?;
         let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
         let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.time, end.state)));

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::Status;
+use weir_cluster::{Roster, Status};
 use weir_net::{Address, Request};
 use weir_types::Position;
 
@@ -16,8 +16,8 @@ pub struct Inquire;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Standing {
-    pub id: u64,
-    pub voters: Arc<[Address]>,
+    pub address: Address,
+    pub voters: Arc<Roster>,
     /// `None` if its disk is blank.
     pub cluster: Option<u64>,
     pub vote: Option<Vote>,
@@ -73,7 +73,7 @@ impl Shared {
         self.serve(|voter, Found { cluster }| async move {
             let _one_at_a_time = voter.founding.lock();
             if voter.storage.contents().base.is_none() {
-                voter.storage.start_from(&Checkpoint::founding(cluster, voter.voters.clone()));
+                voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });
     }
@@ -87,8 +87,8 @@ impl Shared {
         let obstacle = self.obstacle.lock().clone();
         let contents = self.storage.contents();
         Standing {
-            id: self.id,
-            voters: self.voters.clone(),
+            address: self.endpoint.address().clone(),
+            voters: contents.voters().unwrap_or(&self.listed).clone(),
             cluster: contents.base.as_ref().map(|base| base.cluster),
             vote: contents.vote,
             last: contents.last(),

@@ -4,7 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use openraft::EntryPayload;
 use openraft::storage::RaftLogReader;
-use weir_net::Host;
+use weir_cluster::Roster;
+use weir_net::{Address, Host};
 use weir_types::Position;
 
 use super::record::Record;
@@ -21,13 +22,14 @@ fn id(term: u64, index: u64) -> LogId {
 }
 
 fn base(id: LogId) -> Checkpoint {
-    Checkpoint { id, ..Checkpoint::founding(1, Arc::new([])) }
+    Checkpoint { id, ..Checkpoint::founding(1, Arc::default()) }
 }
 
 fn append(storage: &Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) {
     for index in indexes {
         let (position, entry) = (Position(index), Encoded::of(&vec![index; 300]));
-        let proposal = Proposal { position, entry, refused: vec![], floor: Position(0) };
+        let proposal =
+            Proposal { position, entry, refused: vec![], floor: Position(0), voters: None };
         storage.write(Record::Entry(RaftEntry {
             log_id: id(term, index),
             payload: EntryPayload::Normal(proposal),
@@ -130,7 +132,7 @@ async fn damage_before_the_tail_and_unknown_formats_are_refused() {
     assert!(refusal(headless).await.contains("segment 0 of the log is damaged"));
 
     disk.wipe();
-    disk.append(0, 0, "weirlog2".into()).await.unwrap();
+    disk.append(0, 0, "weirlog9".into()).await.unwrap();
     assert!(refusal(disk).await.contains("format"));
 }
 
@@ -140,7 +142,10 @@ async fn a_lone_voter_does_not_take_damage_for_a_torn_tail() {
         let disk = SimulatedDisk::new(0);
         let storage = Storage::open(Box::new(disk.clone())).await.unwrap();
         let addresses = (1..=voters).map(|n| format!("voter{n}:1").parse().unwrap());
-        storage.start_from(&Checkpoint::founding(1, addresses.collect()));
+        storage.start_from(&Checkpoint::founding(
+            1,
+            Roster::founding(&Vec::from_iter(addresses)).into(),
+        ));
         let mut ends = Vec::new();
         for indexes in [1..=2, 3..=4, 5..=8] {
             append(&storage, 1, indexes);
@@ -170,9 +175,13 @@ async fn nothing_is_called_durable_after_a_failed_sync() {
 
 #[test]
 fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
-    let answer = |id, vote, caught_up: bool| Standing {
-        id,
-        voters: Arc::new([]),
+    let seats = Vec::from_iter((0..5).map(|id| Address::from(format!("v{id}"))));
+    let suffices = |answers: &[Standing], voters: usize, quarantined| {
+        suffices(answers, &seats[..voters], quarantined)
+    };
+    let answer = |id: u64, vote, caught_up: bool| Standing {
+        address: seats[id as usize].clone(),
+        voters: Arc::default(),
         cluster: Some(1),
         vote: Some(vote),
         last: None,
@@ -190,4 +199,5 @@ fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
     assert!(!suffices(&with(&[1, 2], answer(3, Vote::new(4, 3), true)), 5, true));
     assert!(suffices(&with(&[1, 2, 4], answer(3, led, false)), 5, false));
     assert!(!suffices(&followers(&[1]), 3, true));
+    assert!(!suffices(&followers(&[1, 3]), 3, true), "one without a seat does not count");
 }

@@ -1,7 +1,6 @@
 //! Our instance of openraft's types, and its timing.
 //!
-//! The voters never change: a voter is its address, and is replaced by starting an empty one there.
-//! So the membership is not in the log, and a voter's id is its rank among the sorted addresses.
+//! Raft's members are the seats of the [`Roster`], which never change. Only who holds them does.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -10,8 +9,7 @@ use openraft::type_config::alias;
 use openraft::{Config, Membership, SnapshotPolicy, StoredMembership};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
-use weir_cluster::ClusterState;
-use weir_net::Address;
+use weir_cluster::{ClusterState, Roster};
 use weir_types::Position;
 
 use crate::conflict::Proposal;
@@ -59,8 +57,8 @@ pub fn config() -> Arc<Config> {
 pub struct Checkpoint {
     /// Chosen by `weir init`, before the first entry.
     pub cluster: u64,
-    /// Sorted.
-    pub voters: Arc<[Address]>,
+    /// Those of `state`, but known even before the first entry.
+    pub voters: Arc<Roster>,
     pub id: LogId,
     pub time: i64,
     pub state: Arc<ClusterState>,
@@ -68,7 +66,7 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Position zero of a new cluster.
-    pub fn founding(cluster: u64, voters: Arc<[Address]>) -> Self {
+    pub fn founding(cluster: u64, voters: Arc<Roster>) -> Self {
         let id = LogId::new(LeaderId { term: 0, node_id: 0 }, 0);
         Self { cluster, voters, id, time: 0, state: Arc::default() }
     }
@@ -78,7 +76,7 @@ impl Checkpoint {
     }
 
     pub fn membership(&self) -> alias::StoredMembershipOf<Types> {
-        let ids: BTreeSet<u64> = (0..self.voters.len() as u64).collect();
+        let ids: BTreeSet<u64> = (0..self.voters.seats().len() as u64).collect();
         let founding = Self::founding(self.cluster, self.voters.clone()).id;
         StoredMembership::new(Some(founding), Membership::new_with_defaults(vec![ids], []))
     }

@@ -64,7 +64,7 @@ pub(crate) fn operators(step: &Step) -> Vec<Row> {
 }
 
 pub(crate) async fn health(worker: &Worker, step: &Step) -> Vec<Row> {
-    let status = weir_log::status(worker.endpoint(), &step.state.placement.voters).await;
+    let status = weir_log::status(worker.endpoint(), step.state.voters.seats()).await;
     let count = |n: usize| Value::Int(n as i64);
     let cluster = status.cluster.as_ref();
     vec![Row::from([

@@ -1,0 +1,81 @@
+//! What an operator does about a voter that is gone for good.
+
+use anyhow::{Context, ensure};
+use weir_harness::{Cluster, Options, wait_for};
+
+fn cluster_with_a_table() -> Cluster {
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir"))).unwrap();
+    let create = "CREATE TABLE t (id int PRIMARY KEY)";
+    cluster.workers[0].connect().unwrap().batch_execute(create).unwrap();
+    write(&cluster, 1);
+    cluster
+}
+
+/// Adds the row numbered `id`, and sees that every worker has it and all before it.
+fn write(cluster: &Cluster, id: i64) {
+    for worker in &cluster.workers {
+        let count = wait_for("a write", || {
+            let mut client = worker.connect()?;
+            client.batch_execute(&format!("INSERT INTO t VALUES ({id}) ON CONFLICT DO NOTHING"))?;
+            Ok(client.query_one("SELECT count(*) FROM t", &[])?.get::<_, i64>(0))
+        });
+        assert_eq!(count.unwrap(), id);
+    }
+}
+
+/// Runs a command, and gives its complaint if it fails.
+fn operate(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Result<(), String> {
+    let output = cluster.command(subcommand).args(arguments).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
+}
+
+#[test]
+fn voters_are_replaced_at_other_addresses_and_nobody_else_is_told() {
+    let mut cluster = cluster_with_a_table();
+    let mut retired = Vec::new();
+    for index in 0..2 {
+        let mut voter = cluster.launch_heir(index).unwrap();
+        let (old, new) = (voter.listen().to_string(), cluster.voters[index].listen().to_string());
+        let refusal = operate(&cluster, "replace-voter", &[&old, &new]).unwrap_err();
+        assert!(refusal.contains("stop it first"), "{refusal}");
+        voter.kill().unwrap();
+        cluster.leader().unwrap();
+        operate(&cluster, "replace-voter", &[&old, &new]).unwrap();
+        operate(&cluster, "replace-voter", &[&old, &new]).expect("it can be run again");
+        cluster.wait_healthy().unwrap();
+        voter.start().unwrap();
+        wait_for("it to stand aside", || voter.log().find("replaced").context("not yet")).unwrap();
+        retired.push(voter);
+    }
+    cluster.voters[2].kill().unwrap();
+    write(&cluster, 2);
+
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| drop(node.kill()));
+    std::fs::remove_dir_all(cluster.voters[0].dir()).unwrap();
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    cluster.wait_healthy().unwrap();
+    write(&cluster, 3);
+}
+
+#[test]
+fn a_forced_recovery_loses_nothing_of_intact_disks_and_lets_the_lost_voter_be_replaced() {
+    let mut cluster = cluster_with_a_table();
+    cluster.voters.iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[1..].iter_mut().for_each(|voter| voter.start().unwrap());
+    wait_for("the advice to force", || {
+        let status = cluster.status()?;
+        let is_recovering = |index: usize| status["voters"][index]["role"] == "recovering";
+        ensure!(is_recovering(1) && is_recovering(2), "{status}");
+        status["advice"].to_string().find("force-recovery").with_context(|| status.to_string())
+    })
+    .unwrap();
+    for voter in &cluster.voters[1..] {
+        operate(&cluster, "force-recovery", &[&voter.listen().to_string()]).unwrap();
+    }
+    write(&cluster, 2);
+
+    let old = cluster.launch_heir(0).unwrap().listen().to_string();
+    operate(&cluster, "replace-voter", &[&old, &cluster.voters[0].listen().to_string()]).unwrap();
+    cluster.wait_healthy().unwrap();
+    write(&cluster, 3);
+}
