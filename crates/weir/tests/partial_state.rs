@@ -182,3 +182,20 @@ fn sibling_views_fill_each_other_and_outlive_each_other() {
     })
     .unwrap();
 }
+
+#[test]
+fn a_worker_that_returns_holds_the_keys_that_its_peers_are_using() {
+    let (mut cluster, mut client) = start(options());
+    for id in 0..50 {
+        add_story(&mut client, id, "a story", 2);
+        (0..3).for_each(|_| drop(read(&mut client, id)));
+    }
+    cluster.workers[1].kill().unwrap();
+    cluster.workers[1].start().unwrap();
+    cluster.wait_healthy().unwrap();
+
+    let misses = total(&cluster, "weir_view_misses_total");
+    let mut client = cluster.workers[1].connect().unwrap();
+    (0..50).for_each(|id| assert_eq!(read(&mut client, id).1, 2));
+    assert_eq!(total(&cluster, "weir_view_misses_total"), misses);
+}

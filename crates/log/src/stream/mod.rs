@@ -64,7 +64,14 @@ pub struct StreamConfig {
 #[derive(Clone)]
 pub struct Stream(Arc<Shared>);
 
+/// Held by a part of a worker that is not yet fit to be given work.
+pub struct Warming {
+    _held: Arc<()>,
+}
+
 struct Shared {
+    /// Shared with each [`Warming`].
+    warming: Arc<()>,
     host: Host,
     endpoint: Endpoint,
     window: Arc<Window>,
@@ -121,6 +128,7 @@ impl Stream {
         let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
+            warming: Arc::default(),
             has_follower: AtomicBool::new(false),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
@@ -230,14 +238,14 @@ impl Stream {
         self.0.news.lock().own.progress = progress;
     }
 
-    /// Sets whether this worker is warming: while it is, it is not marked up, nor called healthy.
-    pub fn set_warming(&self, warming: bool) {
-        self.0.news.lock().own.warming = warming;
+    /// Keeps this worker from being marked up, or called healthy, until the result is dropped.
+    pub fn warming(&self) -> Warming {
+        Warming { _held: self.0.warming.clone() }
     }
 
-    /// What was last [set](Self::set_warming).
+    /// Whether any part of this worker is still [warming](Self::warming).
     pub fn is_warming(&self) -> bool {
-        self.0.news.lock().own.warming
+        self.0.is_warming()
     }
 
     /// Has this worker marked down, so that its homes, lookups and children move to others. Waits,
@@ -282,6 +290,10 @@ impl Stream {
 }
 
 impl Shared {
+    fn is_warming(&self) -> bool {
+        Arc::strong_count(&self.warming) > 1
+    }
+
     async fn insist(&self, mut envelope: Envelope) -> Verdict {
         let mut pause = MIN_DEFERRAL;
         loop {

@@ -134,6 +134,10 @@ impl Held {
         self.outputs.iter().map(|(&reader, &output)| (reader, self.graph.holding(output))).collect()
     }
 
+    pub fn keys(&self, reader: ReaderId) -> Vec<Key> {
+        self.outputs.get(&reader).map_or_else(Vec::new, |&output| self.graph.held_keys(output))
+    }
+
     /// The keys that `old` holds and `new` does not.
     pub fn cold_keys(&self, old: ReaderId, new: ReaderId) -> Vec<Key> {
         let (Some(&old), Some(&new)) = (self.outputs.get(&old), self.outputs.get(&new)) else {

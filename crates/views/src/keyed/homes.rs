@@ -2,8 +2,8 @@
 //!
 //! Giving up on a home means filling the key here as well. That is right when the home is dead or
 //! frozen, but under overload it would double the work just when there is least room for it. So a
-//! home is given up when it falls *silent*, not when it is slow, and the reads that
-//! follow go to the replica that would succeed it. So do those of a home far slower than its peers.
+//! home is given up when it falls *silent*, not when it is slow, and the reads that follow go to the
+//! replica that would succeed it. So do those of a home that is far slower than its peers.
 
 use std::{pin::pin, time::Duration};
 

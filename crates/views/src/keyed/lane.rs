@@ -100,6 +100,11 @@ impl Lane {
         (held.graph.position(), held.holdings())
     }
 
+    /// The keys of `reader` that are in use.
+    pub fn keys(&self, reader: ReaderId) -> Vec<Key> {
+        self.held.lock().keys(reader)
+    }
+
     /// The keys that `old` holds and `new` does not, at `since` or later.
     pub async fn cold_keys(&self, old: ReaderId, new: ReaderId, since: Position) -> Vec<Key> {
         match self.reach(since).await {

@@ -8,6 +8,7 @@ mod gate;
 mod heat;
 mod held;
 mod homes;
+mod inherit;
 mod lane;
 mod lines;
 mod warm;
@@ -55,6 +56,9 @@ impl Keyed {
             let warmed = warmed.clone();
             async move { warmed.warm(request).await }
         });
+        let elder = keyed.clone();
+        keyed.context.endpoint.serve(move |request| std::future::ready(elder.bequeath(request)));
+        tokio::spawn(keyed.clone().inherit(keyed.context.stream.warming()));
         keyed
     }
 

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::Instant};
 use weir_cluster::ClusterState;
-use weir_log::Step;
+use weir_log::{Step, Warming};
 use weir_plan::{Flow, Operator, Reader};
 use weir_types::{ReaderId, ShardId};
 
@@ -79,8 +79,8 @@ impl Roles {
             let hits = server.context.metrics.hits.clone();
             async move { merger?.read(request).await.inspect(|_| _ = hits.inc()) }
         });
-        roles.context.stream.set_warming(true);
-        tokio::spawn(roles.run());
+        let warming = roles.context.stream.warming();
+        tokio::spawn(roles.run(warming));
     }
 
     fn feed(&self, id: FeedId) -> Option<Arc<Feed>> {
@@ -88,10 +88,10 @@ impl Roles {
         feeds.values().flat_map(Feeds::iter).find(|feed| feed.id() == Some(id)).cloned()
     }
 
-    async fn run(self: Arc<Self>) {
+    async fn run(self: Arc<Self>, warming: Warming) {
         let stream = &self.context.stream;
         let mut last_assigned = BTreeMap::new();
-        let mut warm_by = Some(Instant::now() + LONGEST_WARMING);
+        let (mut warming, warm_by) = (Some(warming), Instant::now() + LONGEST_WARMING);
         let (mut reviewed, mut reviewed_at) = (None, Instant::now());
         loop {
             let head = stream.head();
@@ -106,9 +106,7 @@ impl Roles {
                 (reviewed, reviewed_at) = (version, Instant::now());
                 self.review(&head, &mut last_assigned);
             }
-            if warm_by.take_if(|by| Instant::now() > *by || self.is_warm(&head)).is_some() {
-                stream.set_warming(false);
-            }
+            warming.take_if(|_| Instant::now() > warm_by || self.is_warm(&head));
             stream.wait_for(head.position.next()).await;
         }
     }
