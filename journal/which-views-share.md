@@ -27,7 +27,8 @@ a frozen key would be lost to a change of a column that only its sibling reads.
 ### Measured
 
 The site of 300 views at scale 1, three workers of one thread, `--view-memory 64MiB`, only keyed views read, on four cores of a
-machine that was otherwise overloaded. The passes were switched off in one binary. Each figure is one run from cold.
+machine that was otherwise overloaded. The passes were switched off in one binary, from before small keys were computed
+without cells from a cache of rows. Each figure is one run from cold.
 
 | 1,500 reads and 37 writes a second, 40 s | Lookups a miss | MB for 53,000 keys | Workers' processor seconds |
 |---|---|---|---|

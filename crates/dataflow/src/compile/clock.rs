@@ -6,7 +6,6 @@ use weir_plan::Plan;
 use weir_types::{Interval, Value};
 
 use super::admit::as_window;
-use super::build::columns;
 
 /// Each test that is restated doubles or triples the plan below it, so that must be small.
 const MAX_OPERATORS_TO_COPY: usize = 200;
@@ -53,15 +52,25 @@ fn inner_test(plan: &mut Plan) -> Option<Expr> {
 /// fail, and those with no time to compare. As the clock moves, rows go from one to another.
 fn tabulate(plan: &mut Plan, test: &Expr) {
     let (value, ..) = as_window(test).expect("a test of the time");
+    let width = plan.children()[0].width();
+    // A window holds its rows, and is spared the columns that are not passed on.
+    let is_read = |column: usize| match &*plan {
+        Plan::Project { exprs, .. } => exprs.iter().any(|expr| expr.columns().contains(&column)),
+        Plan::Aggregate { group, aggregates, .. } => {
+            group.contains(&column) || aggregates.iter().any(|a| a.columns().contains(&column))
+        }
+        _ => true,
+    };
+    let kept =
+        Vec::from_iter((0..width).map(|c| if is_read(c) { Expr::Column(c) } else { Expr::NULL }));
     let input = plan.children_mut().remove(0);
-    let width = input.width();
     let cases = [
         (test.clone(), Expr::TRUE),
         (!test.clone(), Expr::FALSE),
         (value.clone().is_null(), Expr::NULL),
     ];
     let rows = |(case, verdict)| {
-        input.clone().filter(case).project([columns(width), vec![verdict]].concat())
+        input.clone().filter(case).project([kept.clone(), vec![verdict]].concat())
     };
     *input = Plan::Union(cases.map(rows).into());
     for expr in plan.exprs_mut() {

@@ -85,3 +85,7 @@ SELECT story_id, id FROM comments WHERE id NOT IN (SELECT parent FROM comments);
 
 CREATE MATERIALIZED VIEW fresh_or_undated WITH (key = 'author') AS
 SELECT author, id FROM stories WHERE posted IS NULL OR now() - posted < interval '1 month';
+
+-- A test of the time inside an aggregate.
+CREATE MATERIALIZED VIEW pace WITH (key = 'author') AS
+SELECT author, count(*) FILTER (WHERE posted > now() - interval '1 day'), count(*) AS ever FROM stories GROUP BY author;
