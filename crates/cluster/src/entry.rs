@@ -5,7 +5,7 @@ use weir_net::Address;
 use weir_plan::{Amendment, Changes, Edit, Read};
 use weir_types::{Change, Error, IndexId, Position, SequenceId};
 
-use crate::{Adjustment, Backfill, Migration, MigrationId, Setting};
+use crate::{Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Setting};
 
 /// Everything that happens at one position: first the commands, then the changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -151,4 +151,8 @@ pub enum Command {
     },
     /// Changes a cluster setting.
     Set(Setting),
+    /// Records the progress of a bulk load.
+    Load(MigrationId, Loaded),
+    /// Completes a bulk load. It comes with a `Declare` that renews the table's indexes.
+    Absorb(Absorption),
 }

@@ -19,7 +19,7 @@ mod tree;
 
 pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
-pub use migration::{Backfill, Migration, MigrationId, RunningMigration};
+pub use migration::{Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration};
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Progress, Report};
 pub use roster::Roster;

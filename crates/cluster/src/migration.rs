@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::Edit;
-use weir_types::IndexId;
+use weir_types::{IndexId, TableId};
+
+use crate::WorkerId;
 
 /// Names a migration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,6 +33,34 @@ pub struct Migration {
     /// The worker whose open transaction will publish it, along with that transaction's writes.
     /// Without one, the cluster sees it through.
     pub holder: Option<Address>,
+    /// The table for which the holder is staging rows at the shards. Such a migration has no edits,
+    /// and ends in an [`Absorption`].
+    pub loads: Option<TableId>,
+}
+
+/// How far a bulk load has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loaded {
+    /// The rows staged.
+    pub rows: u64,
+    /// The recent rate.
+    pub rows_per_second: u64,
+    /// Whether it is being checked for publication. The loads of a table take turns at that, since
+    /// each one's rows void the others' checks.
+    pub closing: bool,
+}
+
+/// Adds the staged rows of a bulk load to its table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absorption {
+    /// The load.
+    pub id: MigrationId,
+    /// How many records were staged in each shard. A replica with fewer must copy the shard again.
+    pub records: Vec<u64>,
+    /// The version of the placement in which a majority of each shard's replicas have them durably.
+    pub placement: u64,
+    /// The workers that may lack some, so that what they have reported counts no more.
+    pub doubted: Vec<WorkerId>,
 }
 
 /// How far the backfill of one index has come. The counts are estimates, for people to watch.
@@ -53,12 +83,15 @@ pub struct RunningMigration {
     pub migration: Migration,
     /// The progress of each index being built.
     pub backfills: BTreeMap<IndexId, Backfill>,
+    /// Its progress, if it is a load.
+    pub loaded: Loaded,
 }
 
 impl RunningMigration {
     pub(crate) fn new(migration: Migration) -> Self {
         let start = |&index| (index, Backfill::default());
-        Self { backfills: migration.backfill.iter().map(start).collect(), migration }
+        let backfills = migration.backfill.iter().map(start).collect();
+        Self { backfills, migration, loaded: Loaded::default() }
     }
 
     /// Whether reads may rely on every index.

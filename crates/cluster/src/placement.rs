@@ -234,6 +234,14 @@ impl Placement {
         self.member_mut(worker).draining = true;
     }
 
+    /// Voids what `workers` have reported of their shards so far.
+    pub(crate) fn doubt(&mut self, workers: &[WorkerId]) {
+        self.version += 1;
+        for replica in self.shards.iter_mut().flatten().filter(|r| workers.contains(&r.worker)) {
+            replica.since = self.version;
+        }
+    }
+
     pub(crate) fn adjust(&mut self, adjustments: &[Adjustment]) {
         self.version += 1;
         let earlier_tree = self.tree.clone();

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, Edit};
-use weir_types::{Error, IndexId, Result, SequenceId, SqlState};
+use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
-use crate::{Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration};
+use crate::{Absorption, Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration};
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
 const ABORTS_REMEMBERED: usize = 32;
@@ -122,7 +122,27 @@ impl ClusterState {
                 expect(*from == self.drawn(*sequence) && from < to, "the sequence has moved on")
             }
             Command::Restart { .. } | Command::Set(_) => Ok(()),
+            Command::Load(id, loaded) => {
+                self.migration(*id)?;
+                expect(!loaded.closing || self.may_close(*id), "another load is being published")
+            }
+            Command::Absorb(Absorption { id, placement, .. }) => {
+                self.migration(*id)?;
+                expect(*placement == self.placement.version, "the placement has changed")
+            }
         }
+    }
+
+    /// Whether no other load into the same table as `id` is being checked for publication.
+    pub fn may_close(&self, id: MigrationId) -> bool {
+        let table = self.migrations.get(&id).and_then(|running| running.migration.loads);
+        let mut closing = self.migrations.iter().filter(|(_, running)| running.loaded.closing);
+        closing.all(|(&other, running)| other == id || running.migration.loads != table)
+    }
+
+    /// The running bulk loads, each with its table.
+    pub fn loads(&self) -> impl Iterator<Item = (MigrationId, TableId)> {
+        self.migrations.iter().filter_map(|(&id, running)| Some((id, running.migration.loads?)))
     }
 
     /// The progress of `index`, until its migration ends.
@@ -183,6 +203,16 @@ impl ClusterState {
             Command::Restart { sequence, next } => {
                 Arc::make_mut(&mut self.drawn).insert(*sequence, *next);
                 *Arc::make_mut(&mut self.restarts).entry(*sequence).or_default() += 1;
+            }
+            Command::Load(id, loaded) => {
+                let running = self.migrations.get_mut(id).expect("the command was checked");
+                Arc::make_mut(running).loaded = *loaded;
+            }
+            Command::Absorb(Absorption { id, doubted, .. }) => {
+                self.migrations.remove(id);
+                if !doubted.is_empty() {
+                    Arc::make_mut(&mut self.placement).doubt(doubted);
+                }
             }
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,

@@ -29,4 +29,5 @@ pub use memory::MemorySnapshot;
 pub use planned::Planned;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};
+pub use violation::{duplicate, orphan};
 pub use weir_types::{Budget, Lease};

@@ -35,7 +35,8 @@ pub(crate) fn existing_check(table: &Table, check: &Check) -> Error {
     Error::new(SqlState::CHECK_VIOLATION, message).with_table(relation).with_constraint(name)
 }
 
-pub(crate) fn duplicate(table: &Table, index: &Index, row: &Row) -> Error {
+/// `row` has a key of `index` that another row has.
+pub fn duplicate(table: &Table, index: &Index, row: &Row) -> Error {
     let message = format!("duplicate key value violates unique constraint \"{}\"", index.name);
     Error::new(SqlState::UNIQUE_VIOLATION, message)
         .with_detail(format!("{} already exists.", key(table, &index.columns, row)))
@@ -52,7 +53,7 @@ pub(crate) fn existing_duplicate(table: &Table, index: &Index, row: &Row) -> Err
 }
 
 /// `row` of `child` refers to a row that `parent` does not have.
-pub(crate) fn orphan(child: &Table, reference: &ForeignKey, parent: &Table, row: &Row) -> Error {
+pub fn orphan(child: &Table, reference: &ForeignKey, parent: &Table, row: &Row) -> Error {
     let (name, key) = (&reference.name, key(child, &reference.columns, row));
     let message = format!(
         "insert or update on table \"{}\" violates foreign key constraint \"{name}\"",

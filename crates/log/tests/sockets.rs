@@ -66,6 +66,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         ready: true,
         implicit: false,
         partial: None,
+        heir_of: None,
         constraint: false,
     };
     let commands = vec![Command::Declare {

@@ -183,6 +183,8 @@ pub struct Index {
     pub implicit: bool,
     /// Its `WHERE`, if it has one. It holds every row all the same, and is not `unique`.
     pub partial: Option<Partial>,
+    /// The first of the indexes whose rows it has taken over, if it did not start empty.
+    pub heir_of: Option<IndexId>,
 }
 
 /// The rows that a partial index is about.
@@ -195,6 +197,12 @@ pub struct Partial {
 }
 
 impl Index {
+    /// What its rows are stored under. A bulk load changes an index's id, so that nothing derived
+    /// from the old rows is used again, but moves none of them.
+    pub fn storage(&self) -> IndexId {
+        self.heir_of.unwrap_or(self.id)
+    }
+
     /// Whether two rows that it [covers](Index::covers) may not share a key without NULLs.
     pub fn is_exclusive(&self) -> bool {
         self.unique || self.partial.as_ref().is_some_and(|partial| partial.unique)

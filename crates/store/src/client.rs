@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
+use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::{Found, Lookup};
@@ -22,7 +23,7 @@ use crate::messages::{Declined, Keep, Question};
 use crate::read::name_of;
 use crate::routing::Routing;
 use crate::server::Server;
-use crate::{Backfills, Page, Priority, keys};
+use crate::{Backfills, Page, Priority, Shipment, keys};
 
 /// How often a long scan tells the workers to keep its position.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
@@ -90,6 +91,16 @@ impl Shards {
     /// This worker's part in filling new indexes.
     pub fn backfills(&self) -> &Backfills {
         &self.0.backfills
+    }
+
+    /// Begins to stage the rows of a load that is running in `state`, about `flight_bytes` at a time.
+    pub fn shipment(
+        &self,
+        state: &ClusterState,
+        load: MigrationId,
+        flight_bytes: usize,
+    ) -> Shipment {
+        Shipment::new(self.0.endpoint.clone(), self.0.stream.clone(), state, load, flight_bytes)
     }
 
     /// The whole answer to a lookup, true at exactly `at`, if it is a few rows on this worker.

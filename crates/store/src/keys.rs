@@ -3,12 +3,14 @@
 //! A row's key is `index, shard, length of the first column, columns`. The columns are the index's
 //! own, then those of the primary key that it lacks, so that every row has a key to itself. The
 //! length lets a bloom filter find the end of the first column without knowing any type. Index 0
-//! is no index, and holds the store's records about itself.
+//! is no index, and holds the store's records about itself. An index goes by the id of its storage
+//! here, and the upper half of the ids is for the rows that bulk loads have staged.
 
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_plan::{Catalog, Table};
+use weir_cluster::{ClusterState, MigrationId};
+use weir_plan::Table;
 use weir_types::{HashMap, IndexId, Key, PackedRow, ShardId, TableId, Value};
 
 use crate::bundles::Name;
@@ -18,6 +20,11 @@ pub const RECORDS: &[u8] = &[0; 4];
 
 /// The bytes of an index and a shard.
 const HEADER: usize = 6;
+
+/// What the staged rows of a load are stored under, as if they were an index.
+pub fn staging(load: MigrationId) -> IndexId {
+    IndexId(1 << 31 | load.0 as u32)
+}
 
 /// The start of every key of an index.
 pub fn index_prefix(index: IndexId) -> [u8; 4] {
@@ -50,6 +57,12 @@ pub fn past(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
     [key_prefix(index, shard, key), vec![u8::MAX]].concat()
 }
 
+/// `cursor`, which its maker may have given the id of an index, with that of the index's storage.
+pub fn stored_under(storage: IndexId, cursor: &[u8]) -> Vec<u8> {
+    let prefix = index_prefix(storage);
+    [&prefix, &cursor[prefix.len()..]].concat()
+}
+
 /// The index of a row's key.
 pub fn index_of(key: &[u8]) -> IndexId {
     IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key starts with its index")))
@@ -63,7 +76,10 @@ pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
 /// How one index is stored.
 #[derive(Clone)]
 pub struct Layout {
+    /// The id of its storage.
     pub index: IndexId,
+    /// That of its table's primary key.
+    pub primary: IndexId,
     pub table: Arc<Table>,
     /// The columns of its keys.
     pub columns: Vec<usize>,
@@ -89,7 +105,7 @@ impl Layout {
         values.extend(added.map(|column| self.missing(column)));
     }
 
-    fn missing(&self, column: usize) -> Value {
+    pub fn missing(&self, column: usize) -> Value {
         self.table.columns[column].missing.clone()
     }
 }
@@ -98,36 +114,52 @@ impl Layout {
 #[derive(Default)]
 pub struct Schema {
     by_index: HashMap<IndexId, Layout>,
+    by_storage: HashMap<IndexId, Layout>,
     by_table: HashMap<TableId, Vec<Layout>>,
     ids: Vec<IndexId>,
 }
 
 impl Schema {
-    pub fn of(catalog: &Catalog) -> Self {
-        let mut schema = Self::default();
+    pub fn of(state: &ClusterState) -> Self {
+        let (mut schema, catalog) = (Self::default(), &state.catalog);
         for index in catalog.indexes() {
             let table = catalog.table(index.table).expect("an index has a table").clone();
             let mut columns = index.columns.clone();
-            let primary = &catalog.primary_key(&table).columns;
-            columns.extend(primary.iter().filter(|column| !index.columns.contains(column)));
-            let is_sharded_like_table = columns.first() == primary.first();
-            let layout = Layout { index: index.id, table, columns, is_sharded_like_table };
+            let primary = catalog.primary_key(&table);
+            columns.extend(primary.columns.iter().filter(|column| !index.columns.contains(column)));
+            let is_sharded_like_table = columns.first() == primary.columns.first();
+            let (storage, primary) = (index.storage(), primary.storage());
+            let layout = Layout { index: storage, primary, table, columns, is_sharded_like_table };
             schema.by_table.entry(index.table).or_default().push(layout.clone());
+            schema.by_storage.insert(storage, layout.clone());
             schema.by_index.insert(index.id, layout);
-            schema.ids.push(index.id);
+            schema.ids.push(storage);
         }
+        schema.ids.extend(state.loads().map(|(load, _)| staging(load)));
+        schema.ids.sort_unstable();
         schema
     }
 
+    /// The index that the catalog knows by this id.
     pub fn index(&self, index: IndexId) -> Option<&Layout> {
         self.by_index.get(&index)
+    }
+
+    /// The index that is stored under this id.
+    pub fn stored(&self, storage: IndexId) -> Option<&Layout> {
+        self.by_storage.get(&storage)
+    }
+
+    /// Whether anything is stored under this id.
+    pub fn has(&self, storage: IndexId) -> bool {
+        self.ids.binary_search(&storage).is_ok()
     }
 
     pub fn indexes_of(&self, table: TableId) -> &[Layout] {
         self.by_table.get(&table).map_or(&[], Vec::as_slice)
     }
 
-    /// Every index, in the order of their keys.
+    /// Every id that something is stored under, in the order of their keys.
     pub fn ids(&self) -> &[IndexId] {
         &self.ids
     }

@@ -22,8 +22,10 @@ mod read;
 mod records;
 mod repair;
 mod routing;
+mod runs;
 mod scratch;
 mod server;
+mod staging;
 mod store;
 mod writer;
 
@@ -33,4 +35,5 @@ pub use client::{Deferred, Glance, Shards};
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;
 pub use scratch::{Bag, Counted, Pairs, Scratch};
+pub use staging::{Breach, Rule, Shipment};
 pub use store::Store;

@@ -67,6 +67,7 @@ impl Bench {
                 ready: true,
                 implicit: false,
                 partial: None,
+                heir_of: None,
                 constraint: false,
             }
             .into()

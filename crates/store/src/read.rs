@@ -160,15 +160,15 @@ impl Version {
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
         }
-        if self.falls_short(lookup.index, shard) {
-            return Err(ReadError::Incomplete(lookup.index, shard));
-        }
         let layout = self.schema.index(lookup.index).ok_or(ReadError::NoSuchIndex(lookup.index))?;
+        if self.falls_short(layout.index, shard) {
+            return Err(ReadError::Incomplete(layout.index, shard));
+        }
         let (prefix, is_whole_key) = match &lookup.target {
-            Target::Shard(_) => (keys::shard_prefix(lookup.index, shard).to_vec(), false),
+            Target::Shard(_) => (keys::shard_prefix(layout.index, shard).to_vec(), false),
             Target::Key(key) => {
                 let is_whole = key.columns().count() == layout.columns.len();
-                (keys::key_prefix(lookup.index, shard, key), is_whole)
+                (keys::key_prefix(layout.index, shard, key), is_whole)
             }
         };
 
@@ -194,7 +194,8 @@ impl Version {
             ControlFlow::Continue(())
         };
         if !is_whole_key {
-            self.rows.scan(&prefix, resume.or(start.as_deref()).unwrap_or(&prefix), &mut visit)?;
+            let from = resume.map(|cursor| keys::stored_under(layout.index, cursor)).or(start);
+            self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
         } else if let Some(row) = self.rows.get(&prefix)? {
             let _ = visit(&prefix, &row);
         }

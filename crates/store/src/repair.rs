@@ -101,7 +101,7 @@ pub async fn replace_unsound_disk(replica: &Replica) -> bool {
 }
 
 /// The other replicas of a shard, the likeliest to have it first.
-fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
+pub fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
     let head = replica.stream.head();
     let placement = &head.state.placement;
     let mut replicas = placement.replicas(shard).to_vec();

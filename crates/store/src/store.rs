@@ -16,6 +16,7 @@ use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Run};
 use crate::records::Records;
 use crate::server::Server;
+use crate::staging::Depot;
 use crate::writer::{Condition, Writer};
 use crate::{Backfills, Shards, repair};
 
@@ -87,6 +88,7 @@ impl Store {
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
         let backfills = Backfills::start(replica.clone(), server.clone());
+        Depot::start(replica.clone(), backfills.clone());
         tokio::spawn(repair::run(replica, backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
     }

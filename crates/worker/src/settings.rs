@@ -18,6 +18,7 @@ const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
 pub(crate) const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
+const COPY: &str = "weir.copy";
 pub(crate) const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// These two belong to the transaction, which overrides what is held here.
@@ -111,6 +112,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(ISOLATION, "serializable", LEVELS),
     quiet(READ_ONLY, "off", Domain::Bool),
     quiet("weir.consistency", "session", Domain::Choice(&["session", "strict", "bounded"])),
+    quiet(COPY, "auto", Domain::Choice(&["auto", "staged"])),
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
     quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
@@ -218,6 +220,11 @@ impl Values {
 
     pub(crate) fn default_isolation(&self) -> Isolation {
         self.get(DEFAULT_ISOLATION).and_then(Isolation::from_name).expect("it was checked when set")
+    }
+
+    /// Whether every `COPY` is to be staged at the shards, and not only one too large for memory.
+    pub(crate) fn stages_copies(&self) -> bool {
+        self.assigned.get(COPY).is_some_and(|value| value == "staged")
     }
 
     pub(crate) fn default_read_only(&self) -> bool {

@@ -26,7 +26,6 @@ use crate::writes::verb;
 pub(crate) enum Purpose {
     Reading,
     Writing,
-    Loading,
 }
 
 /// A transaction of the executor's, and the step that it reads.
@@ -165,7 +164,7 @@ impl StoreAt {
 
     fn priority(&self, lookup: Option<&Lookup>) -> Priority {
         match (lookup.map(|lookup| &lookup.target), self.purpose) {
-            (Some(Target::Shard(_)), _) | (_, Purpose::Loading) => Priority::Scan,
+            (Some(Target::Shard(_)), _) => Priority::Scan,
             (_, Purpose::Writing) => Priority::Write,
             (_, Purpose::Reading) => Priority::Miss,
         }

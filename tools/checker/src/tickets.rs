@@ -95,6 +95,9 @@ impl Tickets {
         let (mut rng, batch) = (run.fork_rng(), self.next());
         let is_open = || self.open.get() == Some(queue);
         let issued = if rng.random() {
+            if rng.random_ratio(1, 3) {
+                send(connection, "SET weir.copy = 'staged'").await?;
+            }
             let copy = "COPY tickets (batch, queue) FROM STDIN";
             let lines = format!("{batch}\t{queue}\n").repeat(BATCH_ROWS);
             rows_of(copy, connection.copy(copy, lines).await)

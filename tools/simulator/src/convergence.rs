@@ -79,7 +79,8 @@ fn compare_indexes(catalog: &Catalog, rows: &Rows) -> Result<()> {
     let mut by_index = BTreeMap::<IndexId, Vec<Vec<Value>>>::new();
     for (key, row) in rows {
         let index = IndexId(u32::from_be_bytes(*key.first_chunk().expect("a key has an index")));
-        let table = catalog.index(index).and_then(|index| catalog.table(index.table));
+        let owner = catalog.indexes().find(|owner| owner.storage() == index);
+        let table = owner.and_then(|owner| catalog.table(owner.table));
         let columns =
             &table.with_context(|| format!("{index:?} is dropped, but has rows"))?.columns;
         let mut values = Vec::new();
@@ -90,8 +91,8 @@ fn compare_indexes(catalog: &Catalog, rows: &Rows) -> Result<()> {
     }
     by_index.values_mut().for_each(|rows| rows.sort());
     for index in catalog.indexes() {
-        let primary = catalog.table(index.table).expect("an index has a table").primary;
-        let (found, expected) = (by_index.get(&index.id), by_index.get(&primary));
+        let primary = catalog.primary_key(catalog.table(index.table).expect("it has a table"));
+        let (found, expected) = (by_index.get(&index.storage()), by_index.get(&primary.storage()));
         ensure!(found == expected, "{index:?} is not its table:\n{found:?}\n{expected:?}");
     }
     Ok(())

@@ -202,6 +202,7 @@ fn new_index(
         ready: true,
         implicit: !unique,
         partial: None,
+        heir_of: None,
         constraint: false,
     }
     .into()

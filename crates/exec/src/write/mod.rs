@@ -60,6 +60,27 @@ impl Transaction {
         Ok(writer.keep(Written { count: lines.len() as u64, rows: Vec::new() }))
     }
 
+    /// The rows that a `COPY` makes of these lines, checked against the constraints that concern a
+    /// row alone. Nothing is written.
+    pub async fn rows_of_copy(
+        &mut self,
+        copy: &CopyIn,
+        lines: &[Row],
+        context: &Context<'_>,
+    ) -> Result<Vec<Row>> {
+        let writer = Writer::new(self, context);
+        let table = writer.table(copy.table)?;
+        let rows = writer.compute(&copy.row, lines).await?.into_iter();
+        let rows = rows.filter_map(|row| Edit::new(&table, None, row).new);
+        let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
+        let check = |row: Row| {
+            writer.check_row(&table, &row)?;
+            let mut exclusive = indexes.iter().filter(|index| index.is_exclusive());
+            exclusive.try_for_each(|index| index.covers(&row).map(drop)).map(|()| row)
+        };
+        rows.map(check).collect()
+    }
+
     /// Runs an `UPDATE`.
     pub async fn update(&mut self, update: &Update, context: &Context<'_>) -> Result<Written> {
         let mut writer = Writer::new(self, context);

@@ -48,6 +48,7 @@ fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
         implicit: false,
         partial: None,
         constraint: false,
+        heir_of: None,
     }
     .into()
 }

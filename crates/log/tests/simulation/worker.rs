@@ -188,6 +188,7 @@ fn schema() -> Vec<Edit> {
         ready: true,
         implicit: false,
         partial: None,
+        heir_of: None,
         constraint: false,
     };
     vec![table.into(), primary.into()]

@@ -24,8 +24,8 @@ fn formats(format: &CopyFormat, columns: usize) -> (i8, i16, Vec<i16>) {
     (binary.into(), columns as i16, vec![binary.into(); columns])
 }
 
-/// The most that one batch of a staged COPY holds. Other writes wait while it is applied.
-const BATCH_ROWS: usize = 4096;
+/// The most that one batch of a staged COPY holds. Other connections wait while it is packed.
+const BATCH_ROWS: usize = 1024;
 const BATCH_BYTES: usize = 1 << 20;
 
 /// All the rows of a COPY.

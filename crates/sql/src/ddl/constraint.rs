@@ -123,6 +123,7 @@ impl Editor {
             ready: true,
             implicit: false,
             partial: None,
+            heir_of: None,
             constraint: true,
         });
         Ok(())

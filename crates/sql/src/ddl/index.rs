@@ -71,6 +71,7 @@ impl Editor {
             ready: true,
             implicit: false,
             partial: predicate.map(|predicate| Partial { predicate, unique }),
+            heir_of: None,
             constraint: false,
         });
         Ok(())
@@ -110,6 +111,7 @@ impl Editor {
             ready: true,
             implicit: true,
             partial: None,
+            heir_of: None,
             constraint: false,
         });
     }

@@ -29,7 +29,7 @@ use weir_types::{Error, IndexId, Notice, Result, TableId};
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused_indexes;
-pub use self::renew::renew;
+pub use self::renew::{OldRows, renew};
 
 /// Finds or makes an index that starts with the given columns of a table.
 pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;

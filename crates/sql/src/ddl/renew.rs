@@ -1,4 +1,5 @@
-//! Gives tables new, empty indexes in place of their own, which empties them without touching a row.
+//! Gives tables new indexes in place of their own: empty ones, which empties them without touching a
+//! row, or heirs to the old rows, to which a bulk load adds its own.
 //!
 //! Whatever named an old index is made to name the new one. So the views above get new readers, and
 //! nothing that was held for the old rows can be served again.
@@ -12,24 +13,39 @@ use super::Compile;
 use super::dependents::views_above;
 use super::editor::Editor;
 
+/// What becomes of the rows of a table that is renewed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OldRows {
+    /// They go with the old indexes.
+    Dropped,
+    /// The new indexes take them over.
+    Kept,
+}
+
 /// `catalog`, with new indexes for `tables`.
-pub fn renew(catalog: &Catalog, tables: &[TableId], compile: Compile) -> Result<Catalog> {
+pub fn renew(
+    catalog: &Catalog,
+    tables: &[TableId],
+    rows: OldRows,
+    compile: Compile,
+) -> Result<Catalog> {
     let mut editor = Editor::new(catalog, 0, compile);
     for &table in &BTreeSet::from_iter(tables.iter().copied()) {
         let above = views_above(&editor.catalog, ObjectId::Table(table));
-        editor.change_beneath(&above, false, |editor| editor.replace_indexes(table))?;
+        editor.change_beneath(&above, false, |editor| editor.replace_indexes(table, rows))?;
     }
     Ok(editor.finish().0)
 }
 
 impl Editor {
-    fn replace_indexes(&mut self, table: TableId) {
+    fn replace_indexes(&mut self, table: TableId, rows: OldRows) {
         let mut successors = BTreeMap::new();
         for old in self.catalog.indexes_of(table).to_vec() {
             let id = IndexId(self.fresh_id());
             successors.insert(old.id, id);
             self.remove(ObjectId::Index(old.id));
-            self.put(Index { id, ..Index::clone(&old) });
+            let heir_of = (rows == OldRows::Kept).then(|| old.storage());
+            self.put(Index { id, heir_of, ..Index::clone(&old) });
         }
         for old in self.catalog.clone().tables() {
             let mut new = Table::clone(old);

@@ -16,9 +16,6 @@ use crate::keys::Layout;
 /// Between this many keys and twice as many are remembered. It fills a hash table of 2 MiB.
 const KEYS_PER_GENERATION: usize = 7 << 14;
 
-/// The rows in one batch, which holds up the stream for about a millisecond.
-const ROWS_AT_ONCE: usize = 1024;
-
 /// The indexes that lack rows here. It is durable with the rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Debts(BTreeMap<IndexId, Debt>);
@@ -174,12 +171,12 @@ impl Intake {
             !newer.is_empty() && [older, newer].iter().any(|keys| keys.contains(&xxh3_128(key)))
         };
         let wanted = &self.debts.0[&ticket.index].shards;
-        page.drain(ROWS_AT_ONCE, |shard, key, row| {
+        page.runs.drain(|shard, key, row| {
             if wanted.contains(&shard) && !is_written(key) {
                 batch.push(Write::Put(key, row));
             }
         });
-        if page.is_drained() {
+        if page.runs.is_drained() {
             let debt = self.debt_mut(ticket.index);
             let Some((_, before)) = debt.sources.remove(&ticket.source) else { return false };
             if let Some(resume) = &page.resume {

@@ -26,6 +26,7 @@
 mod convoy;
 mod intake;
 mod pull;
+mod rest;
 mod scan;
 
 use std::collections::BTreeMap;
@@ -42,6 +43,7 @@ use weir_types::{IndexId, Position, ShardId};
 
 use self::convoy::Convoys;
 pub use self::intake::{Debts, Intake, Ticket};
+pub use self::rest::Rest;
 pub use self::scan::{Pull, Rows};
 use crate::server::Server;
 use crate::store::Replica;

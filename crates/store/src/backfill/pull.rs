@@ -15,8 +15,10 @@ use weir_net::Address;
 use weir_types::{IndexId, ShardId};
 
 use super::intake::Remainder;
+use super::rest::{MAX_REST, Rest};
 use super::scan::Pull;
 use super::{Backfills, Rows, Ticket};
+use crate::writer::Writer;
 
 const MAX_PAGE_ROWS: u64 = 16 << 10;
 /// Smaller pages would cost more in messages, for each worker that shares them, than they spare.
@@ -29,8 +31,6 @@ const LOCAL_LANES: u16 = 2;
 /// Longer than a convoy waits for its stragglers.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-const BACKLOG_POLL: Duration = Duration::from_millis(10);
-const MAX_REST: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One pass, and what its lanes share.
@@ -39,8 +39,8 @@ struct Pass<'a> {
     remainder: Remainder,
     /// Whether it has no use for other workers' scans.
     is_local: bool,
-    /// Held while a page is stored. It guards the rest that is owed, too short yet to be slept.
-    turn: Mutex<Duration>,
+    /// Held while a page is stored.
+    turn: Mutex<Rest>,
 }
 
 impl Backfills {
@@ -130,25 +130,16 @@ impl Pass<'_> {
     async fn store(&self, ticket: Ticket, mut page: Rows) -> bool {
         let replica = &self.backfills.0.replica;
         let _ = replica.history.wait_for(page.at, CALL_TIMEOUT).await;
-        let mut owed = self.turn.lock().await;
+        let mut rest = self.turn.lock().await;
         let began = Instant::now();
         loop {
-            // A write that the engine stalled would hold up the stream as well.
-            while replica.engine.is_backlogged() {
-                sleep(BACKLOG_POLL).await;
-            }
-            let start = Instant::now();
+            let take = move |writer: &mut Writer| (writer.take(ticket, &mut page), page);
             let usable;
-            (usable, page) =
-                replica.write(move |writer| (writer.take(ticket, &mut page), page)).await;
-            *owed += start.elapsed().mul_f32(1.0 / self.backfills.share() - 1.0).min(MAX_REST);
-            if *owed >= Duration::from_millis(1) {
-                sleep(std::mem::take(&mut *owed)).await;
-            }
+            (usable, page) = rest.write(self.backfills, take).await;
             if !usable {
                 return false;
             }
-            if page.is_drained() {
+            if page.runs.is_drained() {
                 break;
             }
         }

@@ -4,7 +4,7 @@
 
 use std::ops::ControlFlow;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_net::{Address, Request};
 use weir_types::{IndexId, PackedRow, Position, ShardId};
@@ -13,6 +13,7 @@ use crate::history::Version;
 use crate::keys;
 use crate::messages::Declined;
 use crate::read::ReadError;
+use crate::runs::{Runs, Sorter};
 
 /// A page ends here, however few rows it has.
 pub const PAGE_BYTES: usize = 1 << 20;
@@ -42,30 +43,13 @@ pub struct Rows {
     /// The rows that the page covers, for these shards and for others.
     pub scanned: u64,
     pub resume: Option<Bytes>,
-    /// For each shard of the index, last first: two lengths, a key and a row, in the keys' order.
-    runs: Vec<(ShardId, Bytes)>,
+    pub runs: Runs,
 }
 
 impl Rows {
     /// The part of the page that is for `shards`.
     pub fn only(&self, shards: &[ShardId]) -> Self {
-        let runs = self.runs.iter().filter(|(shard, _)| shards.binary_search(shard).is_ok());
-        Self { runs: runs.cloned().collect(), resume: self.resume.clone(), ..*self }
-    }
-
-    /// Takes out up to `limit` rows, each with its shard and its key.
-    pub fn drain(&mut self, limit: usize, mut visit: impl FnMut(ShardId, &[u8], &[u8])) {
-        for _ in 0..limit {
-            let Some((shard, run)) = self.runs.last_mut() else { return };
-            let (key, row) = (run.get_u32_le() as usize, run.get_u32_le() as usize);
-            visit(*shard, &run[..key], &run[key..key + row]);
-            run.advance(key + row);
-            self.runs.pop_if(|(_, run)| run.is_empty());
-        }
-    }
-
-    pub fn is_drained(&self) -> bool {
-        self.runs.is_empty()
+        Self { runs: self.runs.only(shards), resume: self.resume.clone(), ..*self }
     }
 }
 
@@ -77,16 +61,16 @@ impl Version {
         pull: &Pull,
         wanted: impl Fn(ShardId) -> bool,
     ) -> Result<Rows, ReadError> {
-        let layout = self.schema.index(pull.index).ok_or(ReadError::NoSuchIndex(pull.index))?;
-        if !self.holds(pull.source) || self.debts.lacks(layout.table.primary, pull.source) {
+        let layout = self.schema.stored(pull.index).ok_or(ReadError::NoSuchIndex(pull.index))?;
+        if !self.holds(pull.source) || self.debts.lacks(layout.primary, pull.source) {
             return Err(ReadError::NotHeld);
         }
-        let prefix = &keys::shard_prefix(layout.table.primary, pull.source)[..];
-        let mut page = Rows { at, scanned: 0, resume: None, runs: Vec::new() };
-        let (mut rows, mut bytes) = (Vec::new(), 0);
+        let prefix = &keys::shard_prefix(layout.primary, pull.source)[..];
+        let mut page = Rows { at, scanned: 0, resume: None, runs: Runs::default() };
+        let mut rows = Sorter::default();
         let max_rows = pull.max_rows.min(self.rows.rows_per_page() as u64);
         self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, row| {
-            if page.scanned >= max_rows || bytes >= PAGE_BYTES {
+            if page.scanned >= max_rows || rows.bytes() >= PAGE_BYTES {
                 page.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
@@ -94,23 +78,11 @@ impl Version {
             let row = PackedRow::from_bytes(row.to_vec());
             let shard = layout.shard(&row, self.shard_count);
             if wanted(shard) {
-                let key = layout.key(shard, &row);
-                bytes += key.len() + row.as_bytes().len();
-                rows.push((shard, key, row));
+                rows.push(shard, &[&layout.key(shard, &row)], row.as_bytes());
             }
             ControlFlow::Continue(())
         })?;
-        rows.sort_unstable_by(|a, b| (a.0, &a.1).cmp(&(b.0, &b.1)));
-        for same_shard in rows.chunk_by(|a, b| a.0 == b.0).rev() {
-            let mut run = Vec::new();
-            for (_, key, row) in same_shard {
-                run.put_u32_le(key.len() as u32);
-                run.put_u32_le(row.as_bytes().len() as u32);
-                run.put_slice(key);
-                run.put_slice(row.as_bytes());
-            }
-            page.runs.push((same_shard[0].0, run.into()));
-        }
+        page.runs = rows.sort();
         Ok(page)
     }
 }

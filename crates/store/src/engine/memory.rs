@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use imbl::OrdMap;
 use parking_lot::Mutex;
 
-use super::{Batch, Engine, EngineError, Snapshot, Visitor, Write};
+use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
 
 type Map = OrdMap<Arc<[u8]>, Arc<[u8]>>;
 
@@ -65,6 +65,10 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
+    fn parcel(&self) -> Box<dyn Parcel> {
+        Box::new(MemoryParcel { engine: self.clone(), rows: Batch::default() })
+    }
+
     fn is_congested(&self) -> bool {
         false
     }
@@ -85,6 +89,26 @@ impl Engine for MemoryEngine {
         let mut disk = self.0.lock();
         *disk = Disk { rows_per_page: disk.rows_per_page, ..Disk::default() };
         Ok(())
+    }
+}
+
+struct MemoryParcel {
+    engine: MemoryEngine,
+    rows: Batch,
+}
+
+impl Parcel for MemoryParcel {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
+        self.rows.push(Write::Put(key, value));
+        Ok(())
+    }
+
+    fn seal(&mut self) -> Result<(), EngineError> {
+        Ok(())
+    }
+
+    fn deliver(self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {
+        self.engine.write(&self.rows.iter().chain(batch.iter()).collect())
     }
 }
 

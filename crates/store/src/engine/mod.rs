@@ -27,6 +27,8 @@ pub enum EngineError {
 pub trait Engine: Send + Sync {
     /// Applies all of `batch` or none of it.
     fn write(&self, batch: &Batch) -> Result<(), EngineError>;
+    /// An empty parcel.
+    fn parcel(&self) -> Box<dyn Parcel>;
     /// Whether a write might have to wait for the disk.
     fn is_congested(&self) -> bool;
     /// Whether it is so far behind with its own work that writes which can wait, should.
@@ -41,6 +43,17 @@ pub trait Engine: Send + Sync {
     fn reclaim(&self) {}
     /// Starts again with nothing, leaving any corrupt file behind.
     fn wipe(&self) -> Result<(), EngineError>;
+}
+
+/// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then
+/// no snapshot sees them, and they do not survive a crash or a wipe.
+pub trait Parcel: Send {
+    /// Adds a key that is above all the others.
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError>;
+    /// Does all that can be done ahead of the delivery.
+    fn seal(&mut self) -> Result<(), EngineError>;
+    /// Writes the rows and a small `batch`, which touches none of them and no key twice, as one batch.
+    fn deliver(self: Box<Self>, batch: &Batch) -> Result<(), EngineError>;
 }
 
 /// Takes a key and its value, and says whether to go on.

@@ -217,6 +217,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         ready,
         implicit: false,
         partial: None,
+        heir_of: None,
         constraint: false,
     }
     .into()

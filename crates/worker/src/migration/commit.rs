@@ -53,10 +53,9 @@ impl Proposal {
         Proposal { statements: vec![ddl], reads: Vec::new(), snapshot: Position(0), writes: None }
     }
 
-    /// For `draft`, which replaces the rows of tables, if `reads` are as they were at `snapshot`.
-    pub fn of_rows(draft: &Draft, reads: Vec<Read>, snapshot: Position) -> Proposal {
-        let writes = Writes { draft: draft.clone(), changes: Vec::new(), draws: Vec::new() };
-        Proposal { statements: Vec::new(), reads, snapshot, writes: Some(writes) }
+    /// For commands that are no statement, if `reads` are as they were at `snapshot`.
+    pub fn of_reads(reads: Vec<Read>, snapshot: Position) -> Proposal {
+        Proposal { statements: Vec::new(), reads, snapshot, writes: None }
     }
 
     /// A transaction that has written rows checks its new constraints itself, so as to see them.
@@ -190,7 +189,7 @@ impl Migrations {
     }
 
     /// Commits the writes together with the publication, once the backfill is done.
-    pub(super) async fn publish(
+    async fn publish(
         &self,
         mut proposal: Proposal,
         draft: &Draft,

@@ -49,8 +49,12 @@ impl Migrations {
 
 /// The constraints that a running migration has declared, and must check.
 pub(super) fn pending_constraints(state: &ClusterState, id: MigrationId) -> Vec<Constraint> {
+    let undo = &state.migrations[&id].migration.undo;
+    if undo.is_empty() {
+        return Vec::new();
+    }
     let mut without = Catalog::clone(&state.catalog);
-    without.apply(&state.migrations[&id].migration.undo);
+    without.apply(undo);
     Constraint::added(&without, &state.catalog)
 }
 

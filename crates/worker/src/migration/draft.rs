@@ -7,7 +7,7 @@ use weir_cluster::MigrationId;
 use weir_exec::Constraint;
 use weir_log::Step;
 use weir_plan::{Catalog, Edit, Index, Object, Reader};
-use weir_sql::ddl::{Compile, Ddl};
+use weir_sql::ddl::{Compile, Ddl, OldRows};
 use weir_types::{Notice, Result, TableId};
 
 const COMPILE: Compile = |plan, key, catalog, index_for| {
@@ -27,8 +27,9 @@ impl Draft {
     /// No changes yet to the catalog at `origin`.
     pub fn new(origin: &Arc<Step>) -> Draft {
         let mut base = origin.state.catalog.clone();
-        for running in origin.state.migrations.values() {
-            Arc::make_mut(&mut base).apply(&running.migration.undo);
+        let undos = origin.state.migrations.values().map(|running| &running.migration.undo);
+        for undo in undos.filter(|undo| !undo.is_empty()) {
+            Arc::make_mut(&mut base).apply(undo);
         }
         Draft { origin: origin.clone(), catalog: base.clone(), base, statements: Vec::new() }
     }
@@ -41,9 +42,9 @@ impl Draft {
         Ok(notices)
     }
 
-    /// Gives `tables` new, empty indexes. That is no statement, so the draft cannot be replayed.
-    pub(super) fn renew(&mut self, tables: &[TableId]) -> Result<()> {
-        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, COMPILE)?);
+    /// Gives `tables` new indexes. That is no statement, so the draft cannot be replayed.
+    pub(super) fn renew(&mut self, tables: &[TableId], rows: OldRows) -> Result<()> {
+        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows, COMPILE)?);
         Ok(())
     }
 

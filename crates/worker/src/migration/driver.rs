@@ -12,9 +12,11 @@ use weir_cluster::{ClusterState, Command, MigrationId};
 use weir_net::Address;
 use weir_types::{IndexId, Result};
 
-use super::{Migrations, concurrent_change, footprint};
+use super::{Migrations, concurrent_change, cut_off, footprint};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A load may have taken long, and a worker that is down may only have fallen behind.
+const LOAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -24,6 +26,8 @@ enum Job {
     Conclude(MigrationId),
     /// Aborts a migration whose transaction is gone.
     Abandon(MigrationId),
+    /// Aborts a load whose worker stays down.
+    GiveUp(MigrationId),
     /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
     Sweep(u64),
 }
@@ -56,6 +60,10 @@ impl Migrations {
                 Job::Watch(index) => self.watch_backfill(index).await,
                 Job::Conclude(id) => self.conclude(id).await,
                 Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
+                Job::GiveUp(id) => {
+                    sleep(LOAD_PATIENCE).await;
+                    self.submit(Command::Abort(id, cut_off())).await
+                }
                 Job::Sweep(_) => self.sweep().await,
             };
             let Err(error) = outcome else { return };
@@ -90,7 +98,8 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
             Some(holder) => {
                 let is_up =
                     placement.worker_at(holder).is_some_and(|worker| placement.is_up(worker));
-                (leads && !is_up).then_some(Job::Abandon(id))
+                let job = running.migration.loads.map_or(Job::Abandon(id), |_| Job::GiveUp(id));
+                (leads && !is_up).then_some(job)
             }
         });
     }

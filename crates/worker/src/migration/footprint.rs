@@ -36,7 +36,14 @@ enum Claim {
 impl Footprint {
     /// A running migration that must end before the draft can be declared.
     pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
-        let ours = Footprint::of(phases.result(), draft.base());
+        let mut loads = draft.origin().state.loads();
+        let load = loads.find(|&(_, table)| reshapes(phases.result(), draft.base(), table));
+        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result()))
+    }
+
+    /// A running migration that cannot be ordered freely with `edits`. Loads are not considered.
+    pub fn rival(draft: &Draft, edits: &[Edit]) -> Option<MigrationId> {
+        let ours = Footprint::of(edits, draft.base());
         let mut running = draft.origin().state.migrations.iter();
         let meets = |edits: &[Edit]| ours.meets(&Footprint::of(edits, draft.base()));
         running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
@@ -119,6 +126,20 @@ impl Footprint {
     }
 }
 
+/// Whether `edits` alter `table` or its indexes, which must stay as they are while it is loaded.
+pub(super) fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
+    let is_its = |object: &Object| match object {
+        Object::Table(other) => other.id == table,
+        Object::Index(index) => index.table == table,
+        Object::View(_) | Object::Sequence(_) => false,
+    };
+    edits.iter().any(|edit| match edit {
+        Edit::Put(object) => is_its(object),
+        Edit::Remove(id) => base.object(*id).is_some_and(is_its),
+        Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => false,
+    })
+}
+
 /// Whether all that was bound against `old` is as good against `new`.
 fn extends(new: &Object, old: &Object) -> bool {
     match (new, old) {
@@ -143,7 +164,10 @@ pub(super) fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
             Footprint::of(&running.migration.publish, &state.catalog);
         unused.retain(|id| !needs.contains(id) && !claims.contains(&Claim::Object(*id)));
     }
-    unused.into_iter().map(Edit::Remove).collect()
+    let is_loading = |edit: &Edit| {
+        state.loads().any(|(_, table)| reshapes(std::slice::from_ref(edit), catalog, table))
+    };
+    unused.into_iter().map(Edit::Remove).filter(|edit| !is_loading(edit)).collect()
 }
 
 /// A running migration whose constraints `changes` ought to have met. A draft does not show them.

@@ -9,7 +9,6 @@
 //! running migration whose [`Footprint`] it meets, and for no other.
 
 mod backfill;
-mod backlog;
 mod commit;
 mod conclude;
 mod doubt;
@@ -20,6 +19,7 @@ mod load;
 mod pace;
 mod phases;
 mod progress;
+mod renewal;
 #[cfg(test)]
 mod tests;
 

@@ -1,8 +1,8 @@
 //! How far each running migration has come. It is the same on every worker.
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, MigrationId, RunningMigration};
-use weir_plan::{Edit, Object, ObjectId};
+use weir_cluster::{ClusterState, Loaded, MigrationId, RunningMigration};
+use weir_plan::{Edit, Object};
 use weir_types::{Row, Value};
 
 use super::conclude::pending_constraints;
@@ -16,7 +16,7 @@ pub struct MigrationFacts {
     pub objects: String,
     /// What it is doing.
     pub phase: String,
-    /// The rows that have been backfilled.
+    /// The rows that have been backfilled or staged.
     pub rows_done: Option<u64>,
     /// All that are to be.
     pub rows_expected: Option<u64>,
@@ -47,6 +47,18 @@ pub(crate) fn progress(state: &ClusterState) -> Vec<MigrationFacts> {
 }
 
 fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> MigrationFacts {
+    if let Some(table) = running.migration.loads.and_then(|table| state.catalog.table(table)) {
+        let Loaded { rows, rows_per_second, closing } = running.loaded;
+        return MigrationFacts {
+            id: id.0,
+            objects: table.name.clone(),
+            phase: if closing { "checking" } else { "loading" }.to_owned(),
+            rows_done: Some(rows),
+            rows_expected: closing.then_some(rows),
+            rows_per_second: (!closing).then_some(rows_per_second),
+            seconds_left: None,
+        };
+    }
     let all = running.backfills.values();
     let done: u64 = all.clone().map(|backfill| backfill.rows).sum();
     let expected = all.clone().map(|backfill| Some(backfill.expected_rows?.max(backfill.rows)));
@@ -79,10 +91,7 @@ fn subjects(running: &RunningMigration) -> Vec<&str> {
 }
 
 fn phase(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> &'static str {
-    let has_twin = |edit: &Edit| matches!(edit, Edit::Remove(ObjectId::Table(_)));
-    if running.migration.undo.iter().any(has_twin) {
-        "loading"
-    } else if !running.is_backfilled() {
+    if !running.is_backfilled() {
         "backfilling"
     } else if !pending_constraints(state, id).is_empty() {
         "checking"

@@ -1,4 +1,4 @@
-//! A `COPY` that is too large to be held in memory, and is staged in the cluster instead.
+//! A `COPY` that is too large to be held in memory, and is staged at the shards instead.
 //!
 //! Its transaction must have written nothing before it, and can only end after it.
 
@@ -31,13 +31,13 @@ pub struct Gathered {
 }
 
 impl Session {
-    /// Whether a `COPY` should go on as a [`Load`], since it could not be run as one statement.
+    /// Whether a `COPY` should go on as a [`Load`], rather than through the log.
     pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
         let entries = self.worker.stream().head().state.catalog.indexes_of(copy.table).len() + 2;
         let needed = gathered.memory_bytes + gathered.rows * entries * ENTRY_BYTES;
         let is_large = gathered.wire_bytes > MAX_HELD_BYTES
             || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
-        is_large && !self.has_changed_anything()
+        (is_large || self.settings.current.stages_copies()) && !self.has_changed_anything()
     }
 
     /// Begins to stage the rows of a `COPY`.
@@ -53,8 +53,11 @@ impl Session {
     }
 
     /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.
-    pub async fn end_load(&mut self, load: Load, commits: bool) -> Result<Outcome> {
+    pub async fn end_load(&mut self, mut load: Load, commits: bool) -> Result<Outcome> {
         let rows = load.end().await?;
+        if !commits {
+            load.check().await?;
+        }
         self.keep_load(load);
         if commits {
             self.commit().await?;

@@ -4,23 +4,26 @@
 //! has taken the rows and the records there together. A shard is deleted only when the log says
 //! that it has moved, or by [`Writer::start_over`], whose caller must know of other copies.
 
+mod loads;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_cluster::{ClusterState, Entry, Progress};
+use weir_cluster::{ClusterState, Command, Entry, Progress};
 use weir_net::Address;
 use weir_plan::Changes;
 use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
 
 use crate::backfill::{Intake, Rows, Ticket};
 use crate::bundles::Bundles;
-use crate::engine::{Batch, Engine, EngineError, Write};
+use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
 use crate::keys::{self, Layout, Schema};
 use crate::read::RawPage;
 use crate::records::Records;
+use crate::staging::Inspections;
 
 /// Whether the disk can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +47,7 @@ pub struct Writer {
     schema: Arc<Schema>,
     holdings: Holdings,
     intake: Intake,
+    inspections: Inspections,
     /// For each shard with a page on its way: the keys that the stream has written since.
     overtaken: BTreeMap<ShardId, HashSet<Vec<u8>>>,
     written: Option<Records>,
@@ -70,10 +74,11 @@ impl Writer {
             address,
             position,
             time,
-            schema: Arc::new(Schema::of(&state.catalog)),
+            schema: Arc::new(Schema::of(&state)),
             state,
             holdings: Holdings::recovered(holdings),
             intake: Intake::recovered(debts, position),
+            inspections: Inspections::default(),
             overtaken: BTreeMap::new(),
             written,
             durable: position,
@@ -113,6 +118,10 @@ impl Writer {
         assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
         (self.position, self.time) = (position, entry.time);
         let old = std::mem::replace(&mut self.state, state.clone());
+        let parcel = entry.commands.iter().find_map(|command| match command {
+            Command::Absorb(absorption) => self.absorb(absorption, &old),
+            _ => None,
+        });
         if self.condition == Condition::Stale {
             return self.history.extend(position);
         }
@@ -127,10 +136,16 @@ impl Writer {
         self.apply_changes(&entry.changes, &mut batch);
         let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
         let now_relied_on = self.intake.debts().indexes().any(is_now_done);
-        if batch.is_empty() && !catalog_changed && !moved && !now_relied_on {
+        // A new replica is to be given what has been staged so far.
+        let may_be_copied =
+            old.placement.version != state.placement.version && state.loads().next().is_some();
+        if batch.is_empty() && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
             return self.history.extend(position);
         }
-        self.commit(batch);
+        self.commit_with(batch, parcel);
+        if let Err(error) = self.inspections.follow(&entry.changes, &*self.engine) {
+            self.suffer(&error, Condition::Damaged);
+        }
         self.publish();
     }
 
@@ -138,6 +153,7 @@ impl Writer {
     pub fn skip_to(&mut self, position: Position, time: i64, state: &Arc<ClusterState>) {
         assert!(position > self.position, "a gap leads forward");
         (self.condition, self.unsound_since) = (Condition::Stale, position);
+        self.inspections.void_all();
         self.position = self.position.next();
         self.publish();
         (self.position, self.time, self.state) = (position, time, state.clone());
@@ -147,6 +163,7 @@ impl Writer {
     /// Takes note of an error from the engine. Anything but corruption stops the node.
     pub fn suffer(&mut self, error: &EngineError, condition: Condition) {
         assert!(matches!(error, EngineError::Corrupt(_)), "{error}");
+        self.inspections.void_all();
         if condition > self.condition {
             tracing::error!(%error, "the shards here will be replaced once peers are known to hold them");
             (self.condition, self.unsound_since) = (condition, self.position);
@@ -157,9 +174,10 @@ impl Writer {
     /// Empties the disk, and begins to copy every shard afresh.
     pub fn start_over(&mut self) {
         self.engine.wipe().unwrap_or_else(|error| panic!("{error}"));
-        self.schema = Arc::new(Schema::of(&self.state.catalog));
+        self.schema = Arc::new(Schema::of(&self.state));
         (self.holdings, self.overtaken, self.written, self.durable) = Default::default();
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
+        self.inspections.void_all();
         self.condition = Condition::Sound;
         self.bundles.clear(self.position);
         let mut batch = Batch::default();
@@ -182,12 +200,10 @@ impl Writer {
     /// Any other row is still as the page has it.
     pub fn finish_page(&mut self, shard: ShardId, page: Option<RawPage>) {
         let (Some(overtaken), Some(page)) = (self.overtaken.remove(&shard), page) else { return };
-        let current = |key: &[u8]| {
-            !overtaken.contains(key) && self.schema.index(keys::index_of(key)).is_some()
-        };
+        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.has(keys::index_of(key));
         let rows = page.rows.iter().filter(|(key, _)| current(key));
         let batch = rows.map(|(key, row)| Write::Put(key, row)).collect();
-        for layout in page.lacking.iter().filter_map(|&index| self.schema.index(index)) {
+        for layout in page.lacking.iter().filter_map(|&index| self.schema.stored(index)) {
             self.intake.owe(
                 layout,
                 [shard].into(),
@@ -210,7 +226,9 @@ impl Writer {
         let taken = self.condition != Condition::Stale
             && self.intake.take(ticket, page, self.position, &mut batch)
             && self.commit(batch);
-        if taken && page.is_drained() && self.intake.remainder(ticket.index, ticket.pass).is_none()
+        if taken
+            && page.runs.is_drained()
+            && self.intake.remainder(ticket.index, ticket.pass).is_none()
         {
             self.publish();
         }
@@ -232,17 +250,18 @@ impl Writer {
     }
 
     fn follow_catalog(&mut self, batch: &mut Batch) {
-        let schema = Schema::of(&self.state.catalog);
-        for &dropped in self.schema.ids().iter().filter(|&&index| schema.index(index).is_none()) {
+        let schema = Schema::of(&self.state);
+        for &dropped in self.schema.ids().iter().filter(|&&index| !schema.has(index)) {
             batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
             self.intake.drop_index(dropped);
         }
-        let declared = schema.ids().iter().filter(|&&index| self.schema.index(index).is_none());
+        let declared = schema.ids().iter().filter(|&&index| !self.schema.has(index));
         for &index in declared.filter(|&&index| self.state.is_backfilling(index)) {
-            let layout = schema.index(index).expect("the schema lists it");
+            let layout = schema.stored(index).expect("the schema lists it");
             let shards = self.holdings.all().keys().copied().collect();
             self.intake.owe(layout, shards, self.state.placement.shard_count(), self.position);
         }
+        self.inspections.forget_ended(&self.state);
         self.schema = Arc::new(schema);
     }
 
@@ -272,6 +291,9 @@ impl Writer {
             if !self.holdings.has(shard) {
                 self.holdings.set(shard, start.clone());
             }
+        }
+        if before != after {
+            self.inspections.void_all();
         }
         before != after
     }
@@ -314,7 +336,11 @@ impl Writer {
     }
 
     /// Writes `batch` with the records, and tells whether the disk took it.
-    fn commit(&mut self, mut batch: Batch) -> bool {
+    fn commit(&mut self, batch: Batch) -> bool {
+        self.commit_with(batch, None)
+    }
+
+    fn commit_with(&mut self, mut batch: Batch, parcel: Option<Box<dyn Parcel>>) -> bool {
         if self.condition != Condition::Stale {
             Records::update(
                 &mut self.written,
@@ -324,7 +350,11 @@ impl Writer {
                 self.intake.debts(),
                 &mut batch,
             );
-            if let Err(error) = self.engine.write(&batch) {
+            let written = match parcel {
+                Some(parcel) => parcel.deliver(&batch),
+                None => self.engine.write(&batch),
+            };
+            if let Err(error) = written {
                 self.suffer(&error, Condition::Stale);
             }
         }

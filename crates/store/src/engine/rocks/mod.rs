@@ -4,11 +4,13 @@
 //! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
 //! because snapshots may still be reading the old one.
 
+mod parcel;
+
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -20,7 +22,8 @@ use rust_rocksdb::{
     SnapshotWithThreadMode, WriteBatch, properties,
 };
 
-use super::{Batch, Engine, EngineError, Snapshot, Visitor, Write};
+use self::parcel::{PARCELS, RocksParcel};
+use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
 use crate::keys;
 
 const MIB: u64 = 1 << 20;
@@ -49,6 +52,8 @@ struct Generation {
     db: DB,
     /// Prefixes that may still take room, oldest first, each with the number of its deletion.
     deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
+    /// How many files of parcels there have been.
+    parcel_files: AtomicU64,
     /// Declared after `db`, so that the database is closed first.
     directory: Directory,
 }
@@ -94,6 +99,12 @@ impl RocksEngine {
 }
 
 impl Generation {
+    fn note_deleted(&self, prefix: &[u8]) {
+        let mut deleted = self.deleted.lock();
+        deleted.truncate(MAX_DELETED);
+        deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
+    }
+
     fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, EngineError> {
         let path = root.join(number.to_string());
         // RocksDB would take such a directory for a new one, and delete its tables.
@@ -105,10 +116,14 @@ impl Generation {
             message if message.contains("No such file") => EngineError::Corrupt(message.into()),
             _ => error.into(),
         })?;
+        if path.join(PARCELS).exists() {
+            fs::remove_dir_all(path.join(PARCELS))?;
+        }
         fs::File::open(root)?.sync_all()?;
         let generation = Arc::new(Self {
             db,
             deleted: Mutex::default(),
+            parcel_files: AtomicU64::new(0),
             directory: Directory { path, number, wiped: false.into() },
         });
         let snapshot =
@@ -205,12 +220,12 @@ impl Engine for RocksEngine {
         }
         let generation = self.generation();
         until_there_is_space(|| generation.db.write_without_wal(&writes))?;
-        for prefix in prefixes {
-            let mut deleted = generation.deleted.lock();
-            deleted.truncate(MAX_DELETED);
-            deleted.push_back((prefix.to_vec(), generation.db.latest_sequence_number()));
-        }
+        prefixes.into_iter().for_each(|prefix| generation.note_deleted(prefix));
         Ok(())
+    }
+
+    fn parcel(&self) -> Box<dyn Parcel> {
+        Box::new(RocksParcel::new(self.generation(), self.options.clone()))
     }
 
     fn is_congested(&self) -> bool {

@@ -1,0 +1,41 @@
+//! Keeps work in bulk to its share of the time, by resting after each piece of it.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::Backfills;
+use crate::writer::Writer;
+
+pub const MAX_REST: Duration = Duration::from_millis(200);
+const BACKLOG_POLL: Duration = Duration::from_millis(10);
+
+/// The rest that is owed, too short yet to be slept.
+#[derive(Default)]
+pub struct Rest(Duration);
+
+impl Rest {
+    /// Does `work` with the writer, once the engine has room for it.
+    pub async fn write<T: Send + 'static>(
+        &mut self,
+        pace: &Backfills,
+        work: impl FnOnce(&mut Writer) -> T + Send + 'static,
+    ) -> T {
+        let replica = &pace.0.replica;
+        // A write that the engine stalled would hold up the stream as well.
+        while replica.engine.is_backlogged() {
+            sleep(BACKLOG_POLL).await;
+        }
+        self.after(pace, replica.write(work)).await
+    }
+
+    pub async fn after<T>(&mut self, pace: &Backfills, work: impl Future<Output = T>) -> T {
+        let start = Instant::now();
+        let result = work.await;
+        self.0 += start.elapsed().mul_f32(1.0 / pace.share() - 1.0).min(MAX_REST);
+        if self.0 >= Duration::from_millis(1) {
+            sleep(std::mem::take(&mut self.0)).await;
+        }
+        result
+    }
+}

@@ -1,0 +1,269 @@
+//! A gateway's side of a bulk load: it makes the records, sends them, and finds out who has them all.
+//!
+//! Records leave in *flights*, each sorted once and cut into one message for each worker. One flight
+//! is on its way while the next is filled. A replica that misses a flight gets it from its peers later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
+use weir_log::Stream;
+use weir_net::{Endpoint, Request};
+use weir_types::{Error, HashSet, Key, PackedRow, Result, Row, ShardId, SqlState};
+
+use super::{Breach, Finding, Inspect, Manifest, Stage};
+use crate::keys::Schema;
+use crate::runs::{Runs, Sorter};
+
+/// How long a load goes on while some shard lacks a majority of its replicas.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A replica keeps a flight waiting for as long as it is busy with clients or with its disk.
+const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a worker that could not be reached is done without, if there are enough others.
+const SHUNNING: Duration = Duration::from_secs(10);
+
+/// The rows of one load, on their way to the shards.
+pub struct Shipment {
+    manifest: Manifest,
+    carrier: Arc<Carrier>,
+    flight_bytes: usize,
+    boarding: Sorter,
+    /// The keys that the boarding records refer to. One record for each is enough.
+    referred: HashSet<(u16, Key)>,
+    flying: JoinSet<Result<()>>,
+    lines: u64,
+    /// How many records have been made for each shard.
+    records: Vec<u64>,
+    attempt: u32,
+}
+
+struct Carrier {
+    endpoint: Endpoint,
+    stream: Stream,
+    load: MigrationId,
+    shunned_until: Mutex<BTreeMap<WorkerId, Instant>>,
+}
+
+impl Shipment {
+    pub(crate) fn new(
+        endpoint: Endpoint,
+        stream: Stream,
+        state: &ClusterState,
+        load: MigrationId,
+        flight_bytes: usize,
+    ) -> Self {
+        let manifest = Manifest::of(state, &Schema::of(state), load).expect("the load is running");
+        Self {
+            carrier: Arc::new(Carrier { endpoint, stream, load, shunned_until: Mutex::default() }),
+            records: vec![0; manifest.shard_count.into()],
+            boarding: Sorter::default(),
+            referred: HashSet::default(),
+            flying: JoinSet::new(),
+            lines: 0,
+            attempt: 0,
+            manifest,
+            flight_bytes,
+        }
+    }
+
+    /// How many rows it has been given.
+    pub fn rows(&self) -> u64 {
+        self.lines
+    }
+
+    /// Takes rows that have all of the table's columns. It waits if the replicas are behind.
+    pub async fn add(&mut self, rows: &[Row]) -> Result<()> {
+        let mut packed = Vec::new();
+        for row in rows {
+            packed.clear();
+            PackedRow::append(row, &mut packed);
+            self.board(row, &packed);
+            if self.boarding.bytes() >= self.flight_bytes {
+                self.take_off().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the last of the rows.
+    pub async fn finish(&mut self) -> Result<()> {
+        self.take_off().await?;
+        self.land().await
+    }
+
+    /// Waits until a majority of each shard's replicas have every record durably, and have checked
+    /// them against every write that this worker had seen at the call.
+    pub async fn inspect(&mut self) -> Result<Result<Absorption, Breach>> {
+        let mut deadline = None;
+        loop {
+            let head = self.carrier.stream.head();
+            let (placement, load) = (&head.state.placement, self.carrier.check(&head.state)?);
+            let ask = async |worker| {
+                let (records, attempt) = (self.records.clone(), self.attempt);
+                let inspect = Inspect { load, at: head.position, records, attempt };
+                (worker, self.carrier.call(placement, worker, inspect, INSPECT_TIMEOUT).await)
+            };
+            let (mut vouched, mut pending) = (BTreeSet::new(), false);
+            for (worker, finding) in join_all(placement.up_workers().iter().copied().map(ask)).await
+            {
+                match finding {
+                    Some(Finding::Broken(breach)) => return Ok(Err(breach)),
+                    Some(Finding::Pending) => pending = true,
+                    Some(Finding::Vouched(shards)) => {
+                        vouched.extend(shards.into_iter().map(|shard| (shard, worker)));
+                    }
+                    None => {}
+                }
+            }
+            if pending {
+                continue;
+            }
+            if placement.shards().all(|(shard, _)| has_majority(placement, shard, &vouched)) {
+                return Ok(Ok(self.absorption(placement, &vouched)));
+            }
+            self.attempt += 1;
+            self.carrier.pause(*deadline.get_or_insert(Instant::now() + PATIENCE)).await?;
+        }
+    }
+
+    fn absorption(&self, placement: &Placement, vouched: &Receipts) -> Absorption {
+        let replicas = placement
+            .shards()
+            .flat_map(|(shard, replicas)| replicas.iter().map(move |r| (shard, r.worker)));
+        let doubted = replicas.filter(|replica| !vouched.contains(replica));
+        let doubted: BTreeSet<WorkerId> = doubted.map(|(_, worker)| worker).collect();
+        Absorption {
+            id: self.manifest.load,
+            records: self.records.clone(),
+            placement: placement.version,
+            doubted: doubted.into_iter().collect(),
+        }
+    }
+
+    fn board(&mut self, row: &Row, packed: &[u8]) {
+        let line = self.lines.to_be_bytes();
+        self.lines += 1;
+        for slot in &self.manifest.slots {
+            let key = row.key(&slot.columns);
+            if slot.is_reference()
+                && (key.has_null() || !self.referred.insert((slot.number, key.clone())))
+            {
+                continue;
+            }
+            let (shard, (length, bytes)) =
+                (key.shard(self.manifest.shard_count), key.stored_order());
+            let header = self.manifest.header(slot, shard);
+            self.boarding.push(shard, &[&header, &[length], bytes, &line], packed);
+            self.records[usize::from(shard.0)] += 1;
+        }
+    }
+
+    async fn take_off(&mut self) -> Result<()> {
+        let (records, carrier) = (std::mem::take(&mut self.boarding), self.carrier.clone());
+        self.referred.clear();
+        let runs = carrier.endpoint.host().blocking(move || records.sort()).await;
+        self.land().await?;
+        self.flying.spawn(async move { carrier.deliver(runs).await });
+        Ok(())
+    }
+
+    async fn land(&mut self) -> Result<()> {
+        self.flying.join_next().await.map_or(Ok(()), |landed| landed.unwrap_or(Err(unavailable())))
+    }
+}
+
+/// The replicas that have confirmed something.
+type Receipts = BTreeSet<(ShardId, WorkerId)>;
+
+/// Whether enough replicas have confirmed to outlast any failure that the shard itself would.
+fn has_majority(placement: &Placement, shard: ShardId, receipts: &Receipts) -> bool {
+    let confirmed =
+        placement.replicas(shard).iter().filter(|r| receipts.contains(&(shard, r.worker)));
+    confirmed.count() > placement.replication() / 2
+}
+
+impl Carrier {
+    /// Gives a flight to every replica that is up, or at least to a majority of each shard's.
+    async fn deliver(&self, runs: Runs) -> Result<()> {
+        let (mut receipts, mut deadline) = (Receipts::new(), None);
+        loop {
+            let head = self.stream.head();
+            let (placement, load) = (&head.state.placement, self.check(&head.state)?);
+            let mut due: BTreeMap<WorkerId, Vec<ShardId>> = BTreeMap::new();
+            for shard in runs.shards() {
+                let workers = placement.replicas(shard).iter().map(|replica| replica.worker);
+                for worker in workers.filter(|&worker| !receipts.contains(&(shard, worker))) {
+                    due.entry(worker).or_default().push(shard);
+                }
+            }
+            let send = async |(worker, shards): (WorkerId, Vec<ShardId>)| {
+                let stage = Stage { load, not_before: head.position, runs: runs.only(&shards) };
+                let stored = self.call(placement, worker, stage, STAGE_TIMEOUT).await;
+                (stored == Some(true)).then_some((worker, shards))
+            };
+            for (worker, shards) in join_all(due.into_iter().map(send)).await.into_iter().flatten()
+            {
+                receipts.extend(shards.into_iter().map(|shard| (shard, worker)));
+            }
+            if runs.shards().all(|shard| has_majority(placement, shard, &receipts)) {
+                return Ok(());
+            }
+            self.pause(*deadline.get_or_insert(Instant::now() + PATIENCE)).await?;
+        }
+    }
+
+    /// A worker's reply, unless it is shunned, cannot be reached, or is or goes down.
+    async fn call<R: Request>(
+        &self,
+        placement: &Placement,
+        worker: WorkerId,
+        request: R,
+        timeout: Duration,
+    ) -> Option<R::Reply> {
+        if self.shunned_until.lock().get(&worker).is_some_and(|until| Instant::now() < *until) {
+            return None;
+        }
+        let down = async {
+            while self.stream.head().state.placement.is_up(worker) {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            () = down => return None,
+            reply = self.endpoint.call(placement.address(worker), request, timeout) => reply,
+        };
+        reply
+            .inspect_err(|_| {
+                _ = self.shunned_until.lock().insert(worker, Instant::now() + SHUNNING)
+            })
+            .ok()
+    }
+
+    /// Waits before asking everybody again.
+    async fn pause(&self, deadline: Instant) -> Result<()> {
+        sleep(RETRY_AFTER).await;
+        self.shunned_until.lock().clear();
+        if Instant::now() < deadline { Ok(()) } else { Err(unavailable()) }
+    }
+
+    /// The load, unless it has been aborted.
+    fn check(&self, state: &ClusterState) -> Result<MigrationId> {
+        match state.migrations.contains_key(&self.load) {
+            true => Ok(self.load),
+            false => Err(state.abort_reason(self.load).cloned().unwrap_or_else(unavailable)),
+        }
+    }
+}
+
+fn unavailable() -> Error {
+    Error::new(SqlState::CANNOT_CONNECT_NOW, "too few replicas of a shard have the rows of a COPY")
+        .with_hint("The cluster is recovering. Nothing was loaded; try again.")
+}

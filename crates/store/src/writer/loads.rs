@@ -1,0 +1,105 @@
+//! The writer's part in bulk loads: storing what is staged, and adding it to its table.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_cluster::{Absorption, ClusterState, MigrationId};
+use weir_types::{Position, ShardId};
+
+use super::{Condition, Writer};
+use crate::engine::{Batch, EngineError, Parcel, Write};
+use crate::holdings::Holding;
+use crate::keys;
+use crate::runs::Runs;
+use crate::staging::{Inspection, Inspections, Manifest, Packed};
+
+impl Writer {
+    /// Stores a batch of a load's records, and says whether they were all wanted here.
+    pub fn stage(&mut self, load: MigrationId, runs: &mut Runs) -> bool {
+        let (mut batch, mut wanted) = (Batch::default(), self.schema.has(keys::staging(load)));
+        runs.drain(|shard, key, row| {
+            wanted &= self.holdings.all().contains_key(&shard);
+            batch.push(Write::Put(key, row));
+        });
+        wanted && self.commit(batch)
+    }
+
+    /// The inspections, and the position up to which they have seen every write.
+    pub fn inspections(&self) -> (&Inspections, Position) {
+        (&self.inspections, self.position)
+    }
+
+    /// Takes what a pass has found, unless it was voided or failed.
+    pub fn end_inspection(
+        &mut self,
+        number: u64,
+        outcome: Result<Option<Inspection>, EngineError>,
+    ) {
+        match &outcome {
+            Err(error @ EngineError::Corrupt(_)) => self.suffer(error, Condition::Damaged),
+            Err(error) => tracing::error!(%error, "could not inspect a load"),
+            Ok(_) => {}
+        }
+        self.inspections.end(number, outcome.ok().flatten());
+    }
+
+    /// Begins to inspect a load as it is now, unless it is over or this disk is not to be trusted.
+    pub fn inspect(
+        &mut self,
+        load: MigrationId,
+        records: &[u64],
+        attempt: u32,
+    ) -> Option<Inspection> {
+        if self.condition != Condition::Sound {
+            return None;
+        }
+        let manifest = Arc::new(Manifest::of(&self.state, &self.schema, load)?);
+        let has_all = |&shard: &ShardId| {
+            manifest.indexes().all(|index| !self.intake.debts().lacks(index, shard))
+        };
+        let checked: BTreeSet<ShardId> = self.holdings.whole().filter(has_all).collect();
+        let number = self.inspections.begin(manifest.clone(), checked.clone(), attempt);
+        Some(Inspection::new(number, manifest, &*self.engine, self.expected(records), checked))
+    }
+
+    /// The rows that a load adds here. A shard that lacks any of them is no longer whole. What it
+    /// has is right, so it keeps that, and is copied over.
+    pub(super) fn absorb(
+        &mut self,
+        absorption: &Absorption,
+        before: &ClusterState,
+    ) -> Option<Box<dyn Parcel>> {
+        if self.condition == Condition::Stale {
+            return None;
+        }
+        let manifest = Manifest::of(before, &self.schema, absorption.id).expect("it was running");
+        let inspected = self.inspections.conclude(&manifest);
+        let packed = inspected.map_or_else(|| self.pack(manifest, &absorption.records), Ok);
+        let Packed { parcel, short } =
+            packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
+        for shard in short {
+            tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
+            self.inspections.void_all();
+            self.overtaken.remove(&shard);
+            self.intake.drop_shard(shard, self.position);
+            self.holdings.remove(shard);
+            self.holdings.set(shard, Holding::Copying(Bytes::new()));
+        }
+        Some(parcel)
+    }
+
+    /// For a worker that was not asked to inspect the load, or has restarted since. It holds up the
+    /// stream here, and meanwhile the other replicas serve.
+    fn pack(&self, manifest: Manifest, records: &[u64]) -> Result<Packed, EngineError> {
+        let expected = self.expected(records);
+        let mut inspection =
+            Inspection::new(0, Arc::new(manifest), &*self.engine, expected, BTreeSet::new());
+        while inspection.advance()? {}
+        Ok(inspection.packed())
+    }
+
+    fn expected(&self, records: &[u64]) -> Vec<(ShardId, u64)> {
+        self.holdings.all().keys().map(|&shard| (shard, records[usize::from(shard.0)])).collect()
+    }
+}
