@@ -51,8 +51,8 @@ fn a_worker_and_the_leader_die_under_load_and_everything_still_equals_postgres()
     let postgres = Postgres::start().unwrap();
     let site = Site::new(1, SCALE).unwrap();
     let (weir, oracle) = (Target::weir(&cluster), Target::postgres(&postgres));
-    weir.create_site(&site, |_, _| ()).unwrap();
-    oracle.create_site(&site, |_, _| ()).unwrap();
+    weir.create_site(&site, Part::WHOLE, drop).unwrap();
+    oracle.create_site(&site, Part::WHOLE, drop).unwrap();
     let mut load = Load::new(site, Part::WHOLE, weir).unwrap();
 
     // The second round relies on the nodes that the first one restarted.

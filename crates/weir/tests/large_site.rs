@@ -21,8 +21,8 @@ fn every_view_and_table_equals_postgres_after_writes() {
     let postgres = Postgres::start().unwrap();
     let site = Site::new(1, SCALE).unwrap().with_views(Site::LARGE).unwrap();
     let (target, copy) = (Target::weir(&cluster), Target::postgres(&postgres));
-    copy.create_site(&site, |_, _| ()).unwrap();
-    target.create_site(&site, |_, _| ()).unwrap();
+    copy.create_site(&site, Part::WHOLE, drop).unwrap();
+    target.create_site(&site, Part::WHOLE, drop).unwrap();
     let (mut weir, mut oracle) = (cluster.workers[0].connect().unwrap(), copy.connect().unwrap());
     weir.batch_execute("SET weir.consistency = 'strict'").unwrap();
     let views = View::of(&site);

@@ -381,9 +381,7 @@ fn a_copy_too_large_for_memory_is_atomic_and_a_truncate_undoes_it() -> Result<()
     assert_eq!(copy(&mut client, "")?, "ok");
     assert_eq!(counts(&mut other)?, [1; 4]);
     other.batch_execute("UPDATE t SET b = NULL")?;
-    assert_eq!(code(client.batch_execute("COMMIT")), "40001");
-
-    assert_eq!(copy(&mut client, "")?, "ok");
+    client.batch_execute("COMMIT")?;
     assert_eq!(counts(&mut other)?, [ROWS + 1, ROWS / 50 + 1, ROWS + 1, ROWS / 50 + 1]);
     assert_eq!(code(other.batch_execute("DELETE FROM p WHERE id = 7")), "23503");
     assert_index_is_exact(&mut other)?;

@@ -44,6 +44,11 @@ CREATE TABLE read_markers (
     PRIMARY KEY (account_id, story_id)
 );
 
+-- The parts whose initial rows are all there.
+CREATE TABLE loaded_parts (
+    part bigint PRIMARY KEY
+);
+
 -- The parts of the load that have run. A second run would not know what the first had written.
 CREATE TABLE loads (
     part bigint PRIMARY KEY

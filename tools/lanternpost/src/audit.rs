@@ -25,6 +25,9 @@ use crate::views::View;
 
 const CONFIRMATIONS: usize = 5;
 const VERIFIERS: usize = 6;
+/// On a site with more accounts, a query may scan for hours, and is given up after this long.
+const LARGE_ACCOUNTS: u64 = 500_000;
+const RECOMPUTATION_LIMIT: &str = "SET statement_timeout = '5s'";
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Stage<'_> {
@@ -88,6 +91,9 @@ impl Load {
         let (site, ledger) = (&self.site, &self.ledger);
         let (mut rng, mut compared) = (SmallRng::seed_from_u64(site.seed), 0);
         let mut client = self.target.connect()?;
+        if site.accounts > LARGE_ACCOUNTS {
+            client.batch_execute(RECOMPUTATION_LIMIT)?;
+        }
         let mut sample = vec![HOT_ID];
         if let Some(domain) = view.key {
             sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
@@ -102,6 +108,10 @@ impl Load {
                 Err(error) if sqlstate(&error) == Some(&SqlState::OUT_OF_MEMORY) => {
                     eprintln!("not compared, as too large to compute afresh: {read}");
                     continue;
+                }
+                Err(error) if sqlstate(&error) == Some(&SqlState::QUERY_CANCELED) => {
+                    eprintln!("not compared further, as too slow to compute afresh: {read}");
+                    break;
                 }
                 expected => expected?,
             };

@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Add;
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -112,20 +113,26 @@ impl History {
 pub(crate) struct Ledger {
     site: Site,
     part: Part,
-    initial: [Vec<u32>; TALLIES],
+    initial: [Vec<AtomicI32>; TALLIES],
     written: Vec<Mutex<HashMap<(Tally, u64), History>>>,
 }
 
 impl Ledger {
+    /// Goes through all the initial rows, on every core that it may use. It keeps 36 bytes an account.
     pub(crate) fn new(site: Site, part: Part) -> Ledger {
-        let mut initial = [(); TALLIES].map(|()| vec![0u32; site.accounts as usize + 1]);
-        let mut add = |tally: Tally, id: u64, change: i64| {
-            let count = &mut initial[tally as usize][id as usize];
-            *count = count.strict_add_signed(change as i32);
+        let zeros = || (0..=site.accounts).map(|_| AtomicI32::new(0)).collect::<Vec<_>>();
+        let initial = [(); TALLIES].map(|()| zeros());
+        let add = |tally: Tally, id: u64, change: i64| {
+            initial[tally as usize][id as usize].fetch_add(change as i32, Ordering::Relaxed);
         };
-        for id in 1..=site.accounts {
-            site.initial_rows(id, |event| event.effects(&site, &mut add));
-        }
+        let threads = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+        std::thread::scope(|scope| {
+            for nth in 0..threads {
+                let ids = 1 + nth * site.accounts / threads..=(nth + 1) * site.accounts / threads;
+                let count = move |id| site.initial_rows(id, |event| event.effects(&site, add));
+                scope.spawn(move || ids.for_each(count));
+            }
+        });
         Ledger { site, part, initial, written: (0..LOCKS).map(|_| Mutex::default()).collect() }
     }
 
@@ -150,7 +157,8 @@ impl Ledger {
 
     /// To be called after the answer has arrived, with a time no later than the read's sending.
     pub(crate) fn bounds(&self, tally: Tally, id: u64, read_sent: Instant) -> Bounds {
-        let initial = self.initial[tally as usize].get(id as usize).map_or(0, |&n| i64::from(n));
+        let initial = self.initial[tally as usize].get(id as usize);
+        let initial = initial.map_or(0, |count| count.load(Ordering::Relaxed).into());
         let (sent, owed) = match self.written[id as usize % LOCKS].lock().get(&(tally, id)) {
             Some(history) => (history.sent, history.owed_to(read_sent)),
             None => Default::default(),

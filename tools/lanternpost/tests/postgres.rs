@@ -15,7 +15,7 @@ const TRIAL: Trial = Trial {
 fn loaded() -> (Postgres, Site, Target) {
     let postgres = Postgres::start().unwrap();
     let (site, target) = (Site::new(7, 0.02).unwrap(), Target::postgres(&postgres));
-    target.create_site(&site, |_, _| ()).unwrap();
+    target.create_site(&site, Part::WHOLE, drop).unwrap();
     (postgres, site, target)
 }
 

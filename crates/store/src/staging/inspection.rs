@@ -8,7 +8,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId};
-use weir_types::{Change, Key, PackedRow, ShardId};
+use weir_plan::Changes;
+use weir_types::{Key, PackedRow, ShardId};
 
 use super::manifest::{HEADER, LINE_BYTES, Slot};
 use super::{Breach, Finding, Manifest};
@@ -227,11 +228,11 @@ impl Inspections {
     }
 
     /// Checks the changes that have just been written to `engine`.
-    pub fn follow(&mut self, changes: &[Change], engine: &dyn Engine) -> Result<(), EngineError> {
+    pub fn follow(&mut self, changes: &Changes, engine: &dyn Engine) -> Result<(), EngineError> {
         let mut snapshot = None;
         for Watch { manifest, checked, breaches, .. } in self.loads.values_mut() {
             for slot in &manifest.slots {
-                for key in changes.iter().filter_map(|change| slot.threat(change)) {
+                for key in changes.iter().filter_map(|change| slot.threat(&change)) {
                     let shard = key.shard(manifest.shard_count);
                     let Some(rule) = slot.rule.filter(|_| checked.contains(&shard)) else {
                         continue;

@@ -37,7 +37,7 @@ fn the_dashboard_shows_a_busy_cluster_and_then_its_troubles() {
     let mut cluster = Cluster::start(Options { workers: 4, ..Options::new(WEIR) }).unwrap();
     let site = Site::new(1, 0.03).unwrap().with_views(Site::LARGE).unwrap();
     let target = Target::weir(&cluster);
-    target.create_site(&site, |_, _| ()).unwrap();
+    target.create_site(&site, Part::WHOLE, drop).unwrap();
     let mut load = Load::new(site, Part::WHOLE, target).unwrap();
     let browser = Browser::start().unwrap();
     // A voter has no views of its own to tell of.

@@ -59,7 +59,7 @@ impl Demo {
 
     fn show(&self, cluster: &mut Cluster, interrupt: &AtomicBool) -> Result<()> {
         let (site, target) = (Site::new(1, self.scale)?, Target::weir(cluster));
-        create_site(&target, &site)?;
+        create_site(&target, &site, Part::WHOLE)?;
         let mut load = Load::new(site, Part::WHOLE, target)?;
         let cores = std::thread::available_parallelism()?.get();
         let trial = Trial {

@@ -12,11 +12,14 @@ mod storm;
 
 use std::path::Path;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, bail};
 use clap::Parser;
 use indicatif::{ProgressBar, ProgressStyle};
-use lanternpost::{Report, Site, Target};
+use lanternpost::{Created, Part, Report, Site, Target};
+
+const PROGRESS_LINE_S: u64 = 15;
 
 /// A discussion site's data and traffic, for Weir or PostgreSQL. See docs/benchmark.md.
 #[derive(Parser)]
@@ -35,7 +38,7 @@ enum Command {
     /// Measures backfills and other schema changes, idle and at 70% of the peak.
     Migrations(migrations::Migrations),
     /// Creates the site in a system that is running.
-    Load(run::Where),
+    Load(run::Create),
     /// Drives a site that was just loaded.
     Run(run::Run),
     /// Combines what the parts of a split run wrote with --json.
@@ -74,7 +77,7 @@ fn main() -> ExitCode {
         Command::Faults(faults) => faults.run(),
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),
-        Command::Load(place) => place.load(),
+        Command::Load(create) => create.run(),
         Command::Migrations(migrations) => migrations.run(),
         Command::Run(run) => run.run(),
         Command::Merge(merge) => merge.run(),
@@ -85,14 +88,22 @@ fn main() -> ExitCode {
     if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn create_site(target: &Target, site: &Site) -> Result<()> {
+/// Shows a bar on a terminal, and elsewhere a line now and then.
+fn create_site(target: &Target, site: &Site, part: Part) -> Result<()> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%")?;
-    let bar = ProgressBar::new(1).with_style(style).with_message("Loading Lanternpost");
-    target.create_site(site, |loaded, all| {
+    let (bar, lines) = (ProgressBar::new(1).with_style(style), AtomicU64::new(0));
+    target.create_site(site, part, |created| {
+        let (what, done, all) = match created {
+            Created::Rows(sent, all) => ("Loading the rows", sent, all.max(sent)),
+            Created::Views(created, all) => ("Creating the views", created, all),
+        };
+        bar.set_message(what);
         bar.set_length(all);
-        bar.set_position(loaded);
-        if loaded == all {
-            bar.set_message("Creating the views");
+        bar.set_position(done);
+        let due = bar.elapsed().as_secs() / PROGRESS_LINE_S;
+        let is_news = lines.fetch_max(due, Ordering::Relaxed) < due || done == 0;
+        if bar.is_hidden() && is_news {
+            println!("{:.1?}: {what}, {done} of {all}", bar.elapsed());
         }
     })?;
     bar.finish_and_clear();

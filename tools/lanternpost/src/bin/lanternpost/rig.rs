@@ -118,7 +118,7 @@ impl Rig {
     pub fn load(&self, mut target: Target) -> Result<Load> {
         target.label = format!("{} on {} cores", target.label, self.core_count());
         let site = self.shape.site()?;
-        create_site(&target, &site)?;
+        create_site(&target, &site, Part::WHOLE)?;
         let mut load = Load::new(site, Part::WHOLE, target)?;
         load.mix = self.mix;
         Ok(load)

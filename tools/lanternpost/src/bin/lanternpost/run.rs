@@ -31,11 +31,23 @@ pub struct Where {
     shape: Shape,
 }
 
-impl Where {
-    pub fn load(&self) -> Result<()> {
-        create_site(&self.target()?, &self.site()?)
-    }
+#[derive(clap::Args)]
+pub struct Create {
+    #[command(flatten)]
+    place: Where,
+    /// This machine's share of the rows, as i/n. Give every part all the servers. The first part
+    /// makes the tables, and then the views once the other parts have ended.
+    #[arg(long, default_value = "1/1")]
+    part: Part,
+}
 
+impl Create {
+    pub fn run(self) -> Result<()> {
+        create_site(&self.place.target()?, &self.place.site()?, self.part)
+    }
+}
+
+impl Where {
     fn site(&self) -> Result<Site> {
         self.shape.site()
     }

@@ -1,0 +1,192 @@
+//! `COPY`s that are staged at the shards, beside each other, other writers, and failures.
+
+use std::io::Write;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use postgres::{Client, CopyInWriter};
+use weir_harness::{Cluster, Options, wait_for};
+
+/// The table `t`, with three indexes, a parent `p`, a keyed view and a whole one.
+fn cluster() -> Result<Cluster> {
+    let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir")))?;
+    connect(&cluster, 0)?.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p SELECT generate_series(0, 10);
+         CREATE TABLE t (id bigint PRIMARY KEY, a int REFERENCES p ON DELETE CASCADE,
+                         name text UNIQUE CHECK (name <> ''));
+         INSERT INTO t VALUES (-1, 3, 'old');
+         CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, count(*) AS n FROM t GROUP BY a;
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM t",
+    )?;
+    Ok(cluster)
+}
+
+fn connect(cluster: &Cluster, worker: usize) -> Result<Client> {
+    let mut client = cluster.workers[worker].connect()?;
+    client.batch_execute("SET weir.consistency = 'strict'; SET weir.copy = 'staged'")?;
+    Ok(client)
+}
+
+fn send(writer: &mut CopyInWriter, ids: Range<i64>) -> Result<()> {
+    ids.into_iter().try_for_each(|id| writeln!(writer, "{id}\t{}\tname {id}", id % 10))?;
+    Ok(writer.flush()?)
+}
+
+/// Copies the rows `ids` and then `more`, and gives the SQLSTATE or "ok".
+fn copy(client: &mut Client, ids: Range<i64>, more: &str) -> Result<String> {
+    let mut writer = client.copy_in("COPY t FROM STDIN")?;
+    send(&mut writer, ids)?;
+    write!(writer, "{more}")?;
+    Ok(code(writer.finish()))
+}
+
+fn code<T>(result: Result<T, postgres::Error>) -> String {
+    let code = |error: postgres::Error| error.code().map(|code| code.code().to_owned());
+    result.map_or_else(|error| code(error).unwrap_or_default(), |_| "ok".to_owned())
+}
+
+fn number(client: &mut Client, sql: &str) -> Result<i64> {
+    wait_for(sql, || Ok(client.query_one(sql, &[])?.get(0)))
+}
+
+/// How many rows `t` has, by its primary key, its other indexes and its views alike.
+fn rows(client: &mut Client) -> Result<i64> {
+    let all = number(client, "SELECT count(*) FROM t")?;
+    for sql in [
+        "SELECT count(*) FROM t WHERE name IN (SELECT name FROM t)",
+        "SELECT sum(n)::bigint FROM v WHERE a IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)",
+        "SELECT n FROM total",
+    ] {
+        assert_eq!(number(client, sql)?, all, "{sql}");
+    }
+    Ok(all)
+}
+
+#[test]
+fn loads_through_every_worker_and_a_writer_share_a_table() -> Result<()> {
+    let (cluster, stop) = (cluster()?, AtomicBool::new(false));
+    let mut client = connect(&cluster, 0)?;
+    assert_eq!(rows(&mut client)?, 1);
+    let inserted = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut inserted = 0;
+            while !stop.load(Ordering::Relaxed) {
+                inserted += 1;
+                let id = -1 - inserted;
+                client.batch_execute(&format!("INSERT INTO t VALUES ({id}, 10, 'live {id}')"))?;
+                client.batch_execute(&format!("UPDATE t SET a = 4 WHERE id = {inserted}"))?;
+            }
+            anyhow::Ok(inserted)
+        });
+        let load = |nth: i64| {
+            let client = connect(&cluster, nth as usize % 3);
+            scope.spawn(move || copy(&mut client?, nth * 3000..(nth + 1) * 3000, ""))
+        };
+        let loads: Vec<_> = (0..6).map(load).collect();
+        let codes: Result<Vec<_>> = loads.into_iter().map(|load| load.join().unwrap()).collect();
+        stop.store(true, Ordering::Relaxed);
+        assert_eq!(codes?, ["ok"; 6]);
+        writer.join().unwrap()
+    })?;
+    assert_eq!(rows(&mut connect(&cluster, 1)?)?, 1 + 18_000 + inserted);
+    Ok(())
+}
+
+#[test]
+fn a_load_meets_the_constraints_as_they_are_when_it_commits() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (last, expected) in [
+        ("7\t0\tnew", "23505"),
+        ("-1\t0\tnew", "23505"),
+        ("-2\t0\tname 7", "23505"),
+        ("-2\t0\told", "23505"),
+        ("-2\t11\tnew", "23503"),
+        ("-2\t0\t", "23514"),
+        ("\\N\t0\tnew", "23502"),
+    ] {
+        assert_eq!(copy(&mut client, 0..100, last)?, expected, "{last}");
+    }
+    for (meanwhile, expected) in [
+        ("INSERT INTO t VALUES (7, 0, 'new')", "23505"),
+        ("UPDATE t SET name = 'name 8' WHERE id = -1", "23505"),
+        ("DELETE FROM p WHERE id = 9", "23503"),
+    ] {
+        client.batch_execute("BEGIN")?;
+        assert_eq!(copy(&mut client, 0..100, "")?, "ok");
+        other.batch_execute(meanwhile)?;
+        assert_eq!(code(client.batch_execute("COMMIT")), expected, "{meanwhile}");
+        other.batch_execute(
+            "DELETE FROM t WHERE id = 7; UPDATE t SET name = 'old';
+             INSERT INTO p VALUES (9) ON CONFLICT DO NOTHING",
+        )?;
+    }
+    client.batch_execute("BEGIN")?;
+    assert_eq!(copy(&mut client, 0..100, "")?, "ok");
+    assert_eq!(copy(&mut other, 99..200, "-2\t\\N\t\\N\n-3\t\\N\t\\N")?, "ok");
+    assert_eq!(code(client.batch_execute("COMMIT")), "23505");
+    other.batch_execute("DELETE FROM t WHERE a IS NULL")?;
+    assert_eq!(rows(&mut client)?, 102);
+    Ok(())
+}
+
+#[test]
+fn a_load_can_be_watched_and_cancelled_and_a_change_to_its_table_waits_for_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (mut writer, mut sent) = (client.copy_in("COPY t FROM STDIN")?, 0);
+    let id: i64 = wait_for("progress", || {
+        send(&mut writer, sent..sent + 2000)?;
+        sent += 2000;
+        let loading = "SELECT id FROM weir_migrations WHERE objects = 't' AND rows_done > 0";
+        Ok(other.query_one(loading, &[])?.get(0))
+    })?;
+    other.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
+    assert_eq!(code(writer.finish()), "57014");
+    assert_eq!(rows(&mut other)?, 1);
+
+    client.batch_execute("BEGIN")?;
+    assert_eq!(copy(&mut client, 0..100, "")?, "ok");
+    let index = thread::spawn(move || code(other.batch_execute("CREATE INDEX ON t (name, a)")));
+    client.batch_execute("COMMIT")?;
+    assert_eq!(index.join().unwrap(), "ok");
+    assert_eq!(number(&mut client, "SELECT id FROM t WHERE name = 'name 13' AND a = 3")?, 13);
+    Ok(())
+}
+
+#[test]
+fn replicas_that_miss_a_load_or_forget_it_end_up_with_every_row() -> Result<()> {
+    let mut cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    // One worker is away for all of the load, and another restarts between its check and its commit.
+    cluster.workers[2].kill()?;
+    client.batch_execute("BEGIN")?;
+    assert_eq!(copy(&mut client, 0..5000, "")?, "ok");
+    cluster.workers[1].kill()?;
+    cluster.workers[1].start()?;
+    client.batch_execute("COMMIT")?;
+    cluster.workers[2].start()?;
+    cluster.wait_healthy()?;
+    wait_for("the copies", || {
+        ensure!(cluster.workers[2].metrics()?.get("weir_store_rows_copied_total")? >= 15_000.0);
+        cluster.wait_healthy()
+    })?;
+    // One is away for the rows, and back for the commit.
+    cluster.workers[1].kill()?;
+    client.batch_execute("BEGIN")?;
+    assert_eq!(copy(&mut client, 5000..10_000, "")?, "ok");
+    cluster.workers[1].start()?;
+    cluster.wait_healthy()?;
+    client.batch_execute("COMMIT")?;
+
+    cluster.workers.iter_mut().try_for_each(|worker| worker.kill())?;
+    for alone in [1, 2] {
+        cluster.workers[alone].start()?;
+        cluster.workers[alone].wait_ready()?;
+        assert_eq!(number(&mut connect(&cluster, alone)?, "SELECT count(*) FROM t")?, 10_001);
+        cluster.workers[alone].kill()?;
+    }
+    Ok(())
+}
