@@ -26,7 +26,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// A replica keeps a flight waiting for as long as it is busy with clients or with its disk.
 const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a worker that could not be reached is done without, if there are enough others.
+/// How long a worker that was waited for in vain is done without, if there are enough others.
 const SHUNNING: Duration = Duration::from_secs(10);
 
 /// The rows of one load, on their way to the shards.
@@ -95,7 +95,10 @@ impl Shipment {
     /// Sends the last of the rows.
     pub async fn finish(&mut self) -> Result<()> {
         self.take_off().await?;
-        self.land().await
+        self.land().await?;
+        // A replica that is left out of the inspection has to copy all its shards again.
+        self.carrier.shunned_until.lock().clear();
+        Ok(())
     }
 
     /// Waits until a majority of each shard's replicas have every record durably, and have checked
@@ -230,6 +233,7 @@ impl Carrier {
         if self.shunned_until.lock().get(&worker).is_some_and(|until| Instant::now() < *until) {
             return None;
         }
+        let sent = Instant::now();
         let down = async {
             while self.stream.head().state.placement.is_up(worker) {
                 sleep(RETRY_AFTER).await;
@@ -240,11 +244,10 @@ impl Carrier {
             () = down => return None,
             reply = self.endpoint.call(placement.address(worker), request, timeout) => reply,
         };
-        reply
-            .inspect_err(|_| {
-                _ = self.shunned_until.lock().insert(worker, Instant::now() + SHUNNING)
-            })
-            .ok()
+        if reply.is_err() && sent.elapsed() > RETRY_AFTER {
+            self.shunned_until.lock().insert(worker, Instant::now() + SHUNNING);
+        }
+        reply.ok()
     }
 
     /// Waits before asking everybody again.
