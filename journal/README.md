@@ -46,7 +46,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 - [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes.
-- [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic.
+- [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards.
 
 ## Running it
 

@@ -237,8 +237,10 @@ impl Placement {
     /// Voids what `workers` have reported of their shards so far.
     pub(crate) fn doubt(&mut self, workers: &[WorkerId]) {
         self.version += 1;
-        for replica in self.shards.iter_mut().flatten().filter(|r| workers.contains(&r.worker)) {
-            replica.since = self.version;
+        let is_doubted = |replica: &Replica| workers.contains(&replica.worker);
+        for replicas in self.shards.iter_mut().filter(|replicas| replicas.iter().any(is_doubted)) {
+            let doubted = Arc::make_mut(replicas).iter_mut().filter(|replica| is_doubted(replica));
+            doubted.for_each(|replica| replica.since = self.version);
         }
     }
 
