@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, Edit};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
-use crate::{Absorption, Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration};
+use crate::{
+    Absorption, Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration,
+};
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
 const ABORTS_REMEMBERED: usize = 32;

@@ -44,8 +44,8 @@ pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
 }
 
 /// The start of every key of a bundle.
-pub fn bundle_prefix(name: Name, shard: ShardId) -> SmallVec<[u8; 32]> {
-    let mut prefix = SmallVec::from_slice(&shard_prefix(name.index, shard));
+pub fn bundle_prefix(storage: IndexId, name: Name, shard: ShardId) -> SmallVec<[u8; 32]> {
+    let mut prefix = SmallVec::from_slice(&shard_prefix(storage, shard));
     prefix.push(name.first_column.len().try_into().expect("a name is short"));
     prefix.extend_from_slice(name.first_column);
     prefix
@@ -76,6 +76,8 @@ pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
 /// How one index is stored.
 #[derive(Clone)]
 pub struct Layout {
+    /// What the catalog, and so each lookup, knows it by.
+    pub name: IndexId,
     /// The id of its storage.
     pub index: IndexId,
     /// That of its table's primary key.
@@ -129,7 +131,14 @@ impl Schema {
             columns.extend(primary.columns.iter().filter(|column| !index.columns.contains(column)));
             let is_sharded_like_table = columns.first() == primary.columns.first();
             let (storage, primary) = (index.storage(), primary.storage());
-            let layout = Layout { index: storage, primary, table, columns, is_sharded_like_table };
+            let layout = Layout {
+                name: index.id,
+                index: storage,
+                primary,
+                table,
+                columns,
+                is_sharded_like_table,
+            };
             schema.by_table.entry(index.table).or_default().push(layout.clone());
             schema.by_storage.insert(storage, layout.clone());
             schema.by_index.insert(index.id, layout);

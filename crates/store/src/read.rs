@@ -13,7 +13,7 @@ use weir_types::{IndexId, Position, ShardId};
 use crate::bundles::{self, Bundle, Bundler, Known, Name};
 use crate::engine::EngineError;
 use crate::history::Version;
-use crate::keys;
+use crate::keys::{self, Layout};
 use crate::range::Range;
 
 /// Finding where to start costs about as much as stepping over this many rows.
@@ -116,13 +116,14 @@ impl Version {
     /// Whether every row of a bundle is on this disk.
     pub fn has_all_of(&self, name: Name) -> bool {
         let shard = name.digest.shard(self.shard_count);
-        self.holds(shard) && !self.debts.lacks(name.index, shard)
+        let lacks = |layout: &Layout| self.debts.lacks(layout.index, shard);
+        self.holds(shard) && !self.schema.index(name.index).is_some_and(lacks)
     }
 
     /// Reads a bundle that it [has all of](Self::has_all_of).
     pub fn read_bundle(&self, name: Name, budget: &mut Budget) -> Result<Known, ReadError> {
         let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
-        let prefix = keys::bundle_prefix(name, name.digest.shard(self.shard_count));
+        let prefix = keys::bundle_prefix(layout.index, name, name.digest.shard(self.shard_count));
         let (mut bundler, mut are_few) = (Bundler::default(), true);
         let mut visit = |key: &[u8], row: &[u8]| {
             budget.charge_row(row.len());

@@ -304,7 +304,7 @@ impl Writer {
         for rows in changes.by_table(&state.catalog, |_| true) {
             for layout in schema.indexes_of(rows.table.id) {
                 let digests = rows.digests(layout.columns[0]);
-                self.bundles.change(layout.index, digests, self.position);
+                self.bundles.change(layout.name, digests, self.position);
                 let is_here = |&row: &usize| self.holdings.has(digests[row].shard(shard_count));
                 let here = Vec::from_iter(rows.numbers().filter(is_here));
                 rows.changes(here.into_iter())
