@@ -43,8 +43,8 @@ size the keys are left their floor of 8 MB: the program's own pages and the engi
 ## Sessions and voters
 
 Connections, their buffers and prepared statements were at first seen only by the measurement. They now have a budget, which the
-measurement cannot shrink: a connection is refused for a reason that an operator can count. A connection that is refused more buffer
-sends smaller pieces instead. How statements wait for theirs is in [taking turns](taking-turns-at-memory.md).
+measurement cannot shrink: a connection is refused for a reason that an operator can count. Buffers have another, or busy connections
+would shut out new ones; a connection that is refused more buffer sends smaller pieces instead. How statements wait for theirs is in [taking turns](taking-turns-at-memory.md).
 
 A voter has no pool. Its history, its cache and the submissions that wait at the leader are each bounded; one that finds no
 room stays with its worker, which sends it again.

@@ -48,7 +48,7 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
                 benches.seat(Box::pin(async move {
-                    let wire = Wire::new(socket, worker.session_budget().lease());
+                    let wire = Wire::new(socket, worker.buffer_budget().lease());
                     Connection::serve(wire, worker, &sessions).await;
                     open.dec();
                 }));

@@ -27,8 +27,11 @@ pub(crate) struct Shares {
     pub pool: Memory,
     /// For the rows of running statements and open transactions.
     pub statements: Hall,
-    /// For connections, their buffers and their prepared statements.
+    /// For connections and their prepared statements.
     pub sessions: Budget,
+    /// For the buffers of connections. One that is refused is only slower, so these must not be able
+    /// to take the room of a new connection.
+    pub buffers: Budget,
     /// For the store's replies to upqueries.
     pub replies: Budget,
     /// For what whole views cannot evict. A view that outgrows it is computed on every read, which
@@ -51,6 +54,7 @@ impl Shares {
             script_bytes,
             statements: Hall::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
             sessions: pool.assured_budget(session_bytes, session_bytes),
+            buffers: pool.assured_budget(pool_bytes / 8, pool_bytes / 32),
             replies: pool.budget(pool_bytes / 2),
             whole_views: pool.budget(pool_bytes / 2),
             messages: Turnstile::new(&pool, pool_bytes / 4),

@@ -26,7 +26,8 @@ const MAX_ABSENCE: Duration = Duration::from_secs(4);
 /// How long the process may take to shrink, after statements have let go.
 const SETTLING: Duration = Duration::from_millis(250);
 
-/// The memory of all statements, and their line for it.
+/// The memory of all statements, and their line for it. Clones share everything.
+#[derive(Clone)]
 pub(crate) struct Hall {
     pub budget: Budget,
     line: Arc<Mutex<()>>,

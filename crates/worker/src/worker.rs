@@ -122,7 +122,7 @@ impl Worker {
                 stream.clone(),
                 shards.clone(),
                 views.clone(),
-                shares.statements.budget.clone(),
+                shares.statements.clone(),
             ),
             sequences: Sequences::default(),
             scripts: ScriptCache::new(shares.script_bytes),
@@ -232,7 +232,12 @@ impl Worker {
         &self.0.shares
     }
 
-    /// What connections may take, with their buffers and prepared statements.
+    /// What the buffers of connections may take, beyond the least that each needs.
+    pub fn buffer_budget(&self) -> &Budget {
+        &self.0.shares.buffers
+    }
+
+    /// What connections may take, with their prepared statements.
     pub fn session_budget(&self) -> &Budget {
         &self.0.shares.sessions
     }

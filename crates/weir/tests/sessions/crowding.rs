@@ -80,3 +80,26 @@ fn prepared_statements_and_connections_are_refused_before_they_outgrow_the_worke
     })
     .unwrap();
 }
+
+#[test]
+fn long_texts_that_a_driver_prepares_and_closes_wait_for_each_other() {
+    let (cluster, _) = small_worker();
+    thread::scope(|scope| {
+        for first in (0..8).map(|index| index * 10_000) {
+            let mut driver = cluster.workers[0].connect().unwrap();
+            let rows: Vec<_> = (first..first + 10_000).map(|id| format!("({id}, 'x')")).collect();
+            let insert = format!("INSERT INTO t VALUES {}", rows.join(", "));
+            scope.spawn(move || assert_eq!(driver.execute(&insert, &[]).unwrap(), 10_000));
+        }
+    });
+}
+
+#[test]
+fn the_buffers_of_busy_connections_do_not_shut_out_new_ones() {
+    let (cluster, _) = small_worker();
+    let mut clients = Vec::new();
+    for _ in 0..300 {
+        let client = clients.push_mut(Client::connect(cluster.workers[0].sql()));
+        client.must("SELECT repeat('x', 1000) FROM generate_series(1, 70)");
+    }
+}

@@ -24,13 +24,17 @@ impl Migrations {
         let Some(running) = step.state.migrations.get(&id) else { return Ok(()) };
         let shards = step.state.placement.shard_count();
         let snapshot = Arc::new(Background { migrations: self.clone(), at: step.position, shards });
+        let room = self.0.hall.room();
         let transaction =
-            Transaction::new(snapshot, step.state.catalog.clone(), self.0.budget.clone());
+            Transaction::new(snapshot, step.state.catalog.clone(), room.budget().clone());
         for constraint in pending_constraints(&step.state, id) {
-            match transaction.verify(&constraint, step.entry.time).await {
-                Ok(()) => {}
-                Err(error) if passes(&error) => return Err(error),
-                Err(error) => return self.submit(Command::Abort(id, error)).await,
+            let mut turn = room.turn_to_write();
+            while let Err(error) = transaction.verify(&constraint, step.entry.time).await {
+                match turn.wait_after(error).await {
+                    Ok(()) => {}
+                    Err(error) if passes(&error) => return Err(error),
+                    Err(error) => return self.submit(Command::Abort(id, error)).await,
+                }
             }
         }
         let catalog = &step.state.catalog;

@@ -29,7 +29,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
-use weir_exec::{Budget, Transaction};
+use weir_exec::Transaction;
 use weir_log::{Refusal, Step, Stream};
 use weir_net::{Address, Host};
 use weir_sql::ddl::Ddl;
@@ -44,6 +44,7 @@ pub(crate) use self::pace::Traffic;
 pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 use crate::interrupt::{Guard, canceled};
+use crate::room::Hall;
 
 /// Even an idle log moves many times a second, so a worker that hears nothing for this long is cut
 /// off.
@@ -59,7 +60,7 @@ struct Parts {
     stream: Stream,
     shards: Shards,
     views: Views,
-    budget: Budget,
+    hall: Hall,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
@@ -74,10 +75,10 @@ impl Migrations {
         stream: Stream,
         shards: Shards,
         views: Views,
-        budget: Budget,
+        hall: Hall,
     ) -> Migrations {
         let (turn, held) = Default::default();
-        let parts = Parts { host, address, stream, shards, views, budget, turn, held };
+        let parts = Parts { host, address, stream, shards, views, hall, turn, held };
         let migrations = Migrations(Arc::new(parts));
         tokio::spawn(migrations.clone().drive());
         migrations

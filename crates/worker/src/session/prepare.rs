@@ -4,7 +4,9 @@
 //! use what it has just created through another worker.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
 use weir_types::{Error, Result, SqlState, Type, Value};
@@ -18,6 +20,9 @@ use crate::{explain, literals};
 const INLINE_PARSE_BYTES: usize = 16 << 10;
 /// How many statements a session may keep prepared.
 const MAX_STATEMENTS: usize = 1 << 14;
+/// How long a long one waits for room to be kept, and how often it looks.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+const ROOM_POLL: Duration = Duration::from_millis(5);
 
 impl Session {
     /// Parses any number of statements. `declared` gives types for their first parameters.
@@ -95,10 +100,23 @@ impl Session {
         }
         let statement = self.bind(source).await?;
         if !name.is_empty() {
-            statement.charge(self.worker.session_budget())?;
+            self.charge_for(&statement).await?;
         }
         self.statements.insert(name.to_owned(), statement);
         Ok(())
+    }
+
+    /// A long text is mostly data, which a driver prepares, runs once and closes. So it waits for others.
+    async fn charge_for(&mut self, statement: &Prepared) -> Result<()> {
+        let is_long = statement.source.parsed.text().len() > INLINE_PARSE_BYTES;
+        let deadline = Instant::now() + if is_long { ROOM_PATIENCE } else { Duration::ZERO };
+        loop {
+            match statement.charge(self.worker.session_budget()) {
+                Err(_) if Instant::now() < deadline => self.guard.interrupt.check()?,
+                charged => return charged,
+            }
+            sleep(ROOM_POLL).await;
+        }
     }
 
     /// The statement that [`prepare`](Self::prepare) would make, if that takes no work.
