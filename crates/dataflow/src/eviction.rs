@@ -34,7 +34,7 @@ pub(crate) enum Plea {
 impl Plea {
     /// Credits a key with a read.
     pub fn earn(credit: &mut u8) {
-        *credit = MAX_CREDIT.min(*credit + 1);
+        *credit += u8::from(*credit < MAX_CREDIT);
     }
 
     /// The plea of a key that is not pinned.

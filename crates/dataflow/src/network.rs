@@ -214,6 +214,18 @@ impl Network {
         leaves
     }
 
+    /// Whether a held key's contents depend on more than `cells` others. It looks at no more.
+    pub fn consults_more_than(&self, id: NodeId, key: &Key, cells: usize) -> bool {
+        let (mut pending, mut seen) = (vec![(id, key.clone())], 0);
+        while seen + pending.len() <= cells
+            && let Some((id, key)) = pending.pop()
+        {
+            seen += 1;
+            self.node(id).consulted(&key, &mut pending);
+        }
+        !pending.is_empty()
+    }
+
     /// The node `id`, which the caller knows to be an `N`.
     pub fn get<N: Node>(&self, id: NodeId) -> &N {
         (self.node(id) as &dyn Any).downcast_ref().expect("a node of the expected kind")

@@ -31,6 +31,11 @@ const ROWS_PER_DEFERRED_CHANGE: usize = 8;
 /// How many keys that were read only once stay live, even when there is memory for more.
 const LIVE_ON_PROBATION: usize = 4096;
 
+/// A key that consults more cells is dear to fill again, and likely to be changed if it is frozen.
+const COSTLY_CELLS: usize = 256;
+/// How many more turns of the clock such a key is given, each time that it falls idle.
+const COSTLY_CREDIT: u8 = 8;
+
 /// When memory is short, live keys get one part in this many of it.
 const LIVE_SHARE: usize = 3;
 
@@ -76,6 +81,8 @@ struct Sorted {
     since: Position,
     pins: u32,
     credit: u8,
+    /// Whether it has been given more time for its cost, since it was last read.
+    was_spared: bool,
 }
 
 impl Sorted {
@@ -317,6 +324,7 @@ impl Outputs {
         // The reads that waited for a fill are no sign that the key will be wanted again.
         if cell.state.pins == 0 {
             Plea::earn(&mut cell.state.credit);
+            cell.state.was_spared = false;
         }
         let rows = cell.error().map_or_else(|| Ok(cell.state.rows.clone()), |e| Err(e.clone()));
         Some(Answer { rows, since: cell.state.since, upto: self.position })
@@ -459,7 +467,9 @@ impl Outputs {
         while let Some((id, key)) =
             self.clock.overflow(LIVE_ON_PROBATION, |key| plea(&mut self.outputs, key))
         {
-            match self.freeze(id, &key, Standing::Probation, network) {
+            match !self.spare(id, &key, network)
+                && self.freeze(id, &key, Standing::Probation, network)
+            {
                 true => self.release(id, &key, network),
                 false => self.clock.admit((id, key), Standing::Established),
             }
@@ -472,6 +482,10 @@ impl Outputs {
                 && let Some(((id, key), standing)) =
                     self.clock.victim(|key| plea(&mut self.outputs, key))
             {
+                if self.spare(id, &key, network) {
+                    self.clock.admit((id, key), Standing::Established);
+                    continue;
+                }
                 if !self.freeze(id, &key, standing, network) {
                     self.ghosts.add(frozen::hash(id, key.as_bytes()));
                     evicted += 1;
@@ -495,6 +509,18 @@ impl Outputs {
         });
         keys.iter().for_each(|(id, key)| self.release(*id, key, network));
         keys.len() as u64
+    }
+
+    /// Gives an idle live key more time if it is costly, and says whether it did.
+    fn spare(&mut self, id: OutputId, key: &Key, network: &Network) -> bool {
+        let output = self.outputs[id.0 as usize].as_mut().expect("a queued output");
+        let state = &mut output.answers.get_mut(key).expect("a queued key").state;
+        let is_spared = !state.was_spared
+            && network.consults_more_than(output.roots.of(key), key, COSTLY_CELLS);
+        if is_spared {
+            (state.was_spared, state.credit) = (true, COSTLY_CREDIT);
+        }
+        is_spared
     }
 
     /// Makes a frozen copy of a live key, if it can have one.

@@ -19,12 +19,14 @@ use weir_types::{Error, Lease, Position, Result};
 
 use crate::context::Context;
 
-/// How many upqueries are started at a time. Those that must travel are answered together.
-const BATCH: usize = 32;
+/// How many upqueries are answered here at a time. Their replies go through the graph together.
+const LOCAL_BATCH: usize = 32;
+/// Those that must travel are answered together, by one message to each of a few replicas.
+const BATCH: usize = 256;
 /// About as many rows as go through a graph at once.
 const SLICE_ROWS: usize = 128;
 /// More batches of cold upqueries would only stand in front of urgent ones at the other workers.
-const MAX_COLD_BATCHES: usize = 8;
+const MAX_COLD_BATCHES: usize = 6;
 /// A turn lasts half as long as the other tasks took since the last, within these bounds.
 const SHORTEST_TURN: Duration = Duration::from_micros(500);
 const LONGEST_TURN: Duration = Duration::from_millis(2);
@@ -147,7 +149,7 @@ impl Upqueries {
                 }
                 Err(Deferred::NotAtHand) => others.entry(upquery.at).or_default().push(upquery),
             }
-            if rows >= SLICE_ROWS {
+            if rows >= SLICE_ROWS || asked.len() == LOCAL_BATCH {
                 break;
             }
         }

@@ -1,6 +1,6 @@
 //! The graph as a cache: what it shares, and what it evicts.
 
-use weir_dataflow::{Graph, OutputId};
+use weir_dataflow::{AtHand, Graph, OutputId, Progress};
 
 use crate::site::{BY_AUTHOR, STORY_VOTES, Site, WITH_KARMA, key};
 
@@ -151,4 +151,53 @@ fn a_frozen_key_that_is_read_a_lot_comes_back_to_life_without_a_miss() {
     site.serve();
     site.put("votes", [[5, 1]]);
     assert_eq!(site.hit(view, &[1]), [[1, 7, 1]]);
+}
+
+#[test]
+fn a_key_that_is_dear_to_fill_stays_live_through_a_scan_of_cheap_ones() {
+    let mut site = Site::new();
+    let view = site.view("author", STORY_VOTES);
+    site.put("stories", (0..400).map(|story| [story, 7, 0]));
+    for author in 7..5000 {
+        site.read(view, &[author]);
+        site.graph.evict_to(usize::MAX);
+    }
+    site.put("votes", [[5, 1]]);
+    assert!(site.hit(view, &[7]).contains(&vec![1, 7, 1]));
+}
+
+/// Computes story 1, with `meanwhile` coming between its lookups and its end.
+fn compute(site: &mut Site, view: OutputId, meanwhile: impl FnOnce(&mut Site)) {
+    let mut computation = site.graph.computation(view, &key(&[1])).expect("it needs no cells");
+    let at = computation.at;
+    let progress = computation.run(|lookup| AtHand::Found(site.store.look_up(lookup, at)));
+    assert!(matches!(progress, Progress::Done));
+    meanwhile(site);
+    site.graph.conclude(computation);
+}
+
+#[test]
+fn a_computed_key_is_held_unless_a_change_overtook_it() {
+    let mut site = Site::new();
+    let view = site.view("id", STORY_VOTES);
+    site.put("stories", [[1, 7, 0]]);
+    compute(&mut site, view, |site| site.put("votes", [[5, 2]]));
+    assert_eq!(site.hit(view, &[1]), [[1, 7, 0]]);
+
+    site.put("votes", [[5, 1]]);
+    compute(&mut site, view, |site| site.put("votes", [[6, 1]]));
+    assert!(!site.is_complete(view, &[1]));
+    assert!(site.graph.computation(view, &key(&[1])).is_none(), "it has shown that it needs cells");
+}
+
+#[test]
+fn a_computed_key_gets_cells_once_it_is_read_more_often_than_it_changes() {
+    let mut site = Site::new();
+    let view = site.view("id", STORY_VOTES);
+    for reads in 0..3 {
+        compute(&mut site, view, |_| {});
+        (0..reads).for_each(|_| drop(site.hit(view, &[1])));
+        site.put("stories", [[1, reads, 0]]);
+    }
+    assert!(site.graph.computation(view, &key(&[1])).is_none());
 }
