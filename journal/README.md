@@ -25,6 +25,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [which-views-share](which-views-share.md): how sibling views come to hold their state once, and what that saves.
 - [first-rows](first-rows.md): the first rows of a join, without holding the join.
 - [whole-views](whole-views.md): views with no key are spread over the workers, with no all-pairs exchange.
+- [whole-views-at-size](whole-views-at-size.md): feeds that sleep, one report for each worker, and first pages that come by themselves.
 - [summaries](summaries.md): rankings and totals are kept without the rows that they are made from.
 - [exact-aggregates](exact-aggregates.md): an aggregate depends on its rows, and not on their history.
 

@@ -37,16 +37,39 @@ that excludes its own key, a prefix that is never short) fail it at seeds 5, 2 a
 The first frontier was the store's own cursor. That is wrong: a row inserted between the last one returned
 and the cursor is neither scanned nor maintained. A scan now resumes after the last key that it took in.
 
+## More kinds of partition
+
+At first only a partition that ended in one sum or one top-k was summarised. Three more kinds held a table's
+worth of rows, and are now slices too.
+
+- **The first rows of each group** keep a short prefix for each.
+- **A window on the clock** keeps a timeline of (value, slice) pairs. Time touches the slices that the bound sweeps over.
+- **No reduction at all:** rows pass through. Such a summary cannot take back what it has shown, so where another
+  would scan a shard again, its feed ends and a new one is built.
+
+A scan used to bring only the slices' keys, and each was then looked up. It now brings the driving rows. If
+nothing is joined to them they are added up without a graph, and otherwise they fill the driving leaf.
+
 ## What it costs
 
 - A change to a row that is not cached waits for its fill before the feed moves, and the fill reads all its votes.
-- A build makes a lookup for each driving row as well as for each partner, on one thread for each feed.
+- A build makes a lookup for each partner, on one thread for each feed.
 - Deleting 64 more of a shard's first rows than arrive, or touching more rows at once than memory has room
   for, scans again. Reads that cannot wait are computed from the tables meanwhile.
 
-## What does not fit
+## Large results
 
-A view whose *result* is large, or that has a window on the clock, is still held in full. If a feed or a merger
-outgrows the budget of whole views, every worker drops the view for a minute and each read of it is computed
-from the tables: right, within memory, and slow. Putting such results on disk would need the exchange's
-snapshots to come in pages, and was not done.
+Everything that grows with a result is a *bag* of encoded rows: what a feed has told, what an exchange has merged
+and owes, and the result itself. A bag is the sum of counts on the scratch disk and changes in memory, so adding
+never reads, and the two copies' lines mostly cancel before they reach the disk.
+
+A result starts in a graph, where a page after a cursor is found by bisection in either direction. Once it is
+large it moves to a bag, sorted by key and then in the reader's order. There a forward page seeks, and a first page
+in any order is kept as a prefix; any other page reads all the rows of its key.
+
+That is only possible if the merge treats each row by itself. One that joins, ranks or groups a great many rows
+is still held in memory, and so are many groups in a partition. If those outgrow the budget, every worker drops
+the view for a minute and each read of it is computed from the tables.
+
+A result is kept whole by each of its two mergers. Dividing its keys among the hosts would gain a factor of four at
+most, and leaving it at the feeds would have each read ask every worker. Neither was built.

@@ -45,15 +45,8 @@ different shards, so one crash would stall the two.
 
 ## Transport
 
-Bulletins go up the fan-out tree with no acknowledgement from end to end. They are numbered, and a
-merger that misses one asks the feed for a snapshot. Relays keep nothing, and a new merger starts by
-the same path as one that lost a message. Results of up to 1,000 rows and 64 KiB come down the tree
-whole; larger ones, and those read by key, are read at a merger.
+At first each feed sent a numbered bulletin up the tree for every entry, to two workers that merged every view.
+[That did not scale](whole-views-at-size.md). Results of up to 1,000 rows and 64 KiB still come down the tree whole.
 
-## Known limits
-
-- Two workers merge all the whole views, so a view with a very large result is bounded by one worker's
-  memory (beyond which [each read computes it](summaries.md)), and a feed's snapshot by the 256 MiB of one frame.
-- A merger's work per entry grows with the number of shards. Relays batch progress marks but do not yet
-  combine them.
-- Whole views share no operators with each other: that is what lets each have a position of its own.
+Whole views share no operators with each other, which is what lets each have a position of its own. Those whose
+partitions are equal share their feeds.

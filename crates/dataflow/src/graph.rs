@@ -352,6 +352,28 @@ impl Graph {
         self.network.shards
     }
 
+    /// Fills keys of a leaf that wait for the store with what is known of them at the graph's position.
+    pub(crate) fn supply(&mut self, leaf: &weir_plan::Leaf, known: Vec<(Key, Found)>) {
+        let Some(id) = self.network.find(&Operator::Leaf(leaf.clone())) else { return };
+        let at = self.position();
+        let ask = |(key, found): (Key, Found)| {
+            let ask = |leaf: &mut Leaf, network: &mut Network| leaf.ask(&key, at, network);
+            Some((self.network.with(id, ask)?.id, found))
+        };
+        let replies = Vec::from_iter(known.into_iter().filter_map(ask));
+        self.reply_all(replies);
+    }
+
+    /// The values, in each window, of the rows that a held or watched key depends on.
+    pub(crate) fn moments_under(
+        &self,
+        output: OutputId,
+        key: &Key,
+    ) -> Vec<(&weir_plan::Window, Key)> {
+        let root = self.outputs.root(output);
+        root.map(|root| self.network.moments_under(root, key)).unwrap_or_default()
+    }
+
     /// The keys of leaves that a held or watched key depends on.
     pub(crate) fn leaves_under(
         &self,

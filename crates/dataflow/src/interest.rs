@@ -46,6 +46,11 @@ impl Interest {
         interest
     }
 
+    /// The columns of a partition that have only values of the shard that they are given for.
+    pub(crate) fn sharding_columns(partition: &Operator) -> Vec<usize> {
+        Interest::default().add(partition, Asked::Shard)
+    }
+
     /// Whether the operators may still follow the stream, where `catalog` is in force.
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
         self.indexes.iter().all(|&index| catalog.index(index).is_some())

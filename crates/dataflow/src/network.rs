@@ -226,6 +226,23 @@ impl Network {
         !pending.is_empty()
     }
 
+    /// The values, in each window, of the rows that a held key's contents depend on.
+    pub fn moments_under(&self, id: NodeId, key: &Key) -> Vec<(&weir_plan::Window, Key)> {
+        let (mut moments, mut seen) = (Vec::new(), HashSet::default());
+        let mut pending = vec![(id, key.clone())];
+        while let Some((id, key)) = pending.pop() {
+            if !seen.insert((id, key.clone())) {
+                continue;
+            }
+            if let Operator::Window(window) = &*self.vertex(id).operator {
+                let values = self.get::<operators::Window>(id).values(&key);
+                moments.extend(values.map(|value| (window, value.clone())));
+            }
+            self.node(id).consulted(&key, &mut pending);
+        }
+        moments
+    }
+
     /// The node `id`, which the caller knows to be an `N`.
     pub fn get<N: Node>(&self, id: NodeId) -> &N {
         (self.node(id) as &dyn Any).downcast_ref().expect("a node of the expected kind")

@@ -75,6 +75,28 @@ impl Excerpt {
         self.filter.is_empty().then_some((order.clone(), self.page(context).ok()?.end))
     }
 
+    /// The first column by which a key's rows are held, and a value there before which none passes.
+    pub fn start(&self, context: &Context) -> Option<(SortKey, Value)> {
+        let lead = self.lead?;
+        let bound = |column: &Expr, comparison: Comparison, bound: &Expr| {
+            let comparison = if lead.descending { comparison.flipped() } else { comparison };
+            let is_least = matches!(comparison, Comparison::Eq | Comparison::Gt | Comparison::Ge);
+            let applies =
+                is_least && column.as_column() == Some(lead.column) && bound.is_constant();
+            applies.then(|| bound.eval(&[], context).ok())?
+        };
+        let least = self.filter.iter().find_map(|test| match test {
+            Expr::Compare(how, a, b) => bound(a, *how, b).or_else(|| bound(b, how.flipped(), a)),
+            _ => None,
+        });
+        Some((lead, least?))
+    }
+
+    /// Whether it has no use for a key's later rows, once so many of the first have passed.
+    pub fn is_filled_by(&self, rows: usize, context: &Context) -> bool {
+        self.walk == Some(Walk::Forward) && self.page(context).is_ok_and(|page| rows >= page.end)
+    }
+
     /// Takes it from `rows`, which are those of `keys` keys, one key after another. Gives rows in
     /// the order asked for, and which of them are the page.
     pub fn take(

@@ -30,6 +30,7 @@ use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
 pub use crate::paging::Paging;
 pub use crate::usage::{Condition, Meter, Sampler, Usage};
+pub use crate::whole::Build;
 use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, whole::Whole};
 
 /// How much of a worker the views may use.
@@ -162,6 +163,11 @@ impl Views {
     /// Where sessions tell of their reads.
     pub fn meter(&self) -> &Meter {
         &self.context.metrics.meter
+    }
+
+    /// How far the first build of a whole view has come, if it scans rows on this worker.
+    pub fn build(&self, reader: ReaderId) -> Option<Build> {
+        self.whole.build(reader)
     }
 
     /// Waits until `reader` can be read, or has left the catalog. Only a whole view takes time.

@@ -210,7 +210,7 @@ fn whole_views_over_several_times_the_memory_are_right_under_writes() {
     assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "the view was not kept");
     site.assert_within_memory("keeping the front page");
 
-    // This one's result is as large as the table, so each read computes it.
+    // This one's result is as large as the table, so it is kept on the disk.
     site.run("CREATE MATERIALIZED VIEW by_end WITH (key = 'tail') AS SELECT split_part(title, ':', 2) AS tail, id, title FROM stories");
     for id in [123_456, 234_567] {
         let read = format!("SELECT id FROM by_end WHERE tail = '{id}'");
@@ -218,5 +218,6 @@ fn whole_views_over_several_times_the_memory_are_right_under_writes() {
         site.run(&format!("DELETE FROM stories WHERE id = {id}"));
         assert_eq!(text_rows(&mut site.client, &read), [""; 0]);
     }
+    assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "the view was not kept");
     site.assert_within_memory("reading a view that does not fit");
 }

@@ -68,7 +68,7 @@ pub fn compile(
             return Ok(Compiled { flow: Flow::Keyed(root), notices });
         }
         notices.push(Notice::new(
-            "the view's key does not narrow down every table that it reads, so all of it is kept in memory",
+            "the view's key does not narrow down every table that it reads, so all of it is kept",
         ));
     }
     let (mut partitions, mut all) = whole::cut(&plan, &mut tracer);

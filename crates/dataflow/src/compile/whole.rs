@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
-use weir_expr::{Aggregate, Expr};
-use weir_plan::{Cut, Join, JoinKey, JoinKind, KeyPart, Leaf, LeafKey, Operator, Plan, Reduce};
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{
+    Cut, Join, JoinKey, JoinKind, KeyPart, Leaf, LeafKey, Numbering, Operator, Plan, Reduce,
+};
 
 use super::build;
 use super::rewrite::{Stages, extremes_as_first_rows};
@@ -68,6 +70,36 @@ fn is_few(plan: &Plan) -> bool {
     }
 }
 
+fn is_one_row(plan: &Plan) -> bool {
+    match plan {
+        Plan::Project { input, .. } => is_one_row(input),
+        _ => matches!(plan, Plan::Aggregate { group, .. } if group.is_empty()),
+    }
+}
+
+/// An operator that gives all its rows for the empty key, and how many columns they have.
+type Side = (Arc<Operator>, usize);
+
+fn join_all(
+    kind: JoinKind,
+    (left, left_width): Side,
+    (right, right_width): Side,
+    on: &[JoinKey],
+    residual: Option<Expr>,
+) -> Arc<Operator> {
+    let matches = on.iter().map(|key| key.right).enumerate().collect();
+    Arc::new(Operator::Join(Join {
+        kind,
+        left,
+        right: build::narrow(right, on.len(), Vec::new(), matches),
+        partner: on.iter().map(|key| KeyPart::Column(key.left)).collect(),
+        not_null: on.iter().filter(|key| !key.null_safe).map(|key| key.left).collect(),
+        residual,
+        left_width,
+        right_width,
+    }))
+}
+
 struct Cutter<'a, 'b> {
     tracer: &'a mut Tracer<'b>,
     partitions: Vec<Arc<Operator>>,
@@ -77,6 +109,10 @@ impl Cutter<'_, '_> {
     fn all(&mut self, plan: &Plan) -> Arc<Operator> {
         if let Some(partition) = self.partitioned(plan, false) {
             return self.exchange(partition);
+        }
+        if let Some(operator) = self.test_distinct_values(plan).or_else(|| self.rank_distinct(plan))
+        {
+            return operator;
         }
         match plan {
             Plan::Table { .. } | Plan::View { .. } => unreachable!("a table has a primary key"),
@@ -107,24 +143,65 @@ impl Cutter<'_, '_> {
                 let cheap =
                     self.look_up_partners(plan).or_else(|| self.exchange_by_new_index(plan));
                 cheap.unwrap_or_else(|| {
-                    let matches = on.iter().map(|key| key.right).enumerate().collect();
-                    Arc::new(Operator::Join(Join {
-                        kind: *kind,
-                        left: self.all(left),
-                        right: build::narrow(self.all(right), on.len(), Vec::new(), matches),
-                        partner: on.iter().map(|key| KeyPart::Column(key.left)).collect(),
-                        not_null: on
-                            .iter()
-                            .filter(|key| !key.null_safe)
-                            .map(|key| key.left)
-                            .collect(),
-                        residual: residual.clone(),
-                        left_width: left.width(),
-                        right_width: right.width(),
-                    }))
+                    let (left, right) = (self.side(left), self.side(right));
+                    join_all(*kind, left, right, on, residual.clone())
                 })
             }
         }
+    }
+
+    fn side(&mut self, plan: &Plan) -> Side {
+        (self.all(plan), plan.width())
+    }
+
+    /// Rows that are compared with one value, such as an average, which may change far more often
+    /// than any row's fate. Each change is then tried on their distinct values, and not on them all.
+    fn test_distinct_values(&mut self, plan: &Plan) -> Option<Arc<Operator>> {
+        let Plan::Project { input, exprs } = plan else { return None };
+        let Plan::Join { kind: JoinKind::Inner, left, right, on, residual } = &**input else {
+            return None;
+        };
+        let Some(Expr::Compare(comparison, a, b)) = residual else { return None };
+        let width = left.width();
+        let is_left = |expr: &Expr| expr.columns().iter().all(|&column| column < width);
+        let (value, comparison, bound) =
+            if is_left(a) { (a, *comparison, b) } else { (b, comparison.flipped(), a) };
+        let is_apart = is_left(value) && bound.columns().iter().all(|&column| column >= width);
+        (on.is_empty() && is_apart && exprs.iter().all(is_left) && is_one_row(right))
+            .then_some(())?;
+
+        let valued = build::columns(width).into_iter().chain([Expr::clone(value)]).collect();
+        let rows = build::project(self.all(left), width, valued);
+        let test =
+            Expr::Column(0).compare(comparison, bound.map_columns(|column| column - width + 1));
+        let values = (build::aggregate(rows.clone(), &[width], &[]), 1);
+        let passing = (join_all(JoinKind::Semi, values, self.side(right), &[], Some(test)), 1);
+        let on = [JoinKey { left: width, right: 0, null_safe: true }];
+        let kept = join_all(JoinKind::Semi, (rows, width + 1), passing, &on, None);
+        Some(build::project(kept, width + 1, exprs.clone()))
+    }
+
+    /// `dense_rank` over all rows, as a rank of their distinct values. Those seldom change, and a
+    /// change to a ranking costs a walk of it.
+    fn rank_distinct(&mut self, plan: &Plan) -> Option<Arc<Operator>> {
+        let Plan::TopK { input, top } = plan else { return None };
+        let cut @ Cut { offset: 0, limit: None, numbering: Some(Numbering::DenseRank), .. } =
+            build::cut(top)
+        else {
+            return None;
+        };
+        let sorted = Vec::from_iter(cut.order.iter().map(|key| key.column));
+        (top.partition.is_empty() && !sorted.is_empty()).then_some(())?;
+        let (rows, width) = self.side(input);
+        let order = cut.order.iter().zip(0..).map(|(&key, column)| SortKey { column, ..key });
+        let cut = Cut { order: order.collect(), ..cut };
+        let values = build::aggregate(rows.clone(), &sorted, &[]);
+        let ranks = (build::top_k(values, Vec::new(), cut, self.tracer.catalog), sorted.len() + 1);
+        let on =
+            sorted.iter().zip(0..).map(|(&left, right)| JoinKey { left, right, null_safe: true });
+        let ranked = join_all(JoinKind::Inner, (rows, width), ranks, &Vec::from_iter(on), None);
+        let columns = (0..width).chain([width + sorted.len()]).map(Expr::Column).collect();
+        Some(build::project(ranked, width + sorted.len() + 1, columns))
     }
 
     /// A join of a few merged rows with partners that each looks up, and which are never all sent.

@@ -18,10 +18,13 @@ use weir_plan::Operator;
 
 pub(crate) use self::aggregate::Grouping;
 pub(crate) use self::leaf::{Held, Leaf, Shape};
-pub(crate) use self::prefix::First;
+pub use self::prefix::Leaders;
+pub(crate) use self::prefix::{First, Prefix};
 pub(crate) use self::recipe::{LeafRecipe, Recipe};
 use self::stateless::{Stateless, Step};
 use self::unary::Unary;
+pub(crate) use self::unary::split_by;
+pub(crate) use self::window::{Window, bound_at};
 use crate::network::{Node, NodeId};
 
 /// The node that runs `operator`, given the nodes that run its inputs. It holds no key yet.

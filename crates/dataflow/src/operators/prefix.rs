@@ -8,7 +8,7 @@ use weir_plan::total_order;
 use weir_types::Row;
 
 use crate::delta::Delta;
-use crate::map::{BLOCK_OVERHEAD, Weigh};
+use crate::map::{BLOCK_OVERHEAD, Slot, Weigh};
 
 /// Which rows are wanted.
 pub(crate) struct First {
@@ -19,6 +19,7 @@ pub(crate) struct First {
 }
 
 /// The first rows of a bag, however many.
+#[derive(Default)]
 pub(crate) struct Prefix {
     rows: Vec<Row>,
     rows_weight: usize,
@@ -92,6 +93,38 @@ impl First {
             out.rows.extend(prefix.rows.get(self.limit).map(|drawn_in| (drawn_in.clone(), 1)));
         }
         prefix.rows_weight -= prefix.rows.remove(at).weight();
+    }
+}
+
+/// The first rows of a bag that is kept elsewhere, and of which it is told every change.
+pub struct Leaders(First, Prefix);
+
+impl Leaders {
+    /// The first `limit` rows of an empty bag, with room for `spare` more.
+    pub fn new(order: Vec<SortKey>, limit: usize, spare: usize) -> Leaders {
+        Leaders(First { order, limit, spare }, Prefix::default())
+    }
+
+    /// Applies consolidated changes, and says whether it still knows enough rows to be right.
+    pub fn update(&mut self, changes: Vec<(Row, i64)>) -> bool {
+        self.0.update(&mut self.1, changes, &mut Delta::default());
+        !self.0.is_short(&self.1)
+    }
+
+    /// The rows, in order.
+    pub fn rows(&self) -> &[Row] {
+        &self.1.rows[..self.0.limit.min(self.1.rows.len())]
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.1.weight()
+    }
+}
+
+impl Slot for Prefix {
+    fn is_vacant(&self) -> bool {
+        self.rows.is_empty() && !self.truncated
     }
 }
 

@@ -90,7 +90,7 @@ impl<F: Fold> Weigh for Unary<F> {
 }
 
 /// Splits changes by a key that each row has, keeping their order within each part.
-pub(super) fn split_by<K: Ord>(
+pub(crate) fn split_by<K: Ord>(
     changes: Vec<(Row, i64)>,
     mut key: impl FnMut(&Row) -> K,
 ) -> impl Iterator<Item = (K, Vec<(Row, i64)>)> {

@@ -22,7 +22,12 @@ fn point(value: Result<Value>) -> Result<Point> {
     value.map(|value| (!value.is_null()).then(|| Key::of([value])))
 }
 
-pub(super) struct Window {
+/// A window's bound at `time`.
+pub(crate) fn bound_at(spec: &weir_plan::Window, time: i64) -> Result<Point> {
+    point(spec.bound.eval(&[], &Context::at(time)))
+}
+
+pub(crate) struct Window {
     input: NodeId,
     spec: weir_plan::Window,
     bound: Result<Point>,
@@ -34,8 +39,13 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(spec: weir_plan::Window, input: NodeId, time: i64) -> Window {
-        let bound = point(spec.bound.eval(&[], &Context::at(time)));
+        let bound = bound_at(&spec, time);
         Window { input, spec, bound, cells: Cells::Empty, timeline: BTreeSet::new() }
+    }
+
+    /// The values of a held key's rows. Its contents change with the time only as the bound passes one.
+    pub fn values(&self, key: &Key) -> impl Iterator<Item = &Key> {
+        self.cells.get(key).expect("a held key").state.keys()
     }
 
     /// Emits rows of this value if `bound` lets them in.
@@ -56,7 +66,7 @@ impl Window {
     }
 
     fn move_bound(&mut self, time: i64, batch: &mut Batch) {
-        let bound = point(self.spec.bound.eval(&[], &Context::at(time)));
+        let bound = bound_at(&self.spec, time);
         let (from, to) = match (&self.bound, &bound) {
             (old, new) if old == new => return,
             (Ok(Some(old)), Ok(Some(new))) => {

@@ -1,4 +1,4 @@
-//! Summaries: partitions of a whole view that keep only what they are reduced to.
+//! Summaries: partitions of a whole view that keep only what they are reduced to, if anything.
 //!
 //! A partition is right however its driving table is divided, so it is right for *slices*: the rows
 //! with one value in the column that shards them. A slice is an ordinary key of a graph. A summary is
@@ -9,8 +9,9 @@
 //! 2. The graph moves, and their deltas are added to the sum.
 //! 3. They stay, as a cache, until [`Summary::trim`].
 //!
-//! It is built in the same way, a [`Scan`] at a time. Slices beyond the scan are left for it to find.
-//! A partner that has the slice's own key leads back to it; for any other, [`Links`] say who asked.
+//! It is built a [`Scan`] at a time, which brings the slices' driving rows. Slices beyond the scan are
+//! left for it to find. A partner that has the slice's own key leads back to it; for any other, and for
+//! the passing of time, [`Links`] say who is touched.
 
 mod share;
 mod slicing;
@@ -22,22 +23,25 @@ use weir_plan::{Catalog, ChangedRows, Changes, LeafKey, Lookup, Target};
 use weir_types::{HashMap, Key, Row, ShardId};
 
 use self::share::{Frontier, Share};
+use self::slicing::Reduction;
 pub use self::slicing::Slicing;
 use crate::delta::Delta;
 use crate::eviction::{Clock, Plea, Standing};
 use crate::graph::Graph;
 use crate::map::Weigh;
+use crate::operators::bound_at;
 use crate::output::OutputId;
 use crate::routes::{Fingerprint, key_of, matters};
 use crate::sieve::Layers;
 
-/// How many slices one scan takes on, while the graph stands still.
-const SLICES_PER_SCAN: usize = 512;
-
 /// About the least that a slice takes in a graph.
 const SLICE_BYTES: usize = 1500;
 
-/// Which slices have consulted which partners: a set of pairs, as large as the driving table.
+/// A window, by its place among those of a slicing, and a value of one column in it.
+pub type Moment = (u16, Key);
+
+/// Which slices have consulted which partners, and have rows with which values in each window: sets of
+/// pairs, as large as the driving table.
 /// A pair too many costs a needless fill. A pair too few is a wrong answer.
 pub trait Links: Send {
     /// Adds a pair.
@@ -47,12 +51,20 @@ pub trait Links: Send {
     /// The slices paired with `partner`, or any `limit` of them. `None` says that the set has been
     /// lost, and is now empty.
     fn slices(&mut self, partner: u64, limit: usize) -> Option<Vec<Key>>;
+    /// Adds `diff` times a pair of a moment and a slice.
+    fn schedule(&mut self, moment: &Moment, slice: &Key, diff: i64);
+    /// Like [`Links::slices`], for the moments of one window from `first` to `last`.
+    fn due(&mut self, first: &Moment, last: &Moment, limit: usize) -> Option<Vec<Key>>;
+    /// The memory that it takes.
+    fn bytes(&self) -> usize;
 }
 
 /// Asks for the first rows that an index stores in a shard, after those that start with some value.
 pub struct Scan {
     /// What to read, at the graph's position.
     pub lookup: Lookup,
+    /// Where the rows have that value.
+    pub column: usize,
     /// The value, unless the rows are the shard's very first.
     pub after: Option<Key>,
 }
@@ -77,6 +89,9 @@ pub struct Summary {
     arriving: Vec<Key>,
     /// Those of them that may have changed since they were last added up.
     touched: BTreeSet<Key>,
+    /// The time of the last entry that it has taken note of.
+    time: i64,
+    is_lost: bool,
 }
 
 #[derive(Default)]
@@ -86,6 +101,7 @@ struct Slice {
     credit: u8,
     /// Its links, in order.
     partners: Box<[u64]>,
+    moments: Box<[Moment]>,
 }
 
 impl Summary {
@@ -99,7 +115,7 @@ impl Summary {
         Summary {
             output: graph.add(&slicing.slice, &[]),
             shard_count: graph.shard_count(),
-            shares: shards.iter().map(|&shard| (shard, Share::new(&slicing.shape))).collect(),
+            shares: shards.iter().map(|&shard| (shard, Share::new(&slicing.reduction))).collect(),
             shards: shards.iter().map(|shard| usize::from(shard.0)).collect(),
             slicing,
             links,
@@ -109,20 +125,27 @@ impl Summary {
             clock: Clock::default(),
             arriving: Vec::new(),
             touched: BTreeSet::new(),
+            time: graph.time(),
+            is_lost: false,
         }
     }
 
-    /// Starts to fill the slices that `changes` will touch, which are the graph's next. If those
+    /// Starts to fill the slices that the graph's next entries will touch, by their changes or their times.
+    /// If those
     /// would take more than `room` bytes, it forgets everything instead, and must be scanned again.
     pub fn prepare<'a>(
         &mut self,
-        entries: impl IntoIterator<Item = (&'a Changes, &'a Catalog)>,
+        entries: impl IntoIterator<Item = (&'a Changes, &'a Catalog, i64)>,
         room: usize,
         graph: &mut Graph,
     ) {
         let (mut keys, limit) = (BTreeSet::new(), room / SLICE_BYTES + 1);
-        for (changes, catalog) in entries {
-            if !self.find_touched(changes, catalog, limit, &mut keys) {
+        let mut time = self.time;
+        for (changes, catalog, next) in entries {
+            let times = [std::mem::replace(&mut time, next), next];
+            if !(self.find_touched(changes, catalog, limit, &mut keys)
+                && self.find_due(times, limit, &mut keys))
+            {
                 return self.start_all_over(graph);
             }
         }
@@ -138,7 +161,10 @@ impl Summary {
     pub fn advanced(&mut self, changes: &Changes, catalog: &Catalog, graph: &mut Graph) {
         assert!(self.is_ready(), "the graph moved before it knew what its slices were");
         let mut touched = std::mem::take(&mut self.touched);
-        match self.find_touched(changes, catalog, usize::MAX, &mut touched) {
+        let times = [std::mem::replace(&mut self.time, graph.time()), graph.time()];
+        match self.find_touched(changes, catalog, usize::MAX, &mut touched)
+            && self.find_due(times, usize::MAX, &mut touched)
+        {
             true => self.touched = touched,
             false => self.start_all_over(graph),
         }
@@ -168,15 +194,35 @@ impl Summary {
                     };
                     let key = key_of(rows.table, &rows.row(number).0, &leaf.by, self.shard_count);
                     found.extend((key.columns().count() == 1).then_some(key));
-                    keys.extend(found.into_iter().filter(|key| {
-                        self.shares
-                            .get(&key.shard(self.shard_count))
-                            .is_some_and(|share| share.frontier.covers(key))
-                    }));
+                    keys.extend(found.into_iter().filter(|key| self.has_scanned(key)));
                 }
             }
         }
         true
+    }
+
+    /// Likewise for the slices that may alter from one time to another.
+    fn find_due(&mut self, times: [i64; 2], limit: usize, keys: &mut BTreeSet<Key>) -> bool {
+        for (place, window) in (0..).zip(&self.slicing.windows) {
+            let due = match times.map(|time| bound_at(window, time)) {
+                [old, new] if old == new => continue,
+                [Ok(Some(old)), Ok(Some(new))] => {
+                    let (first, last) = (Key::min(old.clone(), new.clone()), old.max(new));
+                    self.links.due(&(place, first), &(place, last), limit)
+                }
+                _ => None,
+            };
+            let Some(due) = due.filter(|due| due.len().max(keys.len()) < limit) else {
+                return false;
+            };
+            keys.extend(due.into_iter().filter(|key| self.has_scanned(key)));
+        }
+        true
+    }
+
+    fn has_scanned(&self, slice: &Key) -> bool {
+        let share = self.shares.get(&slice.shard(self.shard_count));
+        share.is_some_and(|share| share.frontier.covers(slice))
     }
 
     /// The rows that may be in a slice here by way of the leaf at `place`, going by digests alone.
@@ -209,23 +255,38 @@ impl Summary {
             Frontier::End => None,
         };
         let (shard, after) = self.shares.iter().find_map(unscanned).filter(|_| self.is_ready())?;
-        let (index, selection) = (self.slicing.index, self.slicing.keys.clone());
-        Some(Scan { lookup: Lookup { index, target: Target::Shard(shard), selection }, after })
+        let (index, selection) = (self.slicing.driver.index, self.slicing.scan.clone());
+        let lookup = Lookup { index, target: Target::Shard(shard), selection };
+        Some(Scan { lookup, column: self.slicing.column, after })
     }
 
-    /// Takes the rows for the last [`Summary::scan`], with no other call between, and starts to fill
-    /// their slices. `are_all` says that the shard has no more.
+    /// Takes the rows for the last [`Summary::scan`], with no other call between, and adds up their
+    /// slices or starts to fill them. `are_all` says that the shard has no more.
     pub fn scanned(&mut self, rows: &[Row], are_all: bool, graph: &mut Graph) {
-        let mut keys: Vec<_> = rows.iter().map(|row| row.key(&[0])).collect();
-        keys.dedup();
         let mut shares = self.shares.values_mut();
         let share = shares.find(|share| share.frontier != Frontier::End).expect("a scan was out");
-        match keys.get(SLICES_PER_SCAN - 1).or(keys.last()) {
-            _ if are_all && keys.len() <= SLICES_PER_SCAN => share.frontier = Frontier::End,
-            Some(last) => share.frontier = Frontier::After(last.clone()),
-            None => {}
+        let slice = |row: &Row| row.key(&[self.slicing.column]);
+        // The last slice may have more rows, so the next scan starts with it.
+        let cut_short = rows.last().map(slice).filter(|_| !are_all);
+        let rows = &rows[..rows.partition_point(|row| Some(slice(row)) != cut_short)];
+        match (rows.last(), cut_short) {
+            _ if are_all => share.frontier = Frontier::End,
+            (Some(last), _) => share.frontier = Frontier::After(slice(last)),
+            // It is longer than a page, and is left for the store to boil down.
+            (None, Some(long)) => {
+                share.frontier = Frontier::After(long.clone());
+                return self.hold(long, false, graph);
+            }
+            (None, None) => {}
         }
-        keys.into_iter().take(SLICES_PER_SCAN).for_each(|key| self.hold(key, false, graph));
+        if let Some(sum) = self.slicing.compute(rows) {
+            assert!(share.add(&self.slicing.reduction, sum), "only a delete leaves too few rows");
+            return;
+        }
+        let slices = rows.chunk_by(|a, b| slice(a) == slice(b));
+        let slices = Vec::from_iter(slices.map(|rows| (slice(&rows[0]), self.slicing.found(rows))));
+        slices.iter().for_each(|(key, _)| self.hold(key.clone(), false, graph));
+        graph.supply(&self.slicing.driver, slices);
     }
 
     fn hold(&mut self, key: Key, is_counted: bool, graph: &mut Graph) {
@@ -242,13 +303,14 @@ impl Summary {
         if self.arriving.iter().rev().all(|key| graph.is_complete(self.output, key)) {
             for key in std::mem::take(&mut self.arriving) {
                 let rows = graph.take_delta(self.output, &key);
-                let partners = self.partners(&key, graph);
+                let (partners, moments) = (self.partners(&key, graph), self.moments(&key, graph));
                 let slice = self.held.get_mut(&key).expect("an arriving slice is held");
                 if !std::mem::replace(&mut slice.is_counted, true) {
                     partners.iter().for_each(|&partner| self.links.insert(partner, &key));
+                    moments.iter().for_each(|moment| self.links.schedule(moment, &key, 1));
                     deltas.entry(key.shard(self.shard_count)).or_default().add(rows);
                 }
-                slice.partners = partners;
+                (slice.partners, slice.moments) = (partners, moments);
             }
         }
         if self.touched.iter().all(|key| graph.is_complete(self.output, key)) {
@@ -260,7 +322,7 @@ impl Summary {
         }
         for (shard, delta) in deltas {
             let share = self.shares.get_mut(&shard).expect("a held slice has a share");
-            if !share.add(&self.slicing.shape, delta) {
+            if !share.add(&self.slicing.reduction, delta) {
                 self.start_over(shard, graph);
             }
         }
@@ -283,9 +345,25 @@ impl Summary {
         partners.into()
     }
 
+    fn moments(&self, key: &Key, graph: &Graph) -> Box<[Moment]> {
+        if self.slicing.windows.is_empty() {
+            return Box::default();
+        }
+        let place = |window| self.slicing.windows.iter().position(|known| known == window);
+        let moment =
+            |(window, value)| (place(window).expect("a window of the slicing") as u16, value);
+        graph.moments_under(self.output, key).into_iter().map(moment).collect()
+    }
+
     fn relink(&mut self, key: &Key, graph: &Graph) {
-        let new = self.partners(key, graph);
-        let old = &mut self.held.get_mut(key).expect("a touched slice was prepared").partners;
+        let (new, moments) = (self.partners(key, graph), self.moments(key, graph));
+        let slice = self.held.get_mut(key).expect("a touched slice was prepared");
+        if slice.moments != moments {
+            moments.iter().for_each(|moment| self.links.schedule(moment, key, 1));
+            let old = std::mem::replace(&mut slice.moments, moments);
+            old.iter().for_each(|moment| self.links.schedule(moment, key, -1));
+        }
+        let old = &mut slice.partners;
         for partner in old.iter().filter(|partner| new.binary_search(partner).is_err()) {
             self.links.remove(*partner, key);
         }
@@ -311,9 +389,15 @@ impl Summary {
         self.shares.values().all(|share| share.frontier == Frontier::End)
     }
 
+    /// Whether it has had to start again, and cannot take back the rows that it let through. It is of
+    /// no more use then.
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
+    }
+
     /// Whether it uses its [`Links`].
     pub fn has_links(&self) -> bool {
-        !self.linked.is_empty()
+        !self.linked.is_empty() || !self.slicing.windows.is_empty()
     }
 
     /// How the partition's rows for `shard` have changed since the last call.
@@ -349,7 +433,8 @@ impl Summary {
 
     fn start_over(&mut self, shard: ShardId, graph: &mut Graph) {
         self.release(shard, graph);
-        self.shares.get_mut(&shard).expect("a kept shard").clear(&self.slicing.shape);
+        self.shares.get_mut(&shard).expect("a kept shard").clear(&self.slicing.reduction);
+        self.is_lost |= matches!(self.slicing.reduction, Reduction::None);
     }
 
     fn release(&mut self, shard: ShardId, graph: &mut Graph) {
@@ -364,6 +449,8 @@ impl Summary {
     /// The memory that it takes outside the graph.
     pub fn bytes(&self) -> usize {
         let held = self.held.capacity() * size_of::<(Key, Slice)>() + self.clock.weight();
-        held + self.partners.weight() + self.shares.values().map(Share::weight).sum::<usize>()
+        held + self.links.bytes()
+            + self.partners.weight()
+            + self.shares.values().map(Share::weight).sum::<usize>()
     }
 }

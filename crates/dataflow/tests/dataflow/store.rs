@@ -163,7 +163,7 @@ impl Store {
     /// The first `limit` rows that `scan` asks for at `position`, and whether those are all.
     pub fn scan(&self, scan: &Scan, position: Position, limit: usize) -> (Vec<Row>, bool) {
         let mut rows = self.look_up(&scan.lookup, position).rows;
-        let place = |row: &Row| row.key(&[0]);
+        let place = |row: &Row| row.key(&[scan.column]);
         rows.retain(|row| {
             scan.after.as_ref().is_none_or(|after| place(row).stored_order() > after.stored_order())
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use weir_dataflow::{Delta, Graph, Links, Slicing, Summary};
+use weir_dataflow::{Delta, Graph, Links, Moment, Slicing, Summary};
 use weir_plan::{Changes, Flow, Operator, Plan};
 use weir_types::{Key, Position, ShardId};
 
@@ -20,6 +20,7 @@ const READS_PER_LOSS: usize = 47;
 #[derive(Default)]
 struct Pairs {
     sets: BTreeMap<u64, BTreeSet<Key>>,
+    timeline: BTreeMap<(Moment, Key), i64>,
     reads: usize,
 }
 
@@ -39,6 +40,20 @@ impl Links for Pairs {
             return None;
         }
         Some(self.sets.get(&partner).into_iter().flatten().take(limit).cloned().collect())
+    }
+
+    fn schedule(&mut self, moment: &Moment, slice: &Key, diff: i64) {
+        *self.timeline.entry((moment.clone(), slice.clone())).or_default() += diff;
+    }
+
+    fn due(&mut self, first: &Moment, last: &Moment, limit: usize) -> Option<Vec<Key>> {
+        let pairs = self.timeline.iter().filter(|(_, count)| **count != 0).map(|(pair, _)| pair);
+        let due = pairs.filter(|(moment, _)| (first..=last).contains(&moment));
+        Some(due.take(limit).map(|(_, slice)| slice.clone()).collect())
+    }
+
+    fn bytes(&self) -> usize {
+        0
     }
 }
 
@@ -104,18 +119,21 @@ impl Run {
     /// Moves over a few entries, which are prepared for together.
     fn write(&mut self) {
         let count = self.generator.below(3) + 1;
-        let entries: Vec<_> =
-            (0..count).map(|_| commit(&mut self.generator, &mut self.store, 4)).collect();
+        let entry = |_| {
+            self.store.next.time += i64::from(self.generator.one_in(4));
+            (commit(&mut self.generator, &mut self.store, 4), self.store.next.time)
+        };
+        let entries = Vec::from_iter((0..count).map(entry));
         let room = if self.generator.one_in(20) { 2000 } else { usize::MAX };
-        let prepared = entries.iter().map(|changes| (changes, &self.store.catalog));
+        let prepared = entries.iter().map(|(changes, time)| (changes, &self.store.catalog, *time));
         self.summary.prepare(prepared, room, &mut self.graph);
         if !self.summary.is_ready() {
             self.serve();
         }
-        for changes in entries {
+        for (changes, time) in entries {
             self.graph.advance(
                 Position::next(self.graph.position()),
-                0,
+                time,
                 &changes,
                 &self.store.catalog,
             );
@@ -154,6 +172,13 @@ impl Run {
     fn round(&mut self) {
         (0..self.generator.below(4)).for_each(|_| self.scan());
         self.write();
+        if self.summary.is_lost() {
+            let (slicing, shards) = (Slicing::of(&self.partition, 1).unwrap(), self.shown.keys());
+            let (links, shards) = (Box::<Pairs>::default(), Vec::from_iter(shards.copied()));
+            self.graph = self.store.graph();
+            self.summary = Summary::new(slicing, &shards, links, &mut self.graph);
+            self.shown.values_mut().for_each(|shown| *shown = Delta::default());
+        }
         if !self.generator.one_in(4) {
             self.serve();
         }

@@ -103,7 +103,8 @@ impl Backfills {
         self.0.share.store(share.to_bits(), Ordering::Relaxed);
     }
 
-    pub(crate) fn share(&self) -> f32 {
+    /// That part. Other work that can wait keeps to it too.
+    pub fn share(&self) -> f32 {
         f32::from_bits(self.0.share.load(Ordering::Relaxed))
     }
 

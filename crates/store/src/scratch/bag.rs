@@ -63,9 +63,19 @@ impl Bag {
         }
     }
 
+    /// Leaves it empty, and sound if its disk had failed.
+    pub fn clear(&mut self) {
+        *self = self.scratch.bag();
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// About what it would take if it were all in memory.
+    pub fn volume(&self) -> usize {
+        self.bytes + self.items_on_disk as usize * 2 * ITEM_OVERHEAD
     }
 
     /// Whether it is known, without reading the disk, to have nothing.

@@ -35,6 +35,11 @@ impl Scratch {
         Scratch { engine, places: Arc::default(), allowance, bags_bytes: Arc::default(), spilled }
     }
 
+    /// The memory that its bags have between them.
+    pub fn allowance(&self) -> usize {
+        self.allowance
+    }
+
     /// A new, empty set.
     pub fn pairs(&self) -> Pairs {
         let (id, unwritten) = (self.new_place(), Batch::default());

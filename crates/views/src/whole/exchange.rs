@@ -17,7 +17,8 @@ use super::report::{Event, FeedId, Reporter, Span, after, shard_of};
 
 /// How many of a feed's spans are remembered while another feed lags.
 const MAX_SPANS: usize = 4096;
-const PAGE_BYTES: usize = 256 << 10;
+/// Pages grow from the one size to the other, since a walk may want only a few items.
+const PAGE_BYTES: (usize, usize) = (4 << 10, 256 << 10);
 /// About what a line takes in a bag.
 const LINE_BYTES: usize = 100;
 
@@ -175,6 +176,11 @@ impl Exchange {
         Some(candidate)
     }
 
+    /// The position last advanced to.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
     /// Whether its calls may wait for the disk.
     pub fn may_wait(&self) -> bool {
         self.merged.may_wait() || self.feeds.iter().flatten().any(|feed| feed.owed.may_wait())
@@ -184,7 +190,7 @@ impl Exchange {
     pub fn owed_bytes(&self) -> usize {
         let owed = |feed: &Feed| {
             let due = feed.spans.iter().take_while(|(span, _)| span.since <= self.position);
-            feed.owed.bytes() + due.map(|(_, lines)| lines.len() * LINE_BYTES).sum::<usize>()
+            feed.owed.volume() + due.map(|(_, lines)| lines.len() * LINE_BYTES).sum::<usize>()
         };
         self.feeds.iter().flatten().filter(|feed| !feed.spans.is_empty()).map(owed).sum()
     }
@@ -229,6 +235,15 @@ impl Exchange {
         Ok(())
     }
 
+    /// Gives `take` again the sum of all that has been paid.
+    pub fn repeat(&self, mut take: impl FnMut(&[Counted])) -> Result<(), EngineError> {
+        let mut pages = Pages::of(&[]);
+        while let Some(page) = pages.next(&self.merged)? {
+            take(&page);
+        }
+        Ok(())
+    }
+
     /// From here up to the last position paid for, every shard is known to have stayed the same.
     /// Before that, the lines say nothing of the positions that were passed over.
     pub fn steady_since(&self) -> Position {
@@ -249,15 +264,21 @@ impl Exchange {
 pub struct Pages {
     prefix: Vec<u8>,
     from: Vec<u8>,
+    bytes: usize,
 }
 
 impl Pages {
     pub fn of(prefix: &[u8]) -> Pages {
-        Pages { prefix: prefix.to_vec(), from: Vec::new() }
+        Pages { prefix: prefix.to_vec(), from: Vec::new(), bytes: PAGE_BYTES.0 }
+    }
+
+    pub fn skip_to(&mut self, from: Vec<u8>) {
+        self.from = from;
     }
 
     pub fn next(&mut self, bag: &Bag) -> Result<Option<Vec<Counted>>, EngineError> {
-        let page = bag.page(&self.prefix, &self.from, PAGE_BYTES)?;
+        let page = bag.page(&self.prefix, &self.from, self.bytes)?;
+        self.bytes = (self.bytes * 2).min(PAGE_BYTES.1);
         let Some((last, _)) = page.last() else { return Ok(None) };
         self.from = after(last);
         Ok(Some(page))

@@ -15,6 +15,7 @@ use weir_plan::Operator;
 use weir_store::{Bag, Counted, Priority};
 use weir_types::{Position, ReaderId, ShardId, SqlState};
 
+use super::build::Scanned;
 use super::desk::{Desk, Evicted, Run, Seat};
 use super::footprint::{Footprint, Oversized, note_bytes};
 use super::report::{FeedId, Recital, Source, after};
@@ -31,6 +32,7 @@ const STANDSTILL: Duration = Duration::from_secs(5);
 pub const HEAVY_ROWS: usize = 2000;
 /// A scanned row starts a fill, which is about as much work as taking in this many rows.
 const ROWS_PER_FILL: usize = 16;
+const CACHE_WHILE_BUILDING: usize = 1 << 20;
 /// So many pages make up the most that a feed sends unasked.
 const PAGES_PER_NOTE: usize = 16;
 
@@ -38,6 +40,7 @@ pub struct Feed {
     context: Context,
     /// The shards that it is to keep. They only get fewer.
     shards: watch::Sender<BTreeSet<ShardId>>,
+    scanned: Arc<Mutex<Scanned>>,
     /// Present while it runs.
     told: Mutex<Option<Arc<Told>>>,
 }
@@ -57,7 +60,8 @@ pub enum End {
 
 impl Feed {
     pub fn new(context: Context, shards: BTreeSet<ShardId>) -> Arc<Self> {
-        Arc::new(Self { context, shards: watch::Sender::new(shards), told: Mutex::default() })
+        let (shards, scanned) = (watch::Sender::new(shards), Arc::default());
+        Arc::new(Self { context, shards, scanned, told: Mutex::default() })
     }
 
     pub fn id(&self) -> Option<FeedId> {
@@ -71,6 +75,10 @@ impl Feed {
     /// The last position at which it was exact.
     pub fn reached(&self) -> Option<Position> {
         self.told.lock().as_ref()?.seat.reached()
+    }
+
+    pub fn scanned(&self) -> Scanned {
+        *self.scanned.lock()
     }
 
     pub fn retain(&self, wanted: impl Fn(ShardId) -> bool) {
@@ -99,7 +107,7 @@ impl Feed {
         desk: &Arc<Desk>,
         reader: ReaderId,
         partitions: &[Arc<Operator>],
-        turn: Option<Turn>,
+        turn: Turn,
     ) -> End {
         let (context, mut wanted) = (self.context.clone(), self.shards.subscribe());
         let shards = wanted.borrow_and_update().clone();
@@ -108,7 +116,11 @@ impl Feed {
         let told = Arc::new(Told { seat, lines: Mutex::new(context.config.scratch.bag()) });
         *self.told.lock() = Some(told.clone());
         let shares = Shares::new(&context, &step, partitions, Vec::from_iter(shards.clone()));
+        let (scans, count) = (shares.scans() as u64, shards.len() as u64);
+        *self.scanned.lock() = Scanned { scans, shards: count, ..Scanned::default() };
         let mut keeper = Keeper {
+            scanned: self.scanned.clone(),
+            began: Instant::now(),
             shares: Arc::new(Mutex::new(shares)),
             upqueries: Upqueries::new(context.clone()),
             footprint: Footprint::new(&context, reader),
@@ -139,9 +151,11 @@ struct Keeper {
     untold_since: Option<Position>,
     rows_since_told: usize,
     is_built: bool,
+    scanned: Arc<Mutex<Scanned>>,
+    began: Instant,
     upqueries: Upqueries,
     footprint: Footprint,
-    turn: Option<Turn>,
+    turn: Turn,
 }
 
 impl Keeper {
@@ -158,12 +172,17 @@ impl Keeper {
             if self.untold_since.is_some() {
                 tokio::task::yield_now().await;
             }
-            if let Some(scan) = scan.filter(|_| position >= scan_from) {
+            let scan = scan.filter(|_| position >= scan_from);
+            let rest_until =
+                scan.as_ref().and_then(|_| self.turn.rest_until().filter(|_| self.share() < 1.0));
+            if let Some(scan) = scan.filter(|_| rest_until.is_none()) {
+                let began = Instant::now();
                 // The stream goes first: a scan can wait, and its window cannot.
                 scan_from = match self.scan(position, scan).await? {
                     true => told.seat.routed(),
                     false => told.seat.routed().next(),
                 };
+                self.turn.worked(began.elapsed(), self.share());
                 continue;
             }
             let is_waiting = !is_settled && Instant::now() < move_on;
@@ -177,17 +196,31 @@ impl Keeper {
                 // A failed upquery is asked again, and nobody is waiting to be told of it.
                 replies = self.upqueries.next() => self.deliver(replies).await.map(drop)?,
                 () = sleep_until(move_on), if is_waiting => {}
+                () = sleep_until(rest_until.unwrap_or(move_on)), if rest_until.is_some() => {}
             }
         }
     }
 
-    /// Opens, if it is exact and has yet to say so.
+    /// The part of its time that the worker can spare for builds: all of it, unless it has clients or
+    /// readers are waiting for this one.
+    fn share(&self) -> f32 {
+        let placement = self.context.placement();
+        let is_up = placement
+            .worker_at(self.context.endpoint.address())
+            .is_some_and(|me| placement.is_up(me));
+        let is_awaited = self.is_built || self.turn.is_urgent();
+        if is_up && !is_awaited { self.context.shards.backfills().share() } else { 1.0 }
+    }
+
+    /// Opens, if it is exact and has yet to say so. During its first build it only stores its lines.
     async fn tell(&mut self) {
         let is_exact = |shares: &Shares| shares.is_settled() && shares.is_scanned();
-        let Some(since) = self.untold_since.take_if(|_| is_exact(&self.shares.lock())) else {
+        let since = self.untold_since.take_if(|_| is_exact(&self.shares.lock()));
+        let was_built = self.is_built;
+        if since.is_none() && (was_built || self.rows_since_told == 0) {
             return;
-        };
-        let is_first = !std::mem::replace(&mut self.is_built, true);
+        }
+        self.is_built |= since.is_some();
         let heavy = std::mem::take(&mut self.rows_since_told) > HEAVY_ROWS
             || self.told.lines.try_lock().is_none_or(|lines| lines.may_wait());
         let (shares, told) = (self.shares.clone(), self.told.clone());
@@ -196,10 +229,12 @@ impl Keeper {
             let changes: Vec<Counted> = shares.lock().take_changes();
             let bytes: usize = changes.iter().map(|(line, _)| line.len()).sum();
             // No merger follows a feed before it has asked for its lines.
-            let sent = (!is_first && bytes <= max_bytes).then(|| changes.clone());
+            let sent = (was_built && bytes <= max_bytes).then(|| changes.clone());
             let mut lines = told.lines.lock();
             changes.into_iter().for_each(|(line, diff)| lines.add(line, diff));
-            told.seat.open(since, sent);
+            if let Some(since) = since {
+                told.seat.open(since, sent);
+            }
         };
         self.context.compute(heavy, tell).await;
     }
@@ -207,9 +242,11 @@ impl Keeper {
     /// Sends upqueries, and sees to it that the feed fits in memory.
     fn tidy(&mut self) -> Result<(), End> {
         self.ask();
-        self.turn.take_if(|turn| self.is_built || turn.is_over());
+        self.turn.yield_if(self.is_built);
         let mut shares = self.shares.lock();
-        shares.trim(self.footprint.room_for_cache());
+        // A slice that was scanned is no likelier to be wanted again than any other.
+        let room = self.footprint.room_for_cache();
+        shares.trim(if self.is_built { room } else { room.min(CACHE_WHILE_BUILDING) });
         let Some(lines) = self.told.lines.try_lock() else { return Ok(()) };
         self.footprint.set(shares.bytes() + lines.bytes()).map_err(|Oversized| End::Oversized)
     }
@@ -245,6 +282,14 @@ impl Keeper {
         let page =
             self.context.shards.page_after(at, scan.lookup, scan.after.as_ref(), Priority::Scan);
         let Ok(page) = page.await else { return Ok(false) };
+        if !self.is_built {
+            let mut scanned = self.scanned.lock();
+            scanned.rows += page.found.rows.len() as u64;
+            scanned.took = self.began.elapsed();
+            if page.resume.is_none() {
+                scanned.ended = (scanned.ended.0 + 1, scanned.rows);
+            }
+        }
         let rows = 1 + page.found.rows.len() * ROWS_PER_FILL;
         self.work(rows, |shares| shares.scanned(page)).await?;
         self.get_ready().await.map(|()| true)
@@ -255,7 +300,7 @@ impl Keeper {
         if run.is_touched {
             self.untold_since = Some(run.step.position);
         }
-        if !run.changes.is_empty() {
+        if run.is_touched {
             let run = run.clone();
             self.work(run.changes.len(), move |shares| shares.prepare(&run, room)).await?;
             self.get_ready().await?;
@@ -301,6 +346,10 @@ impl Keeper {
             result
         };
         let result = self.context.compute(heavy, work).await;
-        if self.shares.lock().is_broken() { Err(End::Oversized) } else { Ok(result) }
+        match &*self.shares.lock() {
+            shares if shares.is_broken() => Err(End::Oversized),
+            shares if shares.is_lost() => Err(End::LeftBehind),
+            _ => Ok(result),
+        }
     }
 }

@@ -7,7 +7,7 @@ use crate::{context::Context, metrics::Share};
 /// What needs less than one part in this many is not to blame when the budget runs out.
 const BLAMELESS_SHARE: usize = 8;
 /// Each may take one part in this many of what the others leave, for state that it could do without.
-const CACHE_SHARE: usize = 16;
+const CACHE_SHARE: usize = 64;
 
 /// The most that a feed sends unasked, and that each queue on its way holds.
 pub fn note_bytes(context: &Context) -> usize {
@@ -20,13 +20,16 @@ pub struct Oversized;
 pub struct Footprint {
     budget: Budget,
     lease: Lease,
+    view_memory: usize,
     gauge: Share,
 }
 
 impl Footprint {
     pub fn new(context: &Context, reader: ReaderId) -> Self {
         let budget = context.config.whole_views.clone();
-        Self { lease: budget.lease(), budget, gauge: context.metrics.whole_share(reader) }
+        let (view_memory, gauge) =
+            (context.config.view_memory, context.metrics.whole_share(reader));
+        Self { lease: budget.lease(), budget, view_memory, gauge }
     }
 
     pub fn set(&mut self, bytes: usize) -> Result<(), Oversized> {
@@ -37,7 +40,7 @@ impl Footprint {
     }
 
     pub fn room_for_cache(&self) -> usize {
-        (self.budget.available() + self.lease.used()) / CACHE_SHARE
+        ((self.budget.available() + self.lease.used()) / CACHE_SHARE).min(self.view_memory)
     }
 
     /// What it may take for a moment.

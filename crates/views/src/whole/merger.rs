@@ -3,7 +3,8 @@
 //! It starts from nothing, so any worker can become one. Whatever may take long is done away from the
 //! threads that serve reads, and reads of the merger wait for it without holding one.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{convert::Infallible, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
@@ -22,9 +23,9 @@ use super::inlets::{Inlets, Question};
 use super::intake::{Mail, Mailbox, Marks};
 use super::report::{FeedId, Recital};
 use super::shelf::{Page, Shelf};
-use super::{exchange::Exchange, merged::Merged};
+use super::{exchange::Exchange, merged::Merged, stored::Unread};
 use crate::upqueries::{Replies, Upqueries};
-use crate::{Answer, Paging, context::Context, paging::trim};
+use crate::{Answer, Paging, ReadError, context::Context, paging::trim};
 
 const RECITAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many pages of feeds it asks for at once.
@@ -33,9 +34,8 @@ const MAX_QUESTIONS_OUT: usize = 16;
 const READ_PATIENCE: Duration = Duration::from_millis(500);
 /// How often to see whether a result that was too large for the shelf has shrunk.
 const REMEASURE_AFTER: Duration = Duration::from_secs(5);
-/// Lines, and a result, that are too large to handle on a thread that serves reads.
+/// Lines that are too large to handle on a thread that serves reads.
 const HEAVY_BYTES: usize = 256 << 10;
-const LARGE_BYTES: usize = 16 << 20;
 
 /// Reads keys of a whole view at a merger. No answer means that it has none at the floor yet.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub struct ReadMerged {
 
 impl Request for ReadMerged {
     const METHOD: &'static str = "views.read_merged";
-    type Reply = Option<Answer>;
+    type Reply = Option<Result<Answer, ReadError>>;
 }
 
 pub struct Merger {
@@ -62,6 +62,8 @@ pub struct Merger {
     is_keyed: bool,
     interest: Interest,
     merged: Arc<Mutex<Merged>>,
+    /// How the disk failed a read.
+    failed: Arc<OnceLock<EngineError>>,
     /// Where it has answers, if it has any now.
     position: watch::Sender<Option<Position>>,
 }
@@ -79,27 +81,34 @@ impl Merger {
             is_keyed: !reader.key.is_empty(),
             interest: Interest::of_merge(merge),
             merged: Arc::new(Mutex::new(Merged::new(reader, merge, &context))),
+            failed: Arc::default(),
             position: watch::Sender::new(None),
             context,
             shelf,
         })
     }
 
-    pub async fn read(&self, request: ReadMerged) -> Option<Answer> {
+    pub async fn read(&self, request: ReadMerged) -> Option<Result<Answer, ReadError>> {
         let ReadMerged { keys, paging, page, floor, .. } = request;
         let mut position = self.position.subscribe();
         timeout(READ_PATIENCE, position.wait_for(|&at| at >= Some(floor))).await.ok()?.ok()?;
         let page = page.filter(|page| self.shelf.order(self.reader, page));
         let mut merged = self.merged.clone().lock_owned().await;
+        merged.is_sound.then_some(())?;
         let is_at_hand = self.is_keyed || page.as_ref().is_some_and(|page| merged.has_page(page));
-        let heavy = !is_at_hand && merged.graph.stats().bytes > LARGE_BYTES;
+        let heavy = merged.is_stored() || !is_at_hand && merged.is_large();
+        let failed = self.failed.clone();
         let read = move || {
             let answer = match &page {
-                Some(page) => merged.read_page(page),
-                None => merged.read(&keys),
+                Some(page) => merged.read_page(page).map_err(Unread::Disk),
+                None => merged.read(&keys, paging.as_ref()),
             };
             drop(merged);
-            Some(trim(answer?, keys.len(), paging))
+            match answer {
+                Ok(answer) => Some(Ok(trim(answer?, keys.len(), paging))),
+                Err(Unread::TooLarge) => Some(Err(ReadError::TooLarge)),
+                Err(Unread::Disk(error)) => failed.set(error).ok().and(None),
+            }
         };
         self.context.compute(heavy, read).await
     }
@@ -115,6 +124,7 @@ impl Merger {
             upqueries: Upqueries::new(context.clone()),
             recitals: JoinSet::new(),
             position: None,
+            merged_bytes: 0,
             awaits_partners: false,
             measure_at: Instant::now(),
             merger: self,
@@ -136,6 +146,7 @@ struct Editor {
     upqueries: Upqueries,
     footprint: Footprint,
     position: Option<Position>,
+    merged_bytes: usize,
     awaits_partners: bool,
     measure_at: Instant,
 }
@@ -152,6 +163,7 @@ impl Editor {
                     let rows = recital.as_ref().map_or(0, |recital| recital.lines.len());
                     self.let_in(rows > HEAVY_ROWS / 4, move |inlets| inlets.recited(feed, attempt, recital))
                         .await?;
+                    self.weigh()?;
                 }
                 () = self.mailbox.ring() => {}
                 () = sleep_until(move_on), if is_waiting => {}
@@ -202,14 +214,18 @@ impl Editor {
     async fn advance(&mut self, position: Position, marks: Marks) -> Result<(), End> {
         let (step, changes, changed_at) = self.follow_tables(position).await?;
         self.position = Some(position);
-        let heavy = changes.len() > HEAVY_ROWS || {
+        let (may_wait, owed) = {
             let exchange = &self.inlets.lock().exchange;
-            exchange.may_wait() || exchange.owed_bytes() > HEAVY_BYTES
+            (exchange.may_wait(), exchange.owed_bytes())
         };
+        let heavy = changes.len() > HEAVY_ROWS
+            || may_wait
+            || owed > HEAVY_BYTES
+            || self.merger.merged.lock().await.outgrows_graph(owed);
         let inlets = self.inlets.clone();
         let advance = move |merged: &mut Merged| {
             let exchange = &mut inlets.lock().exchange;
-            exchange.pay(&marks, |lines| merged.take(lines)).map_err(lost)?;
+            merged.collect(exchange, &marks).map_err(lost)?;
             merged.advance(position, exchange.steady_since().max(changed_at), &step, &changes);
             Ok(())
         };
@@ -266,18 +282,23 @@ impl Editor {
         let (merger, pages) = (self.merger.clone(), self.merger.shelf.pages(self.merger.reader));
         let mut merged = merger.merged.clone().lock_owned().await;
         let measures = !merger.is_keyed && Instant::now() >= self.measure_at;
-        let is_large = merged.graph.stats().bytes > LARGE_BYTES;
-        let heavy = heavy || is_large && (measures || !merged.has_pages(&pages));
+        let heavy = heavy
+            || merged.is_stored()
+            || merged.is_large() && (measures || !merged.has_pages(&pages));
         let work = move || {
+            merger.failed.get().cloned().map_or(Ok(()), |error| Err(lost(error)))?;
+            merged.is_sound = false;
             work(&mut merged)?;
+            merged.is_sound = true;
             merged.retain_pages(&pages);
             let upqueries = merged.graph.take_upqueries();
             let is_complete = merged.graph.stats().upqueries_outstanding == 0;
             let fits = is_complete.then(|| merger.publish(&mut merged, measures, &pages));
+            let fits = fits.transpose().map_err(lost)?;
             merger.position.send_replace(is_complete.then(|| merged.graph.position()));
             match merged.graph.has_overflowed() {
                 true => Err(End::Oversized),
-                false => Ok((upqueries, fits, merged.graph.stats().bytes)),
+                false => Ok((upqueries, fits, merged.bytes())),
             }
         };
         let (upqueries, fits, bytes) = self.context.compute(heavy, work).await?;
@@ -286,7 +307,12 @@ impl Editor {
         if measures && fits == Some(false) {
             self.measure_at = Instant::now() + REMEASURE_AFTER;
         }
-        let bytes = bytes + self.inlets.lock().exchange.bytes();
+        self.merged_bytes = bytes;
+        self.weigh()
+    }
+
+    fn weigh(&mut self) -> Result<(), End> {
+        let bytes = self.merged_bytes + self.inlets.lock().exchange.bytes();
         self.footprint.set(bytes).map_err(|Oversized| End::Oversized)
     }
 }
@@ -294,20 +320,25 @@ impl Editor {
 impl Merger {
     /// Puts out editions of the view and of its `pages`. Says whether the view's own has its rows,
     /// which is only tried if it `measures`.
-    fn publish(&self, merged: &mut Merged, measures: bool, pages: &[Page]) -> bool {
+    fn publish(
+        &self,
+        merged: &mut Merged,
+        measures: bool,
+        pages: &[Page],
+    ) -> Result<bool, EngineError> {
         for page in pages {
-            if let Some(answer) = merged.read_page(page) {
+            if let Some(answer) = merged.read_page(page)? {
                 self.shelf.publish((self.reader, Some(page)), answer);
             }
         }
-        match measures.then(|| merged.read(&[Key::EMPTY])).flatten() {
+        Ok(match measures.then(|| merged.edition()).flatten() {
             Some(answer) => self.shelf.publish((self.reader, None), answer),
             None if merged.graph.has_overflowed() => false,
             None => {
                 self.shelf.announce((self.reader, None), merged.graph.position());
                 false
             }
-        }
+        })
     }
 }
 

@@ -15,9 +15,11 @@
 //! Every stage runs twice and the next takes whichever copy is ahead, so one crash goes unseen.
 //! Each view has graphs and a position of its own, so a slow one holds back no other.
 //!
-//! A view whose feeds or mergers would not fit in memory is *oversized*. For a while nobody keeps it,
+//! What a feed has told, and a large result, go to the local disk when memory is short. A view whose
+//! graphs would not fit even so is *oversized*. For a while nobody keeps it,
 //! and each read is computed from the tables. Then it is tried again.
 
+mod build;
 mod courier;
 mod desk;
 mod exchange;
@@ -31,6 +33,7 @@ mod report;
 mod roles;
 mod shares;
 mod shelf;
+mod stored;
 mod turns;
 
 use std::{sync::Arc, time::Duration};
@@ -43,6 +46,7 @@ use weir_net::{Address, Promptness};
 use weir_plan::Flow;
 use weir_types::{Key, Position, ReaderId};
 
+pub use self::build::Build;
 use self::shelf::{MAX_ROWS, Page, Shelf};
 use self::{merger::ReadMerged, report::Source, roles::Roles};
 use crate::{Answer, Condition, Paging, ReadError, context::Context};
@@ -63,6 +67,7 @@ const DEADLINE: Duration = Duration::from_secs(20);
 pub struct Whole {
     context: Context,
     shelf: Arc<Shelf>,
+    roles: Arc<Roles>,
     last_recomputed: Mutex<Instant>,
     promptness: Promptness<Address>,
 }
@@ -112,10 +117,11 @@ fn mergers(placement: &Placement, source: Source) -> impl Iterator<Item = &Addre
 impl Whole {
     pub fn start(context: Context) -> Arc<Self> {
         let shelf = Shelf::start(context.clone());
-        Roles::start(context.clone(), shelf.clone());
+        let roles = Roles::start(context.clone(), shelf.clone());
         Arc::new(Self {
             context,
             shelf,
+            roles,
             last_recomputed: Mutex::new(Instant::now()),
             promptness: Promptness::default(),
         })
@@ -158,7 +164,7 @@ impl Whole {
                     return Ok(answer);
                 }
                 answer = self.ask_mergers(&request) => if let Some(answer) = answer {
-                    return Ok(answer);
+                    return answer;
                 },
             }
         }
@@ -177,7 +183,7 @@ impl Whole {
     }
 
     /// Asks each merger in turn, without giving up on the earlier ones.
-    async fn ask_mergers(&self, request: &ReadMerged) -> Option<Answer> {
+    async fn ask_mergers(&self, request: &ReadMerged) -> Option<Result<Answer, ReadError>> {
         let (reader, page) = (request.reader, request.page.as_ref());
         if self.shelf.is_stocked((reader, None)) || self.shelf.is_stocked((reader, page)) {
             sleep(HEDGE.max(Tempo::of(&self.context.placement()).delay)).await;
@@ -242,6 +248,12 @@ impl Whole {
         let level =
             || Some(self.shelf.level(from)).filter(|level| level.is_none_or(|l| l > position));
         self.shelf.until(level).await
+    }
+
+    pub fn build(&self, reader: ReaderId) -> Option<Build> {
+        self.roles
+            .scanned(self.shelf.source(reader)?)?
+            .estimate(self.context.placement().shard_count())
     }
 
     pub async fn built(&self, reader: ReaderId) {

@@ -13,6 +13,7 @@ use weir_log::{Step, Warming};
 use weir_plan::{Flow, Operator, Reader};
 use weir_types::{ReaderId, ShardId};
 
+use super::build::Scanned;
 use super::feed::{End, Feed};
 use super::merger::{Merger, ReadMerged};
 use super::report::{FeedId, Recite, Source};
@@ -61,7 +62,7 @@ impl Drop for Task {
 }
 
 impl Roles {
-    pub fn start(context: Context, shelf: Arc<Shelf>) {
+    pub fn start(context: Context, shelf: Arc<Shelf>) -> Arc<Self> {
         let intake = Intake::new(context.clone());
         let courier = Courier::start(context.clone(), shelf.clone(), intake.clone());
         let (desk, turns) =
@@ -80,7 +81,13 @@ impl Roles {
             async move { merger?.read(request).await.inspect(|_| _ = hits.inc()) }
         });
         let warming = roles.context.stream.warming();
-        tokio::spawn(roles.run(warming));
+        tokio::spawn(roles.clone().run(warming));
+        roles
+    }
+
+    /// What this worker's first feed of `source` has scanned.
+    pub fn scanned(&self, source: Source) -> Option<Scanned> {
+        Some(self.feeds.lock().get(&source)?.iter().next()?.scanned())
     }
 
     fn feed(&self, id: FeedId) -> Option<Arc<Feed>> {
@@ -172,7 +179,9 @@ impl Roles {
         let (desk, turns, running) = (self.desk.clone(), self.turns.clone(), feed.clone());
         let (reader, source) = (view.reader.id, view.source);
         let run = async move {
-            let progress = || Progress { view: shelf.reached(reader), log: stream.head().position };
+            let seen = shelf.clone();
+            let progress =
+                move || Progress { view: seen.reached(reader), log: stream.head().position };
             let turn = turns.wait(progress).await;
             if let End::Oversized = running.run(&desk, reader, &partitions, turn).await {
                 shelf.readers_of(source).into_iter().for_each(|reader| shelf.give_up(reader));

@@ -1,17 +1,17 @@
 //! The state of a feed: its shards' shares of each partition.
 //!
-//! A partition that ends in a reduction is kept as a [`Summary`], whose size does not depend on the
-//! tables'. Any other is held in full, as a key for each shard.
+//! A partition is kept as a [`Summary`] if it can be, whose memory does not depend on the tables' size.
+//! Any other is held in full, as a key for each shard.
 
 use std::sync::Arc;
 
-use weir_dataflow::{Delta, Graph, Links, OutputId, Scan, Slicing, Summary};
+use weir_dataflow::{Delta, Graph, Links, Moment, OutputId, Scan, Slicing, Summary};
 use weir_log::Step;
 use weir_plan::{Changes, Flow, Operator};
-use weir_store::{Counted, Page, Pairs};
+use weir_store::{Bag, Counted, Page, Pairs};
 use weir_types::{Key, ShardId};
 
-use super::{desk::Run, report::lines};
+use super::{desk::Run, exchange::Pages, report::lines};
 use crate::context::Context;
 
 /// How many of a shard's first rows can be deleted, beyond those shown, before it is scanned again.
@@ -28,7 +28,12 @@ enum Partition {
     Summary(Box<Summary>),
 }
 
-struct OnDisk(Pairs);
+/// A summary's links to partners, and its timeline: windows, values and slices, one after another.
+struct OnDisk(Pairs, Bag);
+
+fn encode((window, value): &Moment) -> Vec<u8> {
+    [&window.to_be_bytes(), value.as_bytes()].concat()
+}
 
 impl Links for OnDisk {
     fn insert(&mut self, partner: u64, slice: &Key) {
@@ -42,6 +47,30 @@ impl Links for OnDisk {
     fn slices(&mut self, partner: u64, limit: usize) -> Option<Vec<Key>> {
         let slices = self.0.keys(partner, limit);
         slices.inspect_err(|error| tracing::warn!(%error, "building a whole view again")).ok()
+    }
+
+    fn schedule(&mut self, moment: &Moment, slice: &Key, diff: i64) {
+        self.1.add([&encode(moment), slice.as_bytes()].concat().into(), diff);
+    }
+
+    fn due(&mut self, first: &Moment, (_, last): &Moment, limit: usize) -> Option<Vec<Key>> {
+        let (mut pages, mut due) = (Pages::of(&first.0.to_be_bytes()), Vec::new());
+        pages.skip_to(encode(first));
+        while let Some(page) = pages.next(&self.1).inspect_err(|_| self.1.clear()).ok()? {
+            for (item, _) in page {
+                let pair = Key::from_bytes(&item[size_of::<u16>()..]);
+                let value = pair.prefix(1);
+                if value > *last || due.len() == limit {
+                    return Some(due);
+                }
+                due.push(Key::from_bytes(&pair.as_bytes()[value.as_bytes().len()..]));
+            }
+        }
+        Some(due)
+    }
+
+    fn bytes(&self) -> usize {
+        self.1.bytes()
     }
 }
 
@@ -57,7 +86,8 @@ impl Shares {
                 .with_fuse(context.config.fuse_bytes);
         let start = |partition: &Arc<Operator>| match Slicing::of(partition, SPARE_ROWS) {
             Some(slicing) => {
-                let links = Box::new(OnDisk(context.config.scratch.pairs()));
+                let scratch = &context.config.scratch;
+                let links = Box::new(OnDisk(scratch.pairs(), scratch.bag()));
                 Partition::Summary(Box::new(Summary::new(slicing, &shards, links, &mut graph)))
             }
             None => {
@@ -110,6 +140,10 @@ impl Shares {
         self.graph.has_overflowed()
     }
 
+    pub fn is_lost(&self) -> bool {
+        self.summaries().any(Summary::is_lost)
+    }
+
     pub fn uses_disk(&self) -> bool {
         self.summaries().any(Summary::has_links)
     }
@@ -120,6 +154,11 @@ impl Shares {
 
     pub fn trim(&mut self, bytes: usize) {
         self.each_summary(|summary, graph| summary.trim(bytes, graph));
+    }
+
+    /// How many shards its summaries scan between them.
+    pub fn scans(&self) -> usize {
+        self.summaries().count() * self.shards.len()
     }
 
     pub fn scan(&self) -> Option<Scan> {
@@ -141,7 +180,7 @@ impl Shares {
         let (time, catalog) = (self.graph.time(), &*run.step.state.catalog);
         self.graph.advance(run.start, time, &Changes::default(), catalog);
         self.each_summary(|summary, graph| {
-            summary.prepare([(&run.changes, catalog)], room, graph);
+            summary.prepare([(&run.changes, catalog, run.step.entry.time)], room, graph);
         });
     }
 

@@ -97,7 +97,11 @@ impl Survey {
         let views = readers(step).map(|(view, reader)| {
             ViewFacts::new(view, reader, tally.views.remove(&reader.id).unwrap_or_default())
         });
-        Survey { views: views.collect(), workers: tally.workers, migrations: progress(&step.state) }
+        Survey {
+            views: views.collect(),
+            workers: tally.workers,
+            migrations: progress(&step.state, worker.views()),
+        }
     }
 }
 
