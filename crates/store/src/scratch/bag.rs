@@ -106,7 +106,8 @@ impl Bag {
                 page.push((item.into(), count));
                 bytes += item.len() + ITEM_OVERHEAD;
             }
-            if bytes < max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let has_room = page.is_empty() || bytes < max_bytes;
+            if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
         let mut flow = ControlFlow::Continue(());
         if let Some(place) =
@@ -207,11 +208,11 @@ mod tests {
                 *model.entry(item).or_default() += diff;
 
                 let (prefix, length) =
-                    (&from[..random.random_range(0..2)], random.random_range(1..30));
+                    (&from[..random.random_range(0..2)], random.random_range(0..30));
                 let rest = model.range(Box::clone(&from)..).map(|(item, &n)| (item.clone(), n));
                 let expected = rest.filter(|(item, n)| *n != 0 && item.starts_with(prefix));
                 let page = bag.page(prefix, &from, length * (2 + ITEM_OVERHEAD)).unwrap();
-                assert_eq!(page, Vec::from_iter(expected.take(length)));
+                assert_eq!(page, Vec::from_iter(expected.take(length.max(1))));
                 assert!(bag.bytes() <= allowance);
             }
             assert_eq!(bag.may_wait(), allowance < usize::MAX);
