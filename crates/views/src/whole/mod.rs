@@ -86,9 +86,9 @@ pub struct Tempo {
 impl Tempo {
     pub fn of(placement: &Placement) -> Tempo {
         let (stride, patience_ms, delay_ms) = match placement.up_workers().len() {
-            count if count <= FANOUT => (1, 2, 15),
-            ..=32 => (2, 3, 40),
-            _ => (4, 6, 120),
+            count if count <= FANOUT => (1, 2, 25),
+            ..=32 => (2, 3, 80),
+            _ => (4, 6, 150),
         };
         let [patience, delay] = [patience_ms, delay_ms].map(Duration::from_millis);
         Tempo { stride, patience, delay }
