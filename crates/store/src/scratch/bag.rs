@@ -32,13 +32,15 @@ pub struct Bag {
     /// Where its items are, once any have been written.
     place: Option<IndexId>,
     items_on_disk: u64,
+    /// No item on the disk is greater, so a bag that is filled in order is never read.
+    greatest: Box<[u8]>,
     failure: Option<EngineError>,
 }
 
 impl Bag {
     pub(super) fn new(scratch: Scratch) -> Bag {
-        let changes = BTreeMap::new();
-        Bag { scratch, changes, bytes: 0, place: None, items_on_disk: 0, failure: None }
+        let (changes, greatest) = Default::default();
+        Bag { scratch, changes, greatest, bytes: 0, place: None, items_on_disk: 0, failure: None }
     }
 
     /// Adds `diff` copies of `item`, or takes them away.
@@ -149,7 +151,13 @@ impl Bag {
         self.scratch.spilled.inc_by(changes.len() as u64);
         for (item, diff) in changes {
             let key = stored(place, &item);
-            let old = before.as_ref().map_or(Ok(None), |before| before.get(&key))?;
+            let old = match &before {
+                Some(before) if item <= self.greatest => before.get(&key)?,
+                _ => None,
+            };
+            if item > self.greatest {
+                self.greatest = item;
+            }
             self.items_on_disk -= u64::from(old.is_some());
             match old.as_deref().map_or(0, decode) + diff {
                 0 => batch.push(Write::Delete(&key)),

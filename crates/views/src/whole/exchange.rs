@@ -216,21 +216,30 @@ impl Exchange {
         self.steady_since =
             steady.map(|since| since.expect("some feed is exact")).max().unwrap_or_default();
         for payer in (0..self.feeds.len()).filter(|&place| since[place].is_some()) {
+            if self.feeds[payer].as_ref().is_none_or(|feed| feed.owed.is_void()) {
+                continue;
+            }
+            // One that pays for all its shards is then owed nothing, which is quicker said than summed.
+            let shards = self.feeds[payer].iter().flat_map(|feed| &feed.shards);
+            let pays_all = shards
+                .map(|shard| &self.shards[usize::from(shard.0)])
+                .all(|feeds| chosen(feeds) == Some(payer));
             let mut pages = Pages::of(&[]);
-            while let Some(feed) = self.feeds[payer].as_ref().filter(|feed| !feed.owed.is_void())
+            while let Some(feed) = &self.feeds[payer]
                 && let Some(mut page) = pages.next(&feed.owed)?
             {
                 let feeds_of = |line: &[u8]| &self.shards[usize::from(shard_of(line).0)];
                 page.retain(|(line, _)| chosen(feeds_of(line)) == Some(payer));
                 take(&page);
                 for (line, diff) in page {
-                    for &place in feeds_of(&line) {
+                    for &place in feeds_of(&line).iter().filter(|&&f| f != payer || !pays_all) {
                         let feed = self.feeds[place].as_mut().expect("a shard's feed is known");
                         feed.owed.add(line.clone(), -diff);
                     }
                     self.merged.add(line, diff);
                 }
             }
+            self.feeds[payer].iter_mut().filter(|_| pays_all).for_each(|feed| feed.owed.clear());
         }
         Ok(())
     }
