@@ -213,7 +213,11 @@ impl<'a> Binder<'a> {
             && call.args.len() > 1
         {
             let (arrays, types): (_, Vec<Type>) = self.exprs(&call.args)?.into_iter().unzip();
-            let Some(types) = types.iter().map(|ty| ty.element().cloned()).collect() else {
+            let element = |ty: &Type| match ty {
+                Type::Int2Vector => Some(Type::Int2),
+                _ => ty.element().cloned(),
+            };
+            let Some(types) = types.iter().map(element).collect() else {
                 bail!(UNDEFINED_FUNCTION, "every argument of unnest must be an array");
             };
             return Ok((Some(TableFunctionKind::Unnest), arrays, types));

@@ -25,3 +25,4 @@ COMMENT ON COLUMN rounded.at IS 'when';
 COMMENT ON VIEW rounded IS 'not a view';
 SELECT col_description('rounded'::regclass, 1), obj_description('rounded'::regclass);
 SELECT 'pg_catalog.int4'::regtype::text, has_table_privilege('users', 'select'), pg_is_in_recovery();
+SELECT k.* FROM pg_index i, unnest(i.indkey, i.indoption) WITH ORDINALITY k WHERE i.indrelid = 'users'::regclass AND i.indisprimary;
