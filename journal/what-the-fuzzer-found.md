@@ -40,4 +40,16 @@ From seed 0, after those fixes, on eleven clusters of a development build, in 67
 | Keys kept partial | 66% of 91,907, counting 9% with a part kept whole |
 | Tolerated | 3,824 reads that failed for another key's row, in views that PostgreSQL could not materialize |
 
+## With families of views
+
+A third of the views are now siblings of another, and some come and go while keys are held. The machine was too busy for a
+full run: these are four runs of about 10,600 views, from seeds 0, 1000, 2000 and 3000, on three builds up to 38a30ca.
+
+| | |
+|---|---|
+| Views compared | 42,505, of which 59% shared some state |
+| Wrong answers | **0**, in 551,983 reads and 79,874 other statements |
+| Other differences | 1, which did not recur: a read got `57P03`, as its worker could not prove that it was fresh. The clusters ran at idle priority, under a load of about 170 on 32 cores |
+| Refused | 0 |
+
 The fuzzer writes and reads in turn, so it does not race them. That is left to the simulator and the checker.
