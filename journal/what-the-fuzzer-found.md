@@ -52,4 +52,6 @@ full run: these are four runs of about 10,600 views, from seeds 0, 1000, 2000 an
 | Other differences | 1, which did not recur: a read got `57P03`, as its worker could not prove that it was fresh. The clusters ran at idle priority, under a load of about 170 on 32 cores |
 | Refused | 0 |
 
+A fifth run was abandoned when the load passed 300. It had by then had three more such `57P03`s, and no wrong answer.
+
 The fuzzer writes and reads in turn, so it does not race them. That is left to the simulator and the checker.
