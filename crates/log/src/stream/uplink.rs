@@ -32,6 +32,11 @@ const STARVING: Duration = Duration::from_millis(650);
 
 /// With this many calls awaiting verdicts, further submissions gather into a batch.
 const SUBMITS_IN_FLIGHT: usize = 4;
+/// They gather for this long at most. An entry's verdicts end several calls together, so waiting for
+/// one to end would add most of a commit at each level of the tree.
+const SUBMIT_DELAY: Duration = Duration::from_millis(4);
+/// Unless there are this many calls more, and the log is overloaded.
+const SPARE_SUBMITS: usize = 28;
 
 impl Shared {
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
@@ -148,8 +153,19 @@ impl Shared {
 
     /// Sends submissions on, once each. Only the worker that made one sends it again.
     pub(super) async fn forward_submissions(self: Arc<Self>, mut queue: mpsc::Receiver<Ticket>) {
-        let slots = Arc::new(Semaphore::new(SUBMITS_IN_FLIGHT));
-        while let (slot, Some(first)) = (slots.clone().acquire_owned().await, queue.recv().await) {
+        let [slots, spares] =
+            [SUBMITS_IN_FLIGHT, SPARE_SUBMITS].map(|n| Arc::new(Semaphore::new(n)));
+        loop {
+            let spare = async {
+                sleep(SUBMIT_DELAY).await;
+                spares.clone().acquire_owned().await
+            };
+            let slot = tokio::select! {
+                biased;
+                slot = slots.clone().acquire_owned() => slot,
+                slot = spare => slot,
+            };
+            let Some(first) = queue.recv().await else { return };
             let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));
             let (envelopes, senders): (Vec<_>, Vec<_>) = batch.unzip();
             let shared = self.clone();

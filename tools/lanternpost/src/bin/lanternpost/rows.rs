@@ -99,21 +99,31 @@ fn one_worker(rig: &mut Rig, cores: usize) {
 }
 
 /// The peak through each number of connections, at the depth that goes with it.
-fn peaks(rig: &mut Rig, load: &mut Load, shapes: [(usize, usize); 2]) -> Result<[f64; 2]> {
-    let [first, second] = shapes.map(|(readers, depth)| {
+fn peaks<const N: usize>(
+    rig: &mut Rig,
+    load: &mut Load,
+    shapes: [(usize, usize); N],
+) -> Result<[f64; N]> {
+    let mut rates = [0.0; N];
+    for (rate, (readers, depth)) in rates.iter_mut().zip(shapes) {
         let clients = Clients { readers, depth, writers: rig.clients.threads, ..rig.clients };
-        Ok(rig.run(load, Trial { clients, seconds: 5, ..rig.trial() })?.read_rate())
-    });
-    first.and_then(|first| second.map(|second| [first, second]))
+        *rate = rig.run(load, Trial { clients, seconds: 5, ..rig.trial() })?.read_rate();
+    }
+    Ok(rates)
 }
 
 fn hits(rig: &mut Rig) -> Result<String> {
     const SHAPES: [(usize, usize); 2] = [(400, 1), (80, 32)];
     let many = rig.core_count().min(8);
-    let mut weir_on = |cores| {
+    let mut weir_on = |cores: usize| {
         one_worker(rig, cores);
         let (_cluster, mut load) = start(rig)?;
-        peaks(rig, &mut load, SHAPES)
+        // In a closed loop, more cores are kept busy only by more requests in flight.
+        let shapes = SHAPES.map(|(readers, depth)| (readers * cores.div_ceil(2), depth));
+        let [unpipelined, pipelined] = peaks(rig, &mut load, shapes)?;
+        load.mix.held_keys = Some(1);
+        let [one_key] = peaks(rig, &mut load, [shapes[1]])?;
+        anyhow::Ok([unpipelined, pipelined, one_key])
     };
     let (wide, one) = (weir_on(many)?, weir_on(1)?);
     // PostgreSQL, which only fills the cache, must admit them all, or it would be busy refusing.
@@ -134,7 +144,13 @@ fn hits(rig: &mut Rig) -> Result<String> {
             wide[nth] / one[nth],
         )
     };
-    Ok(format!("{}\n{}", line(0, 0.9), line(1, 0.7)))
+    let hot = format!(
+        "of one key: 1 core {:.0}; {many} cores {:.0}: {:.1}x",
+        one[2],
+        wide[2],
+        wide[2] / one[2]
+    );
+    Ok(format!("{}\n{}\n{hot}", line(0, 0.9), line(1, 0.7)))
 }
 
 fn connections(rig: &mut Rig) -> Result<String> {
