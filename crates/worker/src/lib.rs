@@ -18,6 +18,7 @@ mod metrics;
 mod migration;
 mod outcome;
 mod pins;
+mod rehearsal;
 mod room;
 mod sequences;
 mod session;

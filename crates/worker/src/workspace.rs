@@ -1,9 +1,10 @@
 //! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
@@ -16,10 +17,11 @@ use weir_types::{Result, Row, SequenceId, TableId, Value};
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
+use crate::rehearsal::{Foreseen, Rehearsal};
 use crate::room::Room;
 use crate::session::Input;
 use crate::statement::Binding;
-use crate::writes::verb;
+use crate::writes::{Job, verb};
 
 /// What a workspace is for, which decides how soon a busy shard gets to it.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,7 +45,14 @@ impl Workspace {
     pub(crate) fn within(room: Room, worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Self {
         let (catalog, budget) = (step.state.catalog.clone(), room.budget().clone());
         let _pin = worker.pins().pin(step.position);
-        let snapshot = Arc::new(StoreAt { worker: worker.clone(), step, purpose, room, _pin });
+        let snapshot = Arc::new(StoreAt {
+            worker: worker.clone(),
+            step,
+            purpose,
+            room,
+            foreseen: OnceLock::new(),
+            _pin,
+        });
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
         Workspace { transaction, snapshot }
     }
@@ -102,6 +111,28 @@ impl Workspace {
         })
     }
 
+    /// Fetches at once the rows that some writes are likely to start with, if it can.
+    pub(crate) async fn foresee(&self, writes: &[&Job], now: i64) {
+        use Statement::{Delete, Insert, Update};
+        let (store, catalog) = (&*self.snapshot, &self.step().state.catalog);
+        let rehearsal = Rehearsal::new(store.shard_count());
+        let mut transaction =
+            Transaction::new(rehearsal.clone(), catalog.clone(), store.room.budget().clone());
+        for Job { binding, input, .. } in writes {
+            if Arc::ptr_eq(&binding.catalog, catalog)
+                && let Ok(write @ (Insert(_) | Update(_) | Delete(_))) = binding.over_tables()
+            {
+                // One that pauses for breath is too large to run twice.
+                let context = Context::new(input.params(), now);
+                drop(run_write(&mut transaction, write, &context).now_or_never());
+            }
+        }
+        drop(transaction);
+        if let Ok(foreseen) = rehearsal.fetch(store, store.room.budget().lease()).await {
+            store.foreseen.get_or_init(|| foreseen);
+        }
+    }
+
     /// Asks the log only whether what has been read so far is still current.
     pub(crate) fn validation(&self) -> Submission {
         Submission { reads: self.transaction.reads(), ..self.snapshot.submission() }
@@ -154,6 +185,7 @@ struct StoreAt {
     step: Arc<Step>,
     purpose: Purpose,
     room: Room,
+    foreseen: OnceLock<Foreseen>,
     _pin: Pin,
 }
 
@@ -178,6 +210,9 @@ impl Snapshot for StoreAt {
     }
 
     async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
+        if let Some(answers) = self.foreseen.get().and_then(|rows| rows.answer(&lookups)) {
+            return Ok(answers);
+        }
         let priority = self.priority(lookups.first());
         let mut lease = self.room.budget().lease();
         self.worker

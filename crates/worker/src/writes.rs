@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::Submission;
 use weir_log::Refusal;
 use weir_plan::Catalog;
@@ -38,6 +38,9 @@ const LOSSES_BEFORE_A_LINE: u32 = 2;
 /// A transaction takes no more of a line's statements once it has this many, or has run this long.
 const MAX_COMBINED: usize = 1024;
 const MAX_COMBINING_TIME: Duration = Duration::from_millis(20);
+/// So many of them have their first lookups made together, if that takes no longer than this.
+const MAX_REHEARSED: usize = 256;
+const MAX_FORESIGHT: Duration = Duration::from_millis(200);
 /// How long a write waits for a shard that does not answer, and how long between its tries.
 const SHARD_PATIENCE: Duration = Duration::from_secs(10);
 const SHARD_PAUSE: Duration = Duration::from_millis(20);
@@ -262,7 +265,14 @@ impl Worker {
     async fn try_attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
         let (started, step) = (Instant::now(), self.stream().head());
         let catalog = step.state.catalog.clone();
+        let is_spread = step.state.placement.workers.len() > step.state.placement.replication();
         let mut workspace = Workspace::within(jobs[0].room.clone(), self, step, Purpose::Writing);
+        if is_spread && jobs.len() > 1 {
+            // A shard that does not answer is for the jobs to wait for, since they can be cancelled.
+            let foresee = workspace.foresee(&jobs[..jobs.len().min(MAX_REHEARSED)], self.now());
+            let _ = timeout(MAX_FORESIGHT, foresee).await;
+        }
+        let began_running = Instant::now();
         let mut results = Vec::new();
         for job in jobs {
             if !Arc::ptr_eq(&job.binding.catalog, &catalog) {
@@ -283,7 +293,7 @@ impl Worker {
                 Ok(_) => {}
             }
             results.push(Some(result));
-            if started.elapsed() > MAX_COMBINING_TIME {
+            if began_running.elapsed() > MAX_COMBINING_TIME {
                 break;
             }
         }
