@@ -5,6 +5,7 @@
 
 mod admin;
 mod certs;
+mod cores;
 mod folder;
 mod gate;
 mod http;
