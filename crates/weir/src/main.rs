@@ -5,7 +5,6 @@
 
 mod admin;
 mod certs;
-mod cores;
 mod folder;
 mod gate;
 mod http;

@@ -183,12 +183,6 @@ impl Node {
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }
-        if std::env::var_os("WEIR_RUNTIME_PER_CORE").is_some() {
-            drop(sql);
-            let listener = std::net::TcpListener::bind(self.sql.as_str())?;
-            crate::cores::serve(listener, &worker, self.max_connections)?;
-            return Ok(Role::Worker(worker));
-        }
         tokio::spawn(weir_postgres::serve(sql, worker.clone(), self.max_connections));
         Ok(Role::Worker(worker))
     }
