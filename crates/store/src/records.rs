@@ -9,13 +9,13 @@ use serde::de::DeserializeOwned;
 use weir_cluster::ClusterState;
 use weir_types::{Position, ShardId};
 
-use crate::backfill::Debts;
+use crate::backfill::{Cursors, Debts, Intake};
 use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::keys;
 
 /// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.
@@ -28,6 +28,7 @@ enum Record {
     Placement,
     OtherState,
     Debts,
+    Cursors,
 }
 
 impl Record {
@@ -55,6 +56,8 @@ pub struct Records {
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
     pub debts: Arc<Debts>,
+    /// As they were read.
+    pub cursors: Cursors,
 }
 
 impl Records {
@@ -78,7 +81,13 @@ impl Records {
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
             debts: Record::Debts.read(snapshot)?,
+            cursors: Record::Cursors.read(snapshot)?,
         }))
+    }
+
+    /// Adds to `batch` how far the backfills have come.
+    pub fn note(cursors: &Cursors, batch: &mut Batch) {
+        Record::Cursors.write(cursors, batch);
     }
 
     /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.
@@ -87,7 +96,7 @@ impl Records {
         (position, time): (Position, i64),
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
-        debts: &Arc<Debts>,
+        intake: &Intake,
         batch: &mut Batch,
     ) {
         let first = written.is_none();
@@ -101,9 +110,10 @@ impl Records {
             Record::Holdings.write(holdings, batch);
             old.holdings.clone_from(holdings);
         }
-        if first || !Arc::ptr_eq(&old.debts, debts) {
-            Record::Debts.write(debts, batch);
-            old.debts = debts.clone();
+        if first || !Arc::ptr_eq(&old.debts, intake.debts()) {
+            Record::Debts.write(intake.debts(), batch);
+            Self::note(intake.cursors(), batch);
+            old.debts = intake.debts().clone();
         }
         if first || !Arc::ptr_eq(&old.state, state) {
             if first || old.state.catalog.version() != state.catalog.version() {

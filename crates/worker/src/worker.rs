@@ -83,7 +83,7 @@ impl Worker {
     ) -> Result<Worker, EngineError> {
         let Config { voters, zone, memory_bytes, view_memory_bytes, row_cache_bytes, threads } =
             config;
-        let (address, shares) = (endpoint.address().clone(), Shares::of(memory_bytes as usize));
+        let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
         let following = StreamConfig { voters, zone, window_bytes: shares.window_bytes };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
@@ -117,8 +117,7 @@ impl Worker {
         let worker = Worker(Arc::new(Parts {
             traffic: Traffic::start(&host, stream.clone(), backfills, reads),
             migrations: Migrations::start(
-                host.clone(),
-                address,
+                endpoint.clone(),
                 stream.clone(),
                 shards.clone(),
                 views.clone(),

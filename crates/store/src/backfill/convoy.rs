@@ -2,8 +2,8 @@
 //!
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for one
 //! index form a *convoy*: a page is kept until they have all had their part of it, and the first
-//! of them wait for the last, but not for long. Whoever is left behind gets scans of its own. So
-//! a convoy only saves work, and nothing is lost with one.
+//! of them wait for the last, unless that is down or has stopped. Whoever is left behind gets scans of
+//! its own. So a convoy only saves work, and nothing is lost with one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
-use weir_cluster::WorkerId;
+use tokio::time::{Instant, timeout, timeout_at};
+use weir_cluster::{Placement, WorkerId};
 use weir_log::Stream;
+use weir_net::Address;
 use weir_types::{IndexId, ShardId};
 
 use super::scan::{Pull, Rows};
@@ -25,13 +26,18 @@ use crate::server::Server;
 const PAGES_PER_CONVOY: usize = 3;
 /// The pages that a worker keeps for all its convoys.
 const MAX_PAGES: usize = 12;
-/// How long the first wait for the last, before going on without them.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// A convoy that nobody has pulled from for this long is over.
-const IDLE: Duration = Duration::from_secs(10);
+/// How long a pull is held before it is told to come again.
+const HOLD: Duration = Duration::from_secs(2);
+/// How long the first wait for the last to take a page, in all and for each worker: between two pages
+/// from here, the last stores one from every other source. To leave it makes a backfill no shorter.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
+/// A convoy that nobody has pulled from for this long, beyond the patience, is over.
+const IDLE: Duration = Duration::from_secs(8);
+const ROOM_POLL: Duration = Duration::from_millis(50);
 
 pub struct Convoys {
     server: Arc<Server>,
+    address: Address,
     stream: Stream,
     convoys: Mutex<BTreeMap<(IndexId, ShardId), InUse>>,
     room: Arc<Semaphore>,
@@ -51,6 +57,8 @@ struct Convoy {
     /// Where the next page starts, unless the last has been read.
     frontier: Option<Bytes>,
     pages: VecDeque<Kept>,
+    /// When the last page was read.
+    advanced: Instant,
 }
 
 struct Kept {
@@ -81,9 +89,11 @@ impl Convoy {
         });
     }
 
-    fn leave_stragglers(&mut self) {
-        let Some(oldest) = self.pages.pop_front() else { return };
-        self.members.retain(|worker| !oldest.awaited.contains(worker));
+    fn leave_stragglers(&mut self, placement: &Placement) {
+        let Some(oldest) = self.pages.front() else { return };
+        let is_stuck = self.advanced.elapsed() > patience(placement);
+        let is_left = |w: &WorkerId| !placement.is_up(*w) || is_stuck && oldest.awaited.contains(w);
+        self.members.retain(|worker| !is_left(worker));
         self.pages.retain_mut(|page| {
             page.awaited.retain(|worker| self.members.contains(worker));
             !page.awaited.is_empty()
@@ -92,9 +102,10 @@ impl Convoy {
 }
 
 impl Convoys {
-    pub fn new(server: Arc<Server>, stream: Stream) -> Self {
+    pub fn new(server: Arc<Server>, address: Address, stream: Stream) -> Self {
         Self {
             server,
+            address,
             stream,
             convoys: Mutex::default(),
             room: Arc::new(Semaphore::new(MAX_PAGES)),
@@ -107,31 +118,43 @@ impl Convoys {
     }
 
     pub async fn answer(&self, pull: Pull) -> Result<Rows, Declined> {
+        let _ = timeout(HOLD, self.stream.wait_for(pull.not_before)).await;
         let Some((asker, shared)) = self.join(&pull) else { return self.alone(pull).await };
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + HOLD;
         loop {
             let mut convoy = shared.convoy.lock().await;
-            if let Some(rows) = convoy.serve(asker, &pull) {
+            let kept = convoy.pages.len();
+            let served = convoy.serve(asker, &pull);
+            convoy.pass(asker, &pull.from);
+            if convoy.pages.len() < kept {
                 shared.changed.notify_waiters();
+            }
+            if let Some(rows) = served {
                 return Ok(rows);
             }
-            convoy.pass(asker, &pull.from);
-            if Instant::now() >= deadline && convoy.pages.len() == PAGES_PER_CONVOY {
-                convoy.leave_stragglers();
+            if convoy.frontier.as_ref().is_none_or(|frontier| pull.from < frontier) {
+                break;
             }
-            let leads = convoy.frontier.as_ref().is_some_and(|frontier| pull.from >= frontier);
-            if leads && convoy.pages.len() == PAGES_PER_CONVOY {
+            let is_full = convoy.pages.len() == PAGES_PER_CONVOY;
+            let Some(_room) = self.room.clone().try_acquire_owned().ok().filter(|_| !is_full)
+            else {
+                if Instant::now() >= deadline {
+                    convoy.leave_stragglers(&self.stream.head().state.placement);
+                    shared.changed.notify_waiters();
+                    return Err(Declined::Overloaded);
+                }
                 let changed = shared.changed.notified();
                 drop(convoy);
-                let _ = timeout_at(deadline, changed).await;
+                let _ = timeout_at(
+                    if is_full { deadline } else { Instant::now() + ROOM_POLL },
+                    changed,
+                )
+                .await;
                 continue;
-            }
-            shared.changed.notify_waiters();
-            let room = self.room.clone().try_acquire_owned().ok();
-            let Some(_room) = room.filter(|_| leads) else { break };
+            };
             let rows = self.server.clone().rows_for(pull.clone(), true).await?;
             let (part, awaited) = (rows.only(&pull.shards), convoy.members.clone());
-            convoy.frontier.clone_from(&rows.resume);
+            (convoy.frontier, convoy.advanced) = (rows.resume.clone(), Instant::now());
             convoy.pages.push_back(Kept { from: pull.from.clone(), rows, awaited, _room });
             convoy.pass(asker, &pull.from);
             return Ok(part);
@@ -141,22 +164,26 @@ impl Convoys {
 
     /// Forgets the convoys that are over.
     pub fn expire(&self) {
-        self.convoys.lock().retain(|_, (_, used)| used.elapsed() < IDLE);
+        let state = &self.stream.head().state;
+        let idle = IDLE + patience(&state.placement);
+        self.convoys
+            .lock()
+            .retain(|(index, _), (_, used)| used.elapsed() < idle && state.is_backfilling(*index));
     }
 
     /// The convoy for a pull. There is none once the log calls the index complete, since only a few
-    /// latecomers pull then.
+    /// latecomers pull then, nor at a replica that is asked only because the shard's home has failed.
     fn join(&self, pull: &Pull) -> Option<(WorkerId, Arc<Shared>)> {
         let state = &self.stream.head().state;
-        let is_over =
-            state.catalog.index(pull.index).is_some() && !state.is_backfilling(pull.index);
-        let asker = state.placement.worker_at(&pull.asker).filter(|_| !is_over)?;
+        let home = state.placement.address(state.placement.shard_home(pull.source)?);
+        let is_shared = *home == self.address && state.is_backfilling(pull.index);
+        let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
         let new = || {
             let placement = &state.placement;
-            let up = placement.up_workers().iter().copied();
-            let members =
-                up.filter(|&worker| placement.shards_of(worker).next().is_some()).collect();
-            let convoy = Convoy { members, frontier: Some(Bytes::new()), pages: VecDeque::new() };
+            let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));
+            let members = holders.filter(|&worker| placement.is_up(worker)).collect();
+            let (frontier, advanced) = (Some(Bytes::new()), Instant::now());
+            let convoy = Convoy { members, frontier, pages: VecDeque::new(), advanced };
             (Arc::new(Shared { convoy: convoy.into(), changed: Notify::new() }), Instant::now())
         };
         let mut convoys = self.convoys.lock();
@@ -164,4 +191,8 @@ impl Convoys {
         *used = Instant::now();
         Some((asker, shared.clone()))
     }
+}
+
+fn patience(placement: &Placement) -> Duration {
+    PATIENCE.0 + PATIENCE.1 * placement.up_workers().len() as u32
 }

@@ -26,13 +26,22 @@ struct Debt {
     shards: BTreeSet<ShardId>,
     /// Those that came too late for it.
     later: BTreeSet<ShardId>,
+    shard_count: u16,
+    /// Whether each row stays in its shard, so that a pass needs only those that it is for.
+    in_place: bool,
+}
+
+/// How far each pass has come. That changes with every page and grows with the cluster, so it is
+/// recorded only with the debts and for flushes. An older record of a pass only costs some pages again.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Cursors(BTreeMap<IndexId, Course>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Course {
     /// The shards of the table that it has yet to finish: where each resumes, and the rows so far.
     sources: BTreeMap<ShardId, (Bytes, u64)>,
     finished_sources: u64,
     finished_rows: u64,
-    shard_count: u16,
-    /// Whether each row stays in its shard, so that a pass needs only those that it is for.
-    in_place: bool,
 }
 
 impl Debts {
@@ -72,6 +81,7 @@ struct Written {
 
 pub struct Intake {
     debts: Arc<Debts>,
+    cursors: Cursors,
     written: BTreeMap<IndexId, Written>,
     passes_begun: u64,
     /// The number of each index's pass.
@@ -79,15 +89,19 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn recovered(debts: Arc<Debts>, position: Position) -> Self {
+    pub fn recovered(debts: Arc<Debts>, cursors: Cursors, position: Position) -> Self {
         let (written, passes) = Default::default();
-        let mut intake = Self { debts: debts.clone(), written, passes_begun: 0, passes };
+        let mut intake = Self { debts: debts.clone(), cursors, written, passes_begun: 0, passes };
         debts.indexes().for_each(|index| intake.watch(index, position));
         intake
     }
 
     pub fn debts(&self) -> &Arc<Debts> {
         &self.debts
+    }
+
+    pub fn cursors(&self) -> &Cursors {
+        &self.cursors
     }
 
     pub fn subscribe(&self) -> watch::Receiver<BTreeMap<IndexId, u64>> {
@@ -105,19 +119,18 @@ impl Intake {
         let debt = Arc::make_mut(&mut self.debts).0.entry(layout.index).or_insert_with(|| Debt {
             shards: BTreeSet::new(),
             later: BTreeSet::new(),
-            sources: BTreeMap::new(),
-            finished_sources: 0,
-            finished_rows: 0,
             shard_count: count,
             in_place: layout.is_sharded_like_table,
         });
         debt.later.extend(shards.difference(&debt.shards));
+        self.cursors.0.entry(layout.index).or_default();
         self.advance(layout.index, position);
     }
 
     pub fn drop_index(&mut self, index: IndexId) {
-        if self.written.remove(&index).is_some() {
+        if self.cursors.0.remove(&index).is_some() {
             Arc::make_mut(&mut self.debts).0.remove(&index);
+            self.written.remove(&index);
             self.passes.send_modify(|passes| _ = passes.remove(&index));
         }
     }
@@ -127,7 +140,9 @@ impl Intake {
             let debt = self.debt_mut(index);
             debt.shards.remove(&shard);
             debt.later.remove(&shard);
-            debt.sources.retain(|&source, _| !debt.in_place || source != shard);
+            if debt.in_place {
+                self.course_mut(index).sources.remove(&shard);
+            }
             self.advance(index, position);
         }
     }
@@ -144,7 +159,8 @@ impl Intake {
 
     pub fn remainder(&self, index: IndexId, pass: u64) -> Option<Remainder> {
         self.written.get(&index).filter(|written| written.pass == pass)?;
-        let Debt { shards, sources, in_place, .. } = &self.debts.0[&index];
+        let Debt { shards, in_place, .. } = &self.debts.0[&index];
+        let sources = &self.cursors.0[&index].sources;
         let (shards, sources) =
             (shards.iter().copied().collect(), sources.keys().copied().collect());
         Some(Remainder { shards, sources, in_place: *in_place })
@@ -153,7 +169,7 @@ impl Intake {
     /// Where the next page starts, and the earliest position at which it may be read.
     pub fn next_page(&self, ticket: Ticket) -> Option<(Bytes, Position)> {
         let since = self.written(ticket)?.since;
-        Some((self.debts.0[&ticket.index].sources.get(&ticket.source)?.0.clone(), since))
+        Some((self.cursors.0[&ticket.index].sources.get(&ticket.source)?.0.clone(), since))
     }
 
     /// Moves some of a page's rows to `batch`, and after the last of them moves the cursor. Says
@@ -177,15 +193,15 @@ impl Intake {
             }
         });
         if page.runs.is_drained() {
-            let debt = self.debt_mut(ticket.index);
-            let Some((_, before)) = debt.sources.remove(&ticket.source) else { return false };
+            let course = self.course_mut(ticket.index);
+            let Some((_, before)) = course.sources.remove(&ticket.source) else { return false };
             if let Some(resume) = &page.resume {
                 // The reply that it is a slice of is large.
                 let resume = Bytes::copy_from_slice(resume);
-                debt.sources.insert(ticket.source, (resume, before + page.scanned));
+                course.sources.insert(ticket.source, (resume, before + page.scanned));
             } else {
-                debt.finished_sources += 1;
-                debt.finished_rows += before + page.scanned;
+                course.finished_sources += 1;
+                course.finished_rows += before + page.scanned;
             }
             self.advance(ticket.index, position);
         }
@@ -194,29 +210,28 @@ impl Intake {
 
     /// About how many rows of the whole table a pass has covered, and how many there are.
     pub fn rows_covered(&self, index: IndexId) -> Option<(u64, Option<u64>)> {
-        let debt = self.debts.0.get(&index)?;
-        let rows = debt.finished_rows + debt.sources.values().map(|(_, rows)| rows).sum::<u64>();
-        let (all, own) =
-            (u64::from(debt.shard_count), debt.finished_sources + debt.sources.len() as u64);
-        Some((rows * all / own, (debt.finished_rows * all).checked_div(debt.finished_sources)))
+        let Course { sources, finished_sources, finished_rows } = self.cursors.0.get(&index)?;
+        let rows = finished_rows + sources.values().map(|(_, rows)| rows).sum::<u64>();
+        let all = u64::from(self.debts.0[&index].shard_count);
+        let own = finished_sources + sources.len() as u64;
+        Some((rows * all / own, (finished_rows * all).checked_div(*finished_sources)))
     }
 
     /// Ends a pass that has nothing left to do, and begins the next if there is need.
     fn advance(&mut self, index: IndexId, position: Position) {
-        let debt = self.debt_mut(index);
-        if !debt.sources.is_empty() && !debt.shards.is_empty() {
+        let debt = &self.debts.0[&index];
+        if !self.cursors.0[&index].sources.is_empty() && !debt.shards.is_empty() {
             return;
         }
         if debt.later.is_empty() {
-            Arc::make_mut(&mut self.debts).0.remove(&index);
-            self.written.remove(&index);
-            return self.passes.send_modify(|passes| _ = passes.remove(&index));
+            return self.drop_index(index);
         }
+        let debt = self.debt_mut(index);
         debt.shards = std::mem::take(&mut debt.later);
         let all = (0..debt.shard_count).map(ShardId);
         let sources = all.filter(|source| !debt.in_place || debt.shards.contains(source));
-        debt.sources = sources.map(|source| (source, Default::default())).collect();
-        (debt.finished_sources, debt.finished_rows) = (0, 0);
+        let sources = sources.map(|source| (source, Default::default())).collect();
+        *self.course_mut(index) = Course { sources, ..Course::default() };
         self.watch(index, position);
     }
 
@@ -229,6 +244,10 @@ impl Intake {
 
     fn written(&self, ticket: Ticket) -> Option<&Written> {
         self.written.get(&ticket.index).filter(|written| written.pass == ticket.pass)
+    }
+
+    fn course_mut(&mut self, index: IndexId) -> &mut Course {
+        self.cursors.0.get_mut(&index).expect("the index lacks rows")
     }
 
     fn debt_mut(&mut self, index: IndexId) -> &mut Debt {

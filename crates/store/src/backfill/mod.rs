@@ -14,8 +14,8 @@
 //! - *No missing row.* A row either is in the page that covers its primary key, or was written after
 //!   that page's `q`. If it is skipped or written later, the stream has stored it, because the shard
 //!   has been here since before `s`.
-//! - *Crashes.* The cursors are written in the same batches as the rows and the position. Whatever
-//!   a crash or an old disk leaves is a state that this worker was once in, and it goes on from there.
+//! - *Crashes.* The debts are written in the same batches as the rows and the position, and the
+//!   cursors no earlier than their rows. It goes on from whatever a crash or an old disk leaves.
 //! - *Copies.* A peer that lacks an index of a shard leaves it out of a copy and says so, and the new
 //!   replica then lacks it too.
 //!
@@ -42,7 +42,7 @@ use weir_net::Request;
 use weir_types::{IndexId, Position, ShardId};
 
 use self::convoy::Convoys;
-pub use self::intake::{Debts, Intake, Ticket};
+pub use self::intake::{Cursors, Debts, Intake, Ticket};
 pub use self::rest::Rest;
 pub use self::scan::{Pull, Rows};
 use crate::server::Server;
@@ -86,7 +86,8 @@ impl Request for Survey {
 
 impl Backfills {
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
-        let convoys = Convoys::new(server, replica.stream.clone());
+        let convoys =
+            Convoys::new(server, replica.endpoint.address().clone(), replica.stream.clone());
         let this = Self(Arc::new(Parts { replica, convoys, share: 1f32.to_bits().into() }));
         let (source, surveyed) = (this.clone(), this.clone());
         this.0.replica.endpoint.serve(move |pull: Pull| {

@@ -18,6 +18,7 @@ use super::intake::Remainder;
 use super::rest::{MAX_REST, Rest};
 use super::scan::Pull;
 use super::{Backfills, Rows, Ticket};
+use crate::messages::Declined;
 use crate::writer::Writer;
 
 const MAX_PAGE_ROWS: u64 = 16 << 10;
@@ -28,7 +29,7 @@ const MIN_PAGE_ROWS: u64 = 16;
 /// Enough to overlap the reading of one page from this disk with the storing of another.
 const LOCAL_LANES: u16 = 2;
 
-/// Longer than a convoy waits for its stragglers.
+/// Longer than a convoy holds a pull.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -96,10 +97,15 @@ impl Pass<'_> {
                     not_before,
                     max_rows: max_rows.min(self.page_rows()),
                 };
-                let Some(page) = self.fetch(pull, failures).await else {
-                    failures += 1;
-                    sleep(RETRY_AFTER).await;
-                    continue;
+                let page = match self.fetch(pull, failures).await {
+                    Some(Ok(page)) => page,
+                    declined => {
+                        // Another replica would have to scan the shard for this worker alone.
+                        failures +=
+                            usize::from(!matches!(declined, Some(Err(Declined::Overloaded))));
+                        sleep(RETRY_AFTER).await;
+                        continue;
+                    }
                 };
                 if self.store(ticket, page).await {
                     max_rows = (max_rows + max_rows / 8).min(MAX_PAGE_ROWS);
@@ -113,17 +119,17 @@ impl Pass<'_> {
     }
 
     /// Asks this disk or the shard's home, and after a failure each replica in turn.
-    async fn fetch(&self, pull: Pull, failures: usize) -> Option<Rows> {
+    async fn fetch(&self, pull: Pull, failures: usize) -> Option<Result<Rows, Declined>> {
         let parts = &self.backfills.0;
         if self.is_local && failures == 0 {
-            return parts.convoys.alone(pull).await.ok();
+            return Some(parts.convoys.alone(pull).await);
         }
         let placement = parts.replica.stream.head().state.placement.clone();
         let address = source_address(&placement, pull.source, failures)?;
         if *address == pull.asker {
-            return parts.convoys.answer(pull).await.ok();
+            return Some(parts.convoys.answer(pull).await);
         }
-        parts.replica.endpoint.call(address, pull, CALL_TIMEOUT).await.ok()?.ok()
+        parts.replica.endpoint.call(address, pull, CALL_TIMEOUT).await.ok()
     }
 
     /// Stores a page a batch at a time, resting in between. Says whether all of it could be used.

@@ -14,6 +14,13 @@ const BACKLOG_POLL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Rest(Duration);
 
+impl Backfills {
+    /// Does a piece of work that is to yield to clients as a backfill does, and then rests.
+    pub async fn gently<T>(&self, work: impl Future<Output = T>) -> T {
+        Rest::default().after(self, work).await
+    }
+}
+
 impl Rest {
     /// Does `work` with the writer, once the engine has room for it.
     pub async fn write<T: Send + 'static>(

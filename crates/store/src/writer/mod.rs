@@ -65,7 +65,7 @@ impl Writer {
         written: Option<Records>,
         cache_bytes: usize,
     ) -> Self {
-        let Records { position, time, state, holdings, debts } =
+        let Records { position, time, state, holdings, debts, cursors } =
             written.clone().unwrap_or_default();
         let writer = Self {
             engine,
@@ -77,7 +77,7 @@ impl Writer {
             schema: Arc::new(Schema::of(&state)),
             state,
             holdings: Holdings::recovered(holdings),
-            intake: Intake::recovered(debts, position),
+            intake: Intake::recovered(debts, cursors, position),
             inspections: Inspections::default(),
             overtaken: BTreeMap::new(),
             written,
@@ -238,7 +238,9 @@ impl Writer {
     /// Records the present position for a flush to make durable, unless there is no need.
     pub fn begin_flush(&mut self) -> Option<Position> {
         let needed = self.durable < self.position || self.holdings.has_unsaved();
-        (needed && self.commit(Batch::default())).then(|| {
+        let mut batch = Batch::default();
+        Records::note(self.intake.cursors(), &mut batch);
+        (needed && self.commit(batch)).then(|| {
             self.holdings.begin_flush();
             self.position
         })
@@ -347,7 +349,7 @@ impl Writer {
                 (self.position, self.time),
                 &self.state,
                 self.holdings.all(),
-                self.intake.debts(),
+                &self.intake,
                 &mut batch,
             );
             let written = match parcel {

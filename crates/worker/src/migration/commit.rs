@@ -178,7 +178,7 @@ impl Migrations {
                 self.race(proposal, commands, Vec::new()).await?.map(Attempt::Declared)
             }
             Some(migration) => {
-                migration.holder = Some(self.0.address.clone());
+                migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
                 let declared =
                     self.race(proposal, vec![phases.declaration(draft)], Vec::new()).await;

@@ -37,7 +37,7 @@ impl Migrations {
         let mut running: BTreeMap<Job, tokio::task::JoinHandle<()>> = BTreeMap::new();
         let mut step = self.0.stream.head();
         loop {
-            let jobs = jobs(&step.state, &self.0.address, &self.0.held.lock());
+            let jobs = jobs(&step.state, self.0.endpoint.address(), &self.0.held.lock());
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
             for job in jobs {
                 running.entry(job).or_insert_with(|| tokio::spawn(self.clone().persist(job)));

@@ -68,7 +68,7 @@ impl Migrations {
             if draft.base().table(table.id).is_none_or(|now| now.columns != table.columns) {
                 return Err(concurrent_change());
             }
-            let (holder, loads) = (Some(self.0.address.clone()), Some(table.id));
+            let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table.id));
             let migration = Some(Migration { holder, loads, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
             self.advance(proposal, draft.origin().position).await?;

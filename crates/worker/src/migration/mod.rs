@@ -9,6 +9,7 @@
 //! running migration whose [`Footprint`] it meets, and for no other.
 
 mod backfill;
+mod check;
 mod commit;
 mod conclude;
 mod doubt;
@@ -31,7 +32,7 @@ use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_exec::Transaction;
 use weir_log::{Refusal, Step, Stream};
-use weir_net::{Address, Host};
+use weir_net::Endpoint;
 use weir_sql::ddl::Ddl;
 use weir_store::Shards;
 use weir_types::{Error, Notice, Position, Result, SqlState};
@@ -55,8 +56,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct Migrations(Arc<Parts>);
 
 struct Parts {
-    host: Host,
-    address: Address,
+    endpoint: Endpoint,
     stream: Stream,
     shards: Shards,
     views: Views,
@@ -68,18 +68,18 @@ struct Parts {
 }
 
 impl Migrations {
-    /// Starts doing the share of the worker at `address` in every migration.
+    /// Starts doing the share of the worker at `endpoint` in every migration.
     pub fn start(
-        host: Host,
-        address: Address,
+        endpoint: Endpoint,
         stream: Stream,
         shards: Shards,
         views: Views,
         hall: Hall,
     ) -> Migrations {
         let (turn, held) = Default::default();
-        let parts = Parts { host, address, stream, shards, views, hall, turn, held };
+        let parts = Parts { endpoint, stream, shards, views, hall, turn, held };
         let migrations = Migrations(Arc::new(parts));
+        migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
         migrations
     }

@@ -24,10 +24,10 @@ const PROBES_PER_WINDOW: u32 = 16;
 const FINEST: Duration = Duration::from_millis(2);
 const GROWTH: f32 = 1.25;
 const BUCKETS: usize = 32;
-/// A delay this many buckets above the usual 99th percentile is late.
-const TOLERANCE: usize = 1;
+/// A delay this many buckets above the usual 99th percentile is late: from 1.6 to 2 times as long.
+const TOLERANCE: usize = 2;
 /// The part of a window's delays that may be late.
-const MAX_LATE: f32 = 0.015;
+const MAX_LATE: f32 = 0.01;
 /// What is usual fades by this factor in each window, and so in about half a minute.
 const MEMORY: f32 = 0.99;
 /// Until it has seen enough to know better, it takes this bucket (6 ms) for usual.

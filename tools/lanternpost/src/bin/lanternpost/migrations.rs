@@ -3,12 +3,11 @@
 //! Beside the site there is an `archive` of any size. It is written throughout, and at the end its new
 //! index and views are compared with a scan of it.
 
+use std::io::{BufWriter, Write};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use indicatif::ProgressBar;
 use lanternpost::{Group, Load, Record, Target, Trial};
 use weir_harness::text_rows;
 
@@ -17,7 +16,6 @@ use crate::rig::Rig;
 const CALM_S: f64 = 10.0;
 /// What follows a change counts too, since that is when a cold view would be felt.
 const AFTERMATH_S: f64 = 3.0;
-const BATCH_ROWS: u64 = 10_000;
 const ROWS_PER_STORY: u64 = 100;
 /// The pause between two writes to the archive.
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -50,9 +48,8 @@ impl Migrations {
     pub fn run(mut self) -> Result<()> {
         let cluster = self.rig.start_weir()?;
         let target = Target::weir(&cluster);
-        self.load_archive(&target)?;
+        let mut lines = vec![self.load_archive(&target)?];
         let mut load = self.rig.load(target.clone())?;
-        let mut lines = Vec::new();
         let outcome = self.measure(&target, &mut load, &mut lines);
         let verified =
             outcome.and_then(|()| verify_archive(&target)).and_then(|()| self.rig.verify(&load));
@@ -63,13 +60,9 @@ impl Migrations {
     fn measure(&mut self, target: &Target, load: &mut Load, lines: &mut Vec<String>) -> Result<()> {
         let (rows, workers, cores) = (self.rows, self.rig.workers, self.rig.core_count());
         lines.push(format!("{rows} rows, {workers} workers, {cores} cores"));
-        let worker_cores = cores.min(workers * self.rig.node_threads) as f64;
         for (what, sql) in [("index", INDEX), ("whole view", WHOLE_VIEW)] {
-            let seconds = timed(target, sql)?;
-            let rate = rows as f64 / seconds / worker_cores;
-            lines.push(format!(
-                "idle, {what}: {seconds:.1} s, {rate:.0} rows/s per worker core [100000]"
-            ));
+            lines.push(format!("idle, {what}: {} [100000]", self.speed(timed(target, sql)?)));
+            println!("{}", lines[lines.len() - 1]);
         }
         timed(target, "DROP MATERIALIZED VIEW archive_topics; DROP INDEX archive_by_story")?;
 
@@ -85,6 +78,7 @@ impl Migrations {
         ] {
             let (seconds, felt) = self.under_load(target, load, &trial, what, sql)?;
             lines.push(format!("  {what}: {seconds:.2} s; {felt}"));
+            println!("{}", lines[lines.len() - 1]);
             load.settle()?;
         }
         Ok(())
@@ -100,44 +94,53 @@ impl Migrations {
         sql: &str,
     ) -> Result<(f64, String)> {
         std::thread::scope(|scope| {
-            let (report, (statement, time)) = load.play(trial, |scene| {
+            let (report, (statement, time, rows)) = load.play(trial, |scene| {
                 scene.wait(CALM_S);
                 let statement = scope.spawn(|| timed(target, sql));
                 let until_s = scene.now_s() + self.watch_s;
                 let is_over = || statement.is_finished() || scene.now_s() > until_s;
                 let from_s = scene.act(what, || write_archive(target, self.rows, is_over))?.start;
-                Ok((statement, from_s..scene.wait(AFTERMATH_S).end))
+                let done = "SELECT rows_done FROM weir_migrations WHERE rows_done IS NOT NULL";
+                let rows = text_rows(&mut target.connect()?, done)?.concat().pop().flatten();
+                Ok((statement, from_s..scene.wait(AFTERMATH_S).end, rows))
             })?;
             let seconds = statement.join().expect("the statement does not panic")?;
-            let caveat =
-                if seconds > self.watch_s { "; the load stopped before it did" } else { "" };
-            Ok((seconds, felt(&self.rig.keep(report).record, time) + caveat))
+            let caveat = match rows {
+                _ if seconds <= self.watch_s => String::new(),
+                Some(rows) => format!("; the load stopped at row {rows}"),
+                None => "; the load stopped before it did".to_owned(),
+            };
+            Ok((seconds, felt(&self.rig.keep(report).record, time) + &caveat))
         })
     }
 
-    fn load_archive(&self, target: &Target) -> Result<()> {
+    /// Sends one `COPY` through each worker, and says how long that took.
+    fn load_archive(&self, target: &Target) -> Result<String> {
         let columns = "id bigint PRIMARY KEY, story_id bigint, topic_id int, seconds int";
         timed(target, &format!("CREATE TABLE archive ({columns})"))?;
-        let (next, bar) = (AtomicU64::new(0), ProgressBar::new(self.rows));
+        let (began, copies) = (Instant::now(), self.rig.workers as u64);
         let stories = self.rows / ROWS_PER_STORY + 1;
-        let load = || loop {
-            let from = next.fetch_add(BATCH_ROWS, Ordering::Relaxed);
-            if from >= self.rows {
-                return anyhow::Ok(());
+        let copy = |nth: u64| {
+            let mut client = target.connect()?;
+            client.batch_execute("SET weir.copy = 'staged'")?;
+            let mut lines = BufWriter::new(client.copy_in("COPY archive FROM STDIN")?);
+            for id in nth * self.rows / copies..(nth + 1) * self.rows / copies {
+                writeln!(lines, "{id}\t{}\t{}\t{}", id * 1_000_003 % stories, id % 97, id % 600)?;
             }
-            let last = self.rows.min(from + BATCH_ROWS) - 1;
-            target.execute_all(&[format!(
-                "INSERT INTO archive SELECT g, g * 1000003 % {stories}, g % 97, g % 600
-                 FROM generate_series({from}::bigint, {last}) g ON CONFLICT DO NOTHING"
-            )])?;
-            bar.inc(BATCH_ROWS);
+            anyhow::Ok(lines.into_inner().map_err(|error| error.into_error())?.finish().map(drop)?)
         };
         std::thread::scope(|scope| {
-            let loaders: Vec<_> = (0..2 * self.rig.workers).map(|_| scope.spawn(load)).collect();
+            let loaders: Vec<_> = (0..copies).map(|nth| scope.spawn(move || copy(nth))).collect();
             loaders.into_iter().try_for_each(|loader| loader.join().expect("no loader panics"))
         })?;
-        println!("Loaded {} rows into the archive in {:.1?}", self.rows, bar.elapsed());
-        Ok(())
+        let line = format!("idle, COPY: {}", self.speed(began.elapsed().as_secs_f64()));
+        println!("{line}");
+        Ok(line)
+    }
+
+    fn speed(&self, seconds: f64) -> String {
+        let cores = self.rig.core_count().min(self.rig.workers * self.rig.node_threads) as f64;
+        format!("{seconds:.1} s, {:.0} rows/s per worker core", self.rows as f64 / seconds / cores)
     }
 }
 
