@@ -2,19 +2,44 @@
 
 A `COPY` was one transaction, held in memory: with 1 GiB, 500,000 rows failed. It has to stay atomic. The backfill's
 mechanism cannot stage it, because that rests on being able to read any lost row again from the table, and these rows
-exist nowhere else. So they go through the log, for durability, and the question is how to hide them until the end.
+exist nowhere else.
 
-- *Mark each staged row with its load,* in the table's own indexes, and have every read skip unpublished marks. The cost is that
-  of the load alone. But it touches every read, an abort leaves rows to sweep, and a write of the same key must find the hidden row.
-  This was argued, not built.
-- *Fill a twin of the table and swap their indexes,* chosen. The twin is a table like any other, so constraints, recovery and shard
-  moves need no new code, and `TRUNCATE` is the same swap with nothing in the twin. The price is that old rows are copied too.
-  So it is used only for a `COPY` that would otherwise fail.
+## First: a twin table, filled through the log
 
-At first any write to the table meanwhile failed the load, with a `40001` that a lone statement must never get. Now the gateway
-keeps those writes from the stream and copies them into the twin before each batch, and wins the last race by
-[precedence](precedence.md).
+The load filled a hidden twin of the table by ordinary transactions, copied the old rows and other clients' writes into it, and
+swapped the indexes. Constraints, recovery and shard moves needed no new code. Measured once, on three workers of one thread on
+an overloaded machine: 3M rows in 42 s. But every row went to every worker, so the rate could not grow with the cluster; a load
+cost as much as the table was large; two could not run together; and a busy table could fail it with `40001`. The commit
+"Stage a large COPY at its shards' replicas, and publish it by one entry" removes it.
 
-Measured once, on three workers of one thread on a machine at a load of over 100: 3M rows of four columns in 42 s, with no
-node above 190 MB resident, and their `TRUNCATE` in 3 ms. Batches go one at a time and to every worker, so this does not grow
-with the cluster. Loading at that scale wants rows sent straight to their shards and flushed there before the swap, which is not built.
+## Now: staged at the replicas, and ingested
+
+Rows go straight to their replicas, under keys of the load's own. The question was how they then become the table's in one
+moment. These three were argued, and only the last was built.
+
+- *Write them into the table's indexes with a mark,* which reads skip until it is published. They are written once. But every read
+  pays, every live write must look for a hidden row first, and an abort has to sweep the table.
+- *Read the staged rows as a second layer,* and fold them in afterwards. There is no pause, but every scan becomes a merge, of as
+  many layers as there are loads.
+- *Write them aside as sorted files with their final keys, and have RocksDB ingest those* with the store's position, by one edit of
+  its manifest. Reads and writes are untouched. The price is that rows are written twice, take twice their room for a while, and
+  that the stream waits for a flush at the entry.
+
+Three choices kept it small.
+
+- **Completeness is a count.** With its line's number in its key, a shard's records are a set that only grows. So there are no
+  sequence numbers, sending twice is harmless, replicas that each lost different rows can pool them, and the count in the
+  publishing entry tells any replica, on any old disk, whether it may go on serving.
+- **A foreign key is a record too,** sent to the shard of the key that it refers to. Every check is then local, a table that refers to
+  itself included, and live writes are checked by the replicas that apply them, with no memory of them anywhere.
+- **Indexes get new ids and keep their storage.** Views, cached rows and the conflict check all go by the id, so they treat a load as
+  they treat `TRUNCATE`, and none of them knows of loads. The price is that the table's views start cold.
+
+What went wrong on the way:
+
+- The simulator found at once that a whole view's old partitions went on following the stream for a moment after they had been
+  replaced. After a `TRUNCATE` that was harmless. After a load they were asked to retract rows that they had never seen.
+- A gateway left a worker out for 10 s after any failed call. One that had only restarted was then not asked to inspect the load, and
+  had to copy all its shards again. Now only a call that was waited for in vain counts.
+
+Not built: a replica that is down at the entry copies the whole of its shards again, where the one table would do.
