@@ -8,6 +8,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
 - [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
+- [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
 
@@ -39,6 +40,8 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 ## Sessions
 
 - [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes.
+- [hits-on-many-cores](hits-on-many-cores.md): copies for each thread, a runtime for each core, and ten thousand connections.
+- [redoing-at-the-leader](redoing-at-the-leader.md): a simple update of a hot row is redone, not refused.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.

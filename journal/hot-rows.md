@@ -38,6 +38,6 @@ held until the commit has come down the stream.
 together. At depth 64 on distinct rows, one connection went from 512 to 11,520 updates/s. On ten contended
 rows such groups mostly lose, and the writes go one by one.
 
-**What is left.** One worker wins each round, so a hot row's latency should grow with the number of workers that
+**What is left.** Simple updates have since been [left to the leader](redoing-at-the-leader.md). For the rest, one worker wins each round, so a hot row's latency should grow with the number of workers that
 write it; at 200 workers option 2 may be needed after all. Transactions of several statements, and statements
 that change more than 16 rows, join no line. What keeps them from losing for ever is [precedence](precedence.md).
