@@ -12,6 +12,17 @@ use anyhow::{Context, Result, ensure};
 const BRIDGE: &str = "weir";
 const BRIDGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 211, 0, 1);
 
+/// Each machine is told the hardware addresses of the first so many. Those that the kernel learns
+/// share one table of about a thousand entries, which all pairs of 33 machines would overflow.
+const KNOWN_MACHINES: u32 = 256;
+
+/// The IP and hardware addresses of a machine, counted from 1.
+fn addresses(machine: u32) -> (Ipv4Addr, String) {
+    let ip = Ipv4Addr::from_bits(BRIDGE_ADDRESS.to_bits() + machine);
+    let [.., high, low] = ip.octets();
+    (ip, format!("02:00:00:00:{high:02x}:{low:02x}"))
+}
+
 fn run(mut shell: Command, script: &str) -> Result<()> {
     let output = shell.args(["-ec", script]).output().with_context(|| script.to_owned())?;
     ensure!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -36,7 +47,7 @@ impl Network {
 
     pub fn add_machine(&mut self) -> Result<Machine> {
         self.machines += 1;
-        let ip = Ipv4Addr::from_bits(BRIDGE_ADDRESS.to_bits() + self.machines);
+        let (ip, hardware) = addresses(self.machines);
         let mut holder = Command::new("unshare");
         holder.args(["--net", "sh", "-c", "echo; exec cat"]);
         let mut holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
@@ -49,8 +60,14 @@ impl Network {
              ip link set {link} master {BRIDGE} up"
         );
         run(Command::new("sh"), &outside)?;
-        let inside =
-            format!("ip link set lo up; ip address add {ip}/16 dev eth0; ip link set eth0 up");
+        let neighbours = (1..=KNOWN_MACHINES).map(addresses).map(|(ip, hardware)| {
+            format!("neighbour add {ip} lladdr {hardware} dev eth0 nud permanent\n")
+        });
+        let inside = format!(
+            "ip link set lo up; ip address add {ip}/16 dev eth0; ip link set eth0 address {hardware} up
+             echo '{}' | ip -batch -",
+            String::from_iter(neighbours)
+        );
         run(machine.command("sh"), &inside)?;
         Ok(machine)
     }
