@@ -11,6 +11,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
+- [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square.
 
 ## The store
 
