@@ -28,6 +28,7 @@ mod intake;
 mod pull;
 mod rest;
 mod scan;
+mod small;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,6 +46,7 @@ use self::convoy::Convoys;
 pub use self::intake::{Cursors, Debts, Intake, Ticket};
 pub use self::rest::Rest;
 pub use self::scan::{Pull, Rows};
+use self::small::SmallTables;
 use crate::server::Server;
 use crate::store::Replica;
 
@@ -59,6 +61,7 @@ pub struct Backfills(Arc<Parts>);
 struct Parts {
     replica: Arc<Replica>,
     convoys: Convoys,
+    small_tables: SmallTables,
     /// The bits of an `f32`.
     share: AtomicU32,
 }
@@ -86,9 +89,14 @@ impl Request for Survey {
 
 impl Backfills {
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
-        let convoys =
-            Convoys::new(server, replica.endpoint.address().clone(), replica.stream.clone());
-        let this = Self(Arc::new(Parts { replica, convoys, share: 1f32.to_bits().into() }));
+        let convoys = Convoys::new(
+            server.clone(),
+            replica.endpoint.address().clone(),
+            replica.stream.clone(),
+        );
+        let (small_tables, share) = (SmallTables::default(), 1f32.to_bits().into());
+        let this = Self(Arc::new(Parts { replica, convoys, small_tables, share }));
+        this.serve_small_tables(server);
         let (source, surveyed) = (this.clone(), this.clone());
         this.0.replica.endpoint.serve(move |pull: Pull| {
             let source = source.clone();

@@ -59,6 +59,7 @@ impl Backfills {
             }
             let _ = timeout(UPKEEP_INTERVAL, open.changed()).await;
             self.0.convoys.expire();
+            self.0.small_tables.expire();
         }
     }
 
@@ -68,6 +69,9 @@ impl Backfills {
         let placement = self.0.replica.stream.head().state.placement.clone();
         let has_all = placement.shards().count() == remainder.shards.len();
         let is_local = remainder.in_place || has_all;
+        if let Some(&source) = remainder.sources.first().filter(|_| !is_local) {
+            self.take_if_small(Ticket { index, pass: number, source }).await;
+        }
         let mut lanes: BTreeMap<u32, Vec<Ticket>> = BTreeMap::new();
         for &source in &remainder.sources {
             let home = placement.shard_home(source).filter(|_| !is_local);

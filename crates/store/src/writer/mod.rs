@@ -235,6 +235,23 @@ impl Writer {
         taken
     }
 
+    /// Likewise for all of a page from each of several sources of the ticket's pass, in one write.
+    pub fn take_all(&mut self, ticket: Ticket, pages: &[(ShardId, Rows)]) {
+        if self.condition == Condition::Stale {
+            return;
+        }
+        let mut batch = Batch::default();
+        for (source, page) in pages {
+            let (ticket, mut page) = (Ticket { source: *source, ..ticket }, page.clone());
+            while self.intake.next_page(ticket).is_some()
+                && self.intake.take(ticket, &mut page, self.position, &mut batch)
+            {}
+        }
+        if self.commit(batch) {
+            self.publish();
+        }
+    }
+
     /// Records the present position for a flush to make durable, unless there is no need.
     pub fn begin_flush(&mut self) -> Option<Position> {
         let needed = self.durable < self.position || self.holdings.has_unsaved();

@@ -1,0 +1,190 @@
+//! Spares a small table the exchange between all pairs of workers.
+//!
+//! A pass asks every shard of the table, so a cluster's passes cost the square of its size in calls
+//! and connections, even if the table is empty. Instead the workers at the top of the fan-out tree
+//! gather a small table whole, and each other worker has it from its parent. What comes down are
+//! ordinary pages, taken by the ordinary rules, so this can only leave a pass less to do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
+use weir_cluster::{FANOUT, Placement};
+use weir_net::{Address, Request};
+use weir_types::{IndexId, Position, ShardId};
+
+use super::{Backfills, Pull, Rows, Ticket};
+use crate::server::Server;
+
+/// A table is small if it has no more than this in all, and in any one shard.
+const MAX_BYTES: usize = 1 << 20;
+const MAX_ROWS_PER_SHARD: u64 = 1024;
+
+const CALLS_AT_ONCE: usize = 128;
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// It also ends a loop among workers that disagree about the tree.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Together they outlast the time that the placement takes to drop a dead worker.
+const ATTEMPTS: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(600);
+
+const MAX_KEPT: usize = 8;
+const KEPT_FOR: Duration = Duration::from_secs(10);
+
+/// Asks for all of an index's table, read at `not_before` or later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct GetTable {
+    index: IndexId,
+    not_before: Position,
+}
+
+/// Asks a worker for its own part of that.
+#[derive(Serialize, Deserialize)]
+struct Glean(GetTable, Vec<ShardId>);
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Table {
+    /// The only page of each shard.
+    Small(Arc<Vec<(ShardId, Rows)>>),
+    Large,
+}
+
+impl Request for GetTable {
+    const METHOD: &'static str = "store.small_table";
+    /// `None` if somebody failed to answer.
+    type Reply = Option<Table>;
+}
+
+impl Request for Glean {
+    const METHOD: &'static str = "store.glean";
+    type Reply = Option<Table>;
+}
+
+/// The tables that this worker is getting, or has lately got, and since when.
+#[derive(Default)]
+pub struct SmallTables(Mutex<BTreeMap<GetTable, Kept>>);
+
+type Kept = (Instant, Arc<OnceCell<Table>>);
+
+impl SmallTables {
+    pub fn expire(&self) {
+        self.0.lock().retain(|_, (since, _)| since.elapsed() < KEPT_FOR);
+    }
+
+    fn slot(&self, request: GetTable) -> Arc<OnceCell<Table>> {
+        let mut kept = self.0.lock();
+        let slot =
+            kept.entry(request).or_insert_with(|| (Instant::now(), Arc::default())).1.clone();
+        if kept.len() > MAX_KEPT {
+            kept.pop_first();
+        }
+        slot
+    }
+}
+
+impl Backfills {
+    pub(super) fn serve_small_tables(&self, server: Arc<Server>) {
+        let (endpoint, this) = (&self.0.replica.endpoint, self.clone());
+        endpoint.serve(move |request: GetTable| this.clone().small_table(request));
+        endpoint.serve(move |request: Glean| glean(server.clone(), request));
+    }
+
+    /// Takes all of the table at once, if it is small and the cluster is not. `ticket` is any of a pass.
+    pub(super) async fn take_if_small(&self, ticket: Ticket) -> Option<()> {
+        let replica = &self.0.replica;
+        let state = replica.stream.head().state.clone();
+        // A limit on the rate is kept by the ordinary way alone.
+        let is_limited = |rate: std::num::NonZeroU32| (rate.get() as usize) < MAX_BYTES / 8;
+        if state.placement.workers.len() <= FANOUT
+            || state.settings.max_backfill_rate.is_some_and(is_limited)
+        {
+            return None;
+        }
+        let (_, not_before) = replica.writer.lock().await.intake().next_page(ticket)?;
+        for _ in 0..ATTEMPTS {
+            match self.clone().small_table(GetTable { index: ticket.index, not_before }).await {
+                None => sleep(RETRY_PAUSE).await,
+                Some(Table::Large) => break,
+                Some(Table::Small(pages)) => {
+                    let latest = pages.iter().map(|(_, page)| page.at).max()?;
+                    let _ = replica.history.wait_for(latest, PATIENCE).await;
+                    replica
+                        .rows_backfilled
+                        .inc_by(pages.iter().map(|(_, page)| page.scanned).sum());
+                    replica.write(move |writer| writer.take_all(ticket, &pages)).await;
+                    return Some(());
+                }
+            }
+        }
+        None
+    }
+
+    async fn small_table(self, request: GetTable) -> Option<Table> {
+        let (endpoint, slot) = (&self.0.replica.endpoint, self.0.small_tables.slot(request));
+        let get = async || {
+            let placement = self.0.replica.stream.head().state.placement.clone();
+            let table = match placement
+                .worker_at(endpoint.address())
+                .and_then(|me| placement.parent(me))
+            {
+                Some(parent) => {
+                    endpoint.call(placement.address(parent), request, PATIENCE).await.ok().flatten()
+                }
+                None => self.gather(&placement, request).await,
+            };
+            table.ok_or(())
+        };
+        timeout(PATIENCE, slot.get_or_try_init(get)).await.ok()?.ok().cloned()
+    }
+
+    async fn gather(&self, placement: &Placement, request: GetTable) -> Option<Table> {
+        let mut sources: BTreeMap<Address, Vec<ShardId>> = BTreeMap::new();
+        for (shard, _) in placement.shards() {
+            let home = placement.address(placement.shard_home(shard)?);
+            sources.entry(home.clone()).or_default().push(shard);
+        }
+        let ask = |(home, shards): (Address, _)| {
+            let endpoint = self.0.replica.endpoint.clone();
+            async move { endpoint.call(&home, Glean(request, shards), CALL_TIMEOUT).await }
+        };
+        let mut parts = stream::iter(sources).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        while let Some(part) = parts.next().await {
+            let Table::Small(pages) = part.ok()?? else { return Some(Table::Large) };
+            bytes += pages.iter().map(|(_, page)| page.runs.bytes()).sum::<usize>();
+            if bytes > MAX_BYTES {
+                return Some(Table::Large);
+            }
+            all.extend(Arc::unwrap_or_clone(pages));
+        }
+        Some(Table::Small(all.into()))
+    }
+}
+
+async fn glean(server: Arc<Server>, Glean(request, sources): Glean) -> Option<Table> {
+    let (mut pages, mut bytes) = (Vec::new(), 0);
+    for source in sources {
+        let pull = Pull {
+            asker: Address::default(),
+            index: request.index,
+            shards: Vec::new(),
+            source,
+            from: Bytes::new(),
+            not_before: request.not_before,
+            max_rows: MAX_ROWS_PER_SHARD,
+        };
+        let page = server.clone().rows_for(pull, true).await.ok()?;
+        bytes += page.runs.bytes();
+        if page.resume.is_some() || bytes > MAX_BYTES / FANOUT {
+            return Some(Table::Large);
+        }
+        pages.push((source, page));
+    }
+    Some(Table::Small(pages.into()))
+}
