@@ -5,7 +5,6 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +16,8 @@ use crate::run::{Gateways, MIN_ROUNDS, await_service};
 use crate::shape::Shape;
 use crate::world::World;
 
+/// The workers that clients connect to, spread evenly over the cluster.
+const GATEWAYS: usize = 10;
 const IDLE: Millis = 2000;
 const BUSY: Millis = 4000;
 
@@ -25,25 +26,28 @@ pub fn run(seed: u64, workers: usize, zones: usize) -> Result<String> {
     let world = &mut world;
     world.create_cluster()?;
     await_health(world)?;
-    let mut story = format!("{workers} workers in {zones} zones formed in {} ms\n", world.now());
+    println!("{workers} workers in {zones} zones formed in {} ms", world.now());
+    // A step of one more than a multiple of the zones visits them all.
+    let step = workers / GATEWAYS / zones * zones + 1;
+    *world.roster.borrow_mut() = (0..workers).step_by(step).take(GATEWAYS).collect();
     world.configure()?;
     let workload = Rc::new(Workload::new(Gateways::of(world), Config::new(seed)));
     let founder = workload.clone();
     world.perform("the schema is created", async move { founder.set_up().await })??;
     await_health(world)?;
-    story += &count(world, "idle", IDLE);
+    count(world, "idle", IDLE);
 
     let stop = Rc::new(Cell::new(false));
     let clients = world.outside.spawn({
         let (workload, stop) = (workload.clone(), stop.clone());
         async move { workload.run(|| stop.get()).await }
     });
-    story += &count(world, "busy", BUSY);
+    count(world, "busy", BUSY);
     world.until(100, |_| {
         ensure!(workload.report().counts.migrations > 0, "no migration has ended");
         Ok(())
     })?;
-    story += &lose_zone(world, &workload)?;
+    lose_zone(world, &workload)?;
 
     stop.set(true);
     world.join("the clients stop", clients)?;
@@ -52,11 +56,11 @@ pub fn run(seed: u64, workers: usize, zones: usize) -> Result<String> {
     await_equal_replicas(world)?;
     let counts = report.counts;
     let (reads, writes, migrations) = (counts.reads, counts.writes, counts.migrations);
-    Ok(story + &format!("{reads} reads, {writes} writes and {migrations} migrations were checked"))
+    Ok(format!("{reads} reads, {writes} writes and {migrations} migrations were checked"))
 }
 
 /// Cuts the power of the first zone. Its workers never return, and its voter once the rest serve.
-fn lose_zone(world: &mut World, workload: &Workload<Gateways>) -> Result<String> {
+fn lose_zone(world: &mut World, workload: &Workload<Gateways>) -> Result<()> {
     let (lost_at, voter) = (world.now(), Name::Voter(0));
     let mut lost = world.workers();
     lost.retain(|&name| world.shape.zone_of(name) == world.shape.zone_of(voter));
@@ -68,9 +72,10 @@ fn lose_zone(world: &mut World, workload: &Workload<Gateways>) -> Result<String>
     await_health(world)?;
     await_service(world, workload)?;
     let (lost, healed_ms) = (lost.len(), world.now() - lost_at);
-    Ok(format!(
-        "{lost} workers and a voter lost: serving after {served_ms} ms, whole after {healed_ms}\n"
-    ))
+    println!(
+        "{lost} workers and a voter lost: serving after {served_ms} ms, whole after {healed_ms}"
+    );
+    Ok(())
 }
 
 /// What one node has sent and received, by metric and by kind of message.
@@ -95,8 +100,8 @@ impl Traffic {
     }
 }
 
-/// Lets the cluster run, and describes each role's traffic per second, both ways together.
-fn count(world: &mut World, title: &str, duration: Millis) -> String {
+/// Lets the cluster run, and prints each role's traffic per second, both ways together.
+fn count(world: &mut World, title: &str, duration: Millis) {
     let before: BTreeMap<_, _> =
         world.nodes.keys().map(|&name| (name, Traffic::of(world, name))).collect();
     world.run_for(duration);
@@ -107,7 +112,6 @@ fn count(world: &mut World, title: &str, duration: Millis) -> String {
         }
         traffic
     };
-    let mut text = String::new();
     for (role, names) in [("voter", world.voters()), ("worker", world.workers())] {
         let nodes: Vec<Traffic> = names.into_iter().map(rates).collect();
         let [messages, bytes, connections] = ["messages", "bytes", "connections"].map(|metric| {
@@ -121,10 +125,8 @@ fn count(world: &mut World, title: &str, duration: Millis) -> String {
             *kinds.entry(kind).or_default() += rate / nodes.len() as f64;
         }
         kinds.retain(|_, rate| *rate >= 0.5);
-        let _ = writeln!(
-            text,
+        println!(
             "{title} {role}: {messages} messages/s, {bytes} bytes/s, {connections} connections\n    {kinds:.0?}"
         );
     }
-    text
 }
