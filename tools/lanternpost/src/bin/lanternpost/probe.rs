@@ -51,6 +51,7 @@ impl Probe {
         let connect = |peer: &String| {
             let socket = wait_for(peer, || Ok(TcpStream::connect(peer)?))?;
             socket.set_nodelay(true)?;
+            socket.set_write_timeout(Some(PATIENCE))?;
             Ok(socket)
         };
         let sockets = self.peers.iter().map(connect).collect::<Result<Vec<_>>>()?;
@@ -65,7 +66,7 @@ impl Probe {
             thread::sleep(PATIENCE);
             sockets.iter().for_each(|socket| drop(socket.shutdown(Shutdown::Both)));
             sent
-        })?;
+        });
         let latencies = latencies.into_inner();
         let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| latencies.quantile_ms(share));
         let (rate, unanswered) = (self.rate, sent - latencies.count());
@@ -75,17 +76,21 @@ impl Probe {
         Ok(())
     }
 
-    /// Each message begins with when it was due.
-    fn send(&self, sockets: &[TcpStream], start: Instant) -> Result<u64> {
+    /// Sends what it can in its time, and says how many were due. Each begins with when that was.
+    fn send(&self, sockets: &[TcpStream], start: Instant) -> u64 {
         let count = u64::from(self.rate) * u64::from(self.seconds);
         let mut message = vec![0; self.bytes.into()];
         for nth in 0..count {
             let due_us = nth * 1_000_000 / u64::from(self.rate);
             thread::sleep(Duration::from_micros(due_us).saturating_sub(start.elapsed()));
             message[..8].copy_from_slice(&due_us.to_le_bytes());
-            (&sockets[rand::random_range(0..sockets.len())]).write_all(&message)?;
+            // What a peer that has finished no longer takes counts as unanswered.
+            let _ = (&sockets[rand::random_range(0..sockets.len())]).write_all(&message);
+            if start.elapsed() > Duration::from_secs(self.seconds.into()) + PATIENCE {
+                break;
+            }
         }
-        Ok(count)
+        count
     }
 
     fn time_echoes(&self, mut socket: &TcpStream, start: Instant, latencies: &Mutex<Latencies>) {
