@@ -38,6 +38,8 @@ pub(crate) struct Connection {
     pub written_ahead: VecDeque<Result<Outcome>>,
     /// Whether messages are being dropped until a Sync.
     skipping: bool,
+    /// Whether the client has ever sent one read before it had the answer to another.
+    pub pipelines: bool,
 }
 
 /// A statement to run, with all that shapes its reply.
@@ -66,6 +68,7 @@ impl Connection {
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),
             skipping: false,
+            pipelines: false,
         };
         if let Err(error) = connection.converse(&worker, key, sessions).await {
             connection.wire.output.fatal(&error);

@@ -1,10 +1,12 @@
 //! Looking ahead in a pipeline, so that its statements do not each wait for the one before.
 //!
-//! When a read has to wait, the reads behind it are started too. Consecutive writes share a round
+//! When a read has to wait, the reads behind it are started too, as they arrive. Consecutive writes share a round
 //! trip to the log. The replies are the same as if each statement had waited for its turn.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::FutureExt;
+use tokio::time::{Instant, sleep_until};
 use weir_types::Result;
 use weir_worker::{Company, Input, Outcome, Prepared};
 
@@ -14,6 +16,9 @@ use crate::frontend::{self, Bind, Message, Target};
 
 /// How many of a pipeline's writes may share a commit.
 const MAX_WRITES_AHEAD: usize = 256;
+
+/// How long a read's turn is put off in order to take in more. It cannot be cancelled meanwhile.
+const LONGEST_INTAKE: Duration = Duration::from_millis(250);
 
 impl Connection {
     /// Runs the statement of an Execute that may have to wait.
@@ -25,6 +30,9 @@ impl Connection {
         // under one Sync than under many.
         if request.statement.is_query() {
             self.read_ahead(request);
+            if self.session.reads_ahead() > 0 {
+                Box::pin(self.keep_reading_ahead(request)).await?;
+            }
             return self.run(request, Company::Alone).await;
         }
         let company = self.company(request.statement).await?;
@@ -91,33 +99,53 @@ impl Connection {
         }
     }
 
+    /// While `first` waits, takes in the reads that arrive and starts them. Otherwise a pipeline would
+    /// move a buffer at a time, each at the pace of its slowest read.
+    async fn keep_reading_ahead(&mut self, first: Request<'_>) -> Result<()> {
+        let began = Instant::now();
+        if self.session.await_next_read(began).now_or_never().is_some() {
+            return Ok(());
+        }
+        self.wire.flush_replies().await?;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.session.await_next_read(began) => return Ok(()),
+                () = sleep_until(began + LONGEST_INTAKE) => return Ok(()),
+                () = self.wire.receive_early() => self.session.input_arrived_early(),
+            }
+            self.read_ahead(first);
+        }
+    }
+
     /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This
     /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
     fn read_ahead(&mut self, first: Request) {
-        let is_bind = |message: Message| matches!(message, Message::Bind(_));
-        if self.session.is_reading_ahead()
-            || !frontend::arrived(&self.wire.input).any(is_bind)
-            || !self.session.read_ahead(first.statement, first.params)
-        {
-            return;
+        if self.session.reads_ahead() == 0 {
+            let is_bind = |message: Message| matches!(message, Message::Bind(_));
+            self.pipelines |= frontend::arrived(&self.wire.input).any(is_bind);
+            if !self.pipelines || !self.session.read_ahead(first.statement, first.params) {
+                return;
+            }
         }
-        // The unnamed statement, if a Parse on the way replaces it.
-        let mut unnamed = None;
+        let mut started = self.session.reads_ahead() - 1;
+        // The statements that a Parse on the way makes or replaces.
+        let mut parsed = BTreeMap::new();
         for message in frontend::arrived(&self.wire.input) {
             match message {
-                Message::Parse { name: "", text, type_oids } => {
-                    let types = parameter_types(&type_oids).ok();
-                    unnamed = types.and_then(|types| self.session.cached(text, &types));
-                    if unnamed.is_none() {
-                        return;
-                    }
+                Message::Parse { name, text, type_oids } => {
+                    _ = parsed.insert(name, (text, type_oids))
                 }
+                Message::Bind(_) if started > 0 => started -= 1,
                 Message::Bind(bind) => {
-                    let statement = match &unnamed {
-                        Some(statement) if bind.statement.is_empty() => Ok(statement),
-                        _ => self.session.statement(bind.statement),
+                    let statement = match parsed.get(bind.statement) {
+                        Some((text, type_oids)) => {
+                            let types = parameter_types(type_oids).ok();
+                            types.and_then(|types| self.session.cached(text, &types))
+                        }
+                        None => self.session.statement(bind.statement).ok().cloned(),
                     };
-                    let Ok(statement) = statement.cloned() else { return };
+                    let Some(statement) = statement else { return };
                     let Ok(params) = decode_params(&bind, &statement, self.session.zone()) else {
                         return;
                     };
@@ -125,8 +153,8 @@ impl Connection {
                         return;
                     }
                 }
-                Message::Execute { .. } | Message::Describe(_) | Message::Sync | Message::Flush => {
-                }
+                Message::Execute { .. } | Message::Describe(_) | Message::Close(_) => {}
+                Message::Sync | Message::Flush => {}
                 _ => return,
             }
         }

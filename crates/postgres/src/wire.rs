@@ -17,6 +17,8 @@ use crate::frontend::{announced_length, frame_length, violation};
 
 /// The least room offered to a read from the socket.
 const READ_BYTES: usize = 4 << 10;
+/// Room for about as many reads as a session starts ahead.
+const EARLY_BYTES: usize = 16 << 10;
 /// How much output may gather before it is sent.
 const FLUSH_BYTES: usize = 64 << 10;
 /// A buffer that has grown past this for one large message is not kept.
@@ -148,6 +150,20 @@ impl Wire {
             Ok(1..) => Ok(()),
             Ok(0) | Err(_) => Err(self.lose()),
         }
+    }
+
+    /// Waits for more input while earlier input is being handled. It waits for ever if enough is at
+    /// hand or the client has closed, which [`receive`](Self::receive) finds out in its turn.
+    pub(crate) async fn receive_early(&mut self) {
+        if !self.cramped && self.input.len() < EARLY_BYTES {
+            self.input.reserve(EARLY_BYTES);
+            self.input_bytes = self.input_bytes.max(self.input.capacity());
+            self.count_buffers();
+            if let Ok(1..) = self.socket.read_buf(&mut self.input).await {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     fn count_buffers(&mut self) {

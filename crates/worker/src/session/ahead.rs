@@ -8,6 +8,7 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 use weir_types::{Position, ReaderId, Value};
 use weir_views::{Answer, Paging, ReadError, Views};
 
@@ -88,9 +89,23 @@ impl Session {
         true
     }
 
-    /// Whether some reads that were started ahead are still to be run.
-    pub fn is_reading_ahead(&self) -> bool {
-        !self.ahead.is_empty()
+    /// How many reads that were started ahead are still to be run.
+    pub fn reads_ahead(&self) -> usize {
+        self.ahead.queue.len()
+    }
+
+    /// Drives those until the next, whose turn came at `since`, is done. Safe to cancel.
+    pub async fn await_next_read(&mut self, since: Instant) {
+        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
+            self.ahead.wait_for_next().await;
+            self.worker.traffic().reads.record(since.elapsed());
+        }
+    }
+
+    /// Like [`input_arrived`](Self::input_arrived), for input behind reads that have been started.
+    /// They go on, since each answer is judged by the floor that holds when its turn comes.
+    pub fn input_arrived_early(&mut self) {
+        self.horizon = None;
     }
 }
 
