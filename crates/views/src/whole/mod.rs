@@ -87,8 +87,8 @@ impl Tempo {
     pub fn of(placement: &Placement) -> Tempo {
         let (stride, patience_ms, delay_ms) = match placement.up_workers().len() {
             count if count <= FANOUT => (1, 2, 25),
-            ..=32 => (2, 3, 80),
-            _ => (4, 6, 150),
+            ..=32 => (2, 3, 200),
+            _ => (4, 6, 250),
         };
         let [patience, delay] = [patience_ms, delay_ms].map(Duration::from_millis);
         Tempo { stride, patience, delay }
