@@ -68,6 +68,7 @@ impl<'a> Driver<'a> {
             let pool = pool(&cache.servers, Protocol::Redis, clients.readers, clients.depth);
             CacheClient::new(pool, cache.expires)
         });
+        let protocol = if load.mix.bounded { Protocol::Bounded } else { Protocol::Postgres };
         let surgers = if stage.has_scene { clients.readers } else { 0 };
         let sizes = [
             (clients.readers, clients.depth),
@@ -75,7 +76,7 @@ impl<'a> Driver<'a> {
             (surgers, SURGE_DEPTH),
         ];
         let mut lanes = sizes.map(|(connections, depth)| {
-            let pool = pool(&load.target.sql, Protocol::Postgres, connections, depth);
+            let pool = pool(&load.target.sql, protocol, connections, depth);
             Lane { pool, retries: VecDeque::new(), next_due: stage.start, drawn: 0 }
         });
         let router = Router::of(stage, thread);
@@ -83,8 +84,7 @@ impl<'a> Driver<'a> {
             let servers = router.servers();
             let each = (clients.readers / clients.threads).div_ceil(servers.len());
             let homes = servers.iter().copied().cycle().take(each * servers.len());
-            let pool =
-                Pool::new(&load.target.sql, Protocol::Postgres, homes, tokens, clients.depth);
+            let pool = Pool::new(&load.target.sql, protocol, homes, tokens, clients.depth);
             lanes[READS].pool = pool;
             lanes[READS].pool.is_loyal = true;
         }

@@ -25,6 +25,10 @@ pub struct Mix {
     /// Sends each read to the home of its key, rather than to any worker.
     #[arg(long, value_enum, num_args = 0..=1, default_missing_value = "client")]
     pub route: Option<Route>,
+    /// Sets `weir.consistency` to `bounded`, so that no read waits to be as new as the one before it.
+    /// This asks less of Weir than the default: say so beside any figure.
+    #[arg(long)]
+    pub bounded: bool,
     /// Reads only the first view, at this many keys, so that every read is a hit.
     #[arg(skip)]
     pub held_keys: Option<u64>,
@@ -37,7 +41,7 @@ impl Mix {
 
 impl Default for Mix {
     fn default() -> Mix {
-        Mix { reads_per_write: 40.0, route: None, held_keys: None }
+        Mix { reads_per_write: 40.0, route: None, bounded: false, held_keys: None }
     }
 }
 

@@ -35,6 +35,8 @@ pub(crate) struct Statement<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Protocol {
     Postgres,
+    /// The same, to a Weir that is asked for no more than its staleness bound.
+    Bounded,
     Redis,
 }
 
@@ -80,6 +82,13 @@ impl<T> Connection<T> {
         match protocol {
             Protocol::Postgres => {
                 frontend::startup_message([("user", "weir"), ("database", "weir")], &mut output)?
+            }
+            Protocol::Bounded => {
+                let options = ("options", "-c weir.consistency=bounded");
+                frontend::startup_message(
+                    [("user", "weir"), ("database", "weir"), options],
+                    &mut output,
+                )?
             }
             Protocol::Redis => redis::write_command(&[b"PING"], &mut output),
         }
@@ -138,7 +147,7 @@ impl<T> Connection<T> {
 
     /// Ends a request, which goes out with the next [`Connection::flush`].
     pub(crate) fn finish(&mut self, request: T, now: Instant) {
-        if self.protocol == Protocol::Postgres {
+        if self.protocol != Protocol::Redis {
             frontend::sync(&mut self.output);
         }
         if self.pending.is_empty() {

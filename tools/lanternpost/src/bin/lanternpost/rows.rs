@@ -12,7 +12,8 @@ use weir_harness::{Cluster, Node};
 use crate::rig::Rig;
 
 /// Reads of a count view, at keys that are all held, and no writes.
-const HITS: Mix = Mix { reads_per_write: Mix::NO_WRITES, route: None, held_keys: Some(1000) };
+const HITS: Mix =
+    Mix { reads_per_write: Mix::NO_WRITES, route: None, bounded: false, held_keys: Some(1000) };
 const HITS_SCALE: f64 = 0.1;
 const SECONDS: f64 = 10.0;
 /// The kernel counts processor time in hundredths of a second.
