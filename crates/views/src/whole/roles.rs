@@ -133,10 +133,10 @@ impl Roles {
     fn review(&self, head: &Step, last_assigned: &mut BTreeMap<ShardId, Instant>) {
         let (state, context) = (&head.state, &self.context);
         let placement = &state.placement;
-        let is_mine =
-            |&shard: &ShardId| placement.keepers(shard).any(|w| context.is_me(placement, w));
+        let me = placement.worker_at(context.endpoint.address());
+        let is_mine = |&shard: &ShardId| placement.keepers(shard).any(|worker| Some(worker) == me);
         let assigned: BTreeSet<ShardId> =
-            placement.shards().map(|(shard, _)| shard).filter(is_mine).collect();
+            me.into_iter().flat_map(|me| placement.shards_of(me)).filter(is_mine).collect();
         last_assigned.extend(assigned.iter().map(|&shard| (shard, Instant::now())));
         last_assigned.retain(|_, when| when.elapsed() < LINGER);
 
