@@ -47,3 +47,15 @@ finalists, and stops a draft after a bounded amount of work. The test of the spr
 The leader spaced entries by 50 µs for each worker, which at 48 workers is 400 entries a second. Each wakes every node: at 500 reads a
 second each, workers used 0.13 of a core and sent 1,200 packets a second, most of them for the stream and the whole views' progress. The spacing is now 300 µs for each
 worker beyond ten, and reaches its limit of 10 ms at 44. A write waits half of that on average.
+
+## A pipeline moves at the pace of its slowest read
+
+On real machines, 24 workers with 300 views took seconds over 20,000 reads a second while half idle. Adding 2 to 20 ms to each remote lookup
+reproduced that on one machine, with workers 18% busy. Each worker had one pipelined connection, and timing its waits showed that it was nearly always
+waiting: about two thirds for fills, and a third for whole views to reach the session's floor. The server took in 4 KiB of requests, started those, and
+took in no more until the slowest was answered; it also stopped looking ahead at any statement that was being prepared.
+
+It now keeps taking in reads while one waits, and lanes wait longer for the whole views before they pass them. **Neither is shown to help.**
+The machine was shared and overloaded, and two comparisons of the old intake with the new were inconclusive: the old drained its backlog sooner
+in the first, and the new filled 168 keys a second for each worker against 103 in the second. The changes stand on the argument alone. A window of 256 reads
+still bounds a connection to 256 for each slowest fill.
