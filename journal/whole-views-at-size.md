@@ -50,6 +50,9 @@ worker has the stream.
 from then on, and orders travel up with the visits. An order carries its own expiry on the log's clock. If
 each asking renewed it, two hosts would keep each other's orders alive for ever.
 
+**Reads keep to the lanes' pace.** Lanes wait for the slowest view, but a session that read a quicker one was
+carried past them all, and its next read of the slow one waited. The shelf now keeps a few earlier editions.
+
 ## Two plans that were linear for each change
 
 `distrusted_domains` compares every row with an average, and `badge_rarity` is a `dense_rank` of all its rows.

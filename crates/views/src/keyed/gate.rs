@@ -39,6 +39,7 @@ impl Gate {
         let mut overdue = Position(0);
         loop {
             let from = self.position();
+            whole.keep_pace(from);
             let head = self.stream.wait_for(from.next()).await;
             let delay = Tempo::of(&head.state.placement).delay;
             let head = head.position;

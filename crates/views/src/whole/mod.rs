@@ -242,6 +242,11 @@ impl Whole {
         self.shelf.reached(reader).ok_or(Condition::Building)
     }
 
+    /// Has reads prefer the editions that are true at `position`, where the lanes are.
+    pub fn keep_pace(&self, position: Position) {
+        self.shelf.keep_pace(position);
+    }
+
     /// Waits until the views that have reached `from` have all passed `position`, and says how far
     /// they have come, if there are any.
     pub async fn pass(&self, from: Position, position: Position) -> Option<Position> {

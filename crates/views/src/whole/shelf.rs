@@ -3,9 +3,13 @@
 //! An edition says over which positions it is true, so it can come from anyone in any order, and the
 //! one that reaches furthest wins. Rows stay encoded until they are first read.
 //!
+//! Reading an edition raises a session's floor to where it starts. So that a quick view does not send
+//! sessions ahead of the slower ones, a few earlier editions are kept, and reads keep to the lanes' pace.
+//!
 //! Of a large view only the position comes by itself. But most reads of one want its first rows in some
 //! order, so a gateway can *order* that page, and then gets editions of it for as long as it is read.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,6 +29,7 @@ use crate::{Answer, context::Context};
 /// A larger result is not sent to every worker on every change, but read at a merger.
 pub const MAX_ROWS: usize = 1000;
 const MAX_BYTES: usize = 64 << 10;
+const MAX_EARLIER_EDITIONS: usize = 8;
 const MAX_PAGES_OF_A_VIEW: usize = 8;
 /// How long a page keeps coming after it was last read.
 const ORDER_MICROS: i64 = 120_000_000;
@@ -35,6 +40,8 @@ const GIVE_UP_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Shelf {
     context: Context,
     views: RwLock<HashMap<ReaderId, Stack>>,
+    /// The position that the lanes have come to.
+    pace: AtomicU64,
     changed: Notify,
 }
 
@@ -52,8 +59,16 @@ pub type Title<'a> = (ReaderId, Option<&'a Page>);
 /// All that the shelf has of one view.
 struct Stack {
     source: Source,
-    whole: Option<Edition>,
-    pages: Vec<(Order, Option<Edition>)>,
+    whole: Series,
+    pages: Vec<(Order, Series)>,
+}
+
+/// The editions of one title.
+#[derive(Default)]
+struct Series {
+    newest: Option<Edition>,
+    /// Oldest first. They all have rows.
+    earlier: Vec<Edition>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,7 +130,8 @@ impl Request for GiveUp {
 
 impl Shelf {
     pub fn start(context: Context) -> Arc<Self> {
-        let shelf = Arc::new(Self { context, views: RwLock::default(), changed: Notify::new() });
+        let (views, pace, changed) = Default::default();
+        let shelf = Arc::new(Self { context, views, pace, changed });
         let server = shelf.clone();
         shelf.context.endpoint.serve(move |GiveUp(reader, edition)| {
             server.offer((reader, None), edition);
@@ -128,11 +144,12 @@ impl Shelf {
     pub fn arrange(&self, readers: impl Iterator<Item = (ReaderId, Source)>) {
         let (mut views, head) = (self.views.write(), self.context.stream.head());
         let keep = |(reader, source)| {
-            let new = || Stack { source, whole: None, pages: Vec::new() };
+            let new = || Stack { source, whole: Series::default(), pages: Vec::new() };
             let mut stack = views.remove(&reader).unwrap_or_else(new);
             stack.pages.retain(|(order, _)| head.entry.time < order.until);
             // A suspension must be news even to those whose last edition was later than its start.
-            if let Some(edition) = stack.whole.as_mut().filter(|e| e.is_suspension(head.entry.time))
+            if let Some(edition) =
+                stack.whole.newest.as_mut().filter(|e| e.is_suspension(head.entry.time))
             {
                 edition.upto = edition.upto.max(head.position);
             }
@@ -159,16 +176,21 @@ impl Shelf {
         self.views.read().get(&reader)?.edition(page).map(look)
     }
 
-    pub fn read(&self, title: Title, floor: Position) -> Option<Answer> {
-        self.with(title, |edition| {
-            let Rows::Printed(printed) = &edition.rows else { return None };
-            let decode = || postcard::from_bytes(&printed.encoded).expect("a merger encoded it");
-            (edition.upto >= floor).then(|| Answer {
-                rows: printed.decoded.get_or_init(decode).clone(),
-                since: edition.since,
-                upto: edition.upto,
-            })
-        })?
+    pub fn keep_pace(&self, position: Position) {
+        self.pace.store(position.0, Relaxed);
+    }
+
+    fn pace(&self) -> Position {
+        Position(self.pace.load(Relaxed))
+    }
+
+    pub fn read(&self, (reader, page): Title, floor: Position) -> Option<Answer> {
+        let views = self.views.read();
+        let edition = views.get(&reader)?.series(page)?.at(floor, self.pace())?;
+        let Rows::Printed(printed) = &edition.rows else { return None };
+        let decode = || postcard::from_bytes(&printed.encoded).expect("a merger encoded it");
+        let rows = printed.decoded.get_or_init(decode).clone();
+        Some(Answer { rows, since: edition.since, upto: edition.upto })
     }
 
     /// The position of the view's newest edition.
@@ -179,7 +201,8 @@ impl Shelf {
     /// The least position that a view has reached, of those that are kept and have reached `from`.
     pub fn level(&self, from: Position) -> Option<Position> {
         let views = self.views.read();
-        let editions = views.values().flat_map(|stack| &stack.whole).filter(|e| !e.is_oversized());
+        let editions =
+            views.values().flat_map(|stack| &stack.whole.newest).filter(|e| !e.is_oversized());
         editions.map(|edition| edition.upto).filter(|&upto| upto >= from).min()
     }
 
@@ -241,7 +264,8 @@ impl Shelf {
             return true;
         }
         let order = Order { page: page.clone(), until: now + ORDER_MICROS };
-        let is_large = |stack: &&mut Stack| stack.whole.as_ref().is_some_and(|e| !e.has_rows());
+        let is_large =
+            |stack: &&mut Stack| stack.whole.newest.as_ref().is_some_and(|e| !e.has_rows());
         self.views.write().get_mut(&reader).filter(is_large).is_some_and(|stack| stack.order(order))
     }
 
@@ -289,7 +313,11 @@ impl Shelf {
 
     fn offer(&self, (reader, page): Title, offered: Edition) {
         let now = self.context.stream.head().entry.time;
-        if self.views.write().get_mut(&reader).is_some_and(|stack| stack.offer(page, offered, now))
+        if self
+            .views
+            .write()
+            .get_mut(&reader)
+            .is_some_and(|stack| stack.offer(page, offered, now, self.pace()))
         {
             self.changed.notify_waiters();
         }
@@ -299,8 +327,9 @@ impl Shelf {
         let (mut views, now) = (self.views.write(), self.context.stream.head().entry.time);
         let mut is_changed = false;
         for (reader, page, edition) in news {
-            is_changed |=
-                views.get_mut(&reader).is_some_and(|s| s.offer(page.as_ref(), edition, now));
+            is_changed |= views
+                .get_mut(&reader)
+                .is_some_and(|s| s.offer(page.as_ref(), edition, now, self.pace()));
         }
         drop(views);
         if is_changed {
@@ -312,8 +341,9 @@ impl Shelf {
     pub fn wants(&self, wanted: impl Fn(Source) -> bool) -> Wants {
         let mut wants = Vec::new();
         for (&reader, stack) in self.views.read().iter().filter(|(_, stack)| wanted(stack.source)) {
-            let pages = stack.pages.iter().map(|(order, edition)| (Some(order.clone()), edition));
-            wants.extend(pages.chain([(None, &stack.whole)]).map(|(order, edition)| Want {
+            let pages =
+                stack.pages.iter().map(|(order, series)| (Some(order.clone()), &series.newest));
+            wants.extend(pages.chain([(None, &stack.whole.newest)]).map(|(order, edition)| Want {
                 reader,
                 order,
                 has: edition.as_ref().map_or(Position(0), |edition| edition.upto),
@@ -358,31 +388,44 @@ impl Shelf {
 }
 
 impl Stack {
+    fn series(&self, page: Option<&Page>) -> Option<&Series> {
+        let Some(page) = page else { return Some(&self.whole) };
+        self.pages.iter().find(|(order, _)| order.page == *page).map(|(_, series)| series)
+    }
+
     fn edition(&self, page: Option<&Page>) -> Option<&Edition> {
-        match page {
-            None => self.whole.as_ref(),
-            Some(page) => self.pages.iter().find(|(order, _)| order.page == *page)?.1.as_ref(),
-        }
+        self.series(page)?.newest.as_ref()
     }
 
     fn order(&mut self, new: Order) -> bool {
         let has_room = self.pages.len() < MAX_PAGES_OF_A_VIEW;
         match self.pages.iter_mut().find(|(order, _)| order.page == new.page) {
             Some((order, _)) => order.until = order.until.max(new.until),
-            None if has_room => self.pages.push((new, None)),
+            None if has_room => self.pages.push((new, Series::default())),
             None => return false,
         }
         true
     }
 
     /// Says whether the edition was news.
-    fn offer(&mut self, page: Option<&Page>, offered: Edition, now: i64) -> bool {
-        let slot = match self.pages.iter_mut().find(|(order, _)| Some(&order.page) == page) {
-            Some((_, edition)) => edition,
-            None if page.is_none() => &mut self.whole,
-            None => return false,
-        };
-        match (slot.as_mut(), &offered.rows) {
+    fn offer(&mut self, page: Option<&Page>, offered: Edition, now: i64, pace: Position) -> bool {
+        match self.pages.iter_mut().find(|(order, _)| Some(&order.page) == page) {
+            Some((_, series)) => series.offer(offered, now, pace),
+            None => page.is_none() && self.whole.offer(offered, now, pace),
+        }
+    }
+}
+
+impl Series {
+    /// The first edition that reaches both `floor` and `pace`, or else one that reaches `floor`.
+    fn at(&self, floor: Position, pace: Position) -> Option<&Edition> {
+        let earlier = self.earlier.iter().find(|edition| edition.upto >= floor.max(pace));
+        earlier.or(self.newest.as_ref().filter(|edition| edition.upto >= floor))
+    }
+
+    fn offer(&mut self, offered: Edition, now: i64, pace: Position) -> bool {
+        self.earlier.retain(|edition| edition.upto >= pace);
+        match (self.newest.as_mut(), &offered.rows) {
             (Some(ours), _) if offered.is_suspension(now) => {
                 *ours = Edition { upto: ours.upto.max(offered.upto), ..offered }
             }
@@ -394,7 +437,11 @@ impl Stack {
                 ours.upto = offered.upto
             }
             (_, Rows::Unchanged) => return false,
-            _ => *slot = Some(offered),
+            _ => {
+                let has_room = self.earlier.len() < MAX_EARLIER_EDITIONS;
+                let is_kept = |old: &Edition| has_room && old.has_rows() && old.upto >= pace;
+                self.earlier.extend(self.newest.replace(offered).filter(is_kept));
+            }
         }
         true
     }
@@ -431,4 +478,18 @@ impl Edition {
     fn has_rows(&self) -> bool {
         matches!(self.rows, Rows::Printed(_))
     }
+}
+
+#[test]
+fn a_read_gets_the_edition_at_the_lanes_pace_unless_its_floor_is_later() {
+    let mut series = Series::default();
+    for since in [10, 20, 30] {
+        let rows =
+            Rows::Printed(Arc::new(Printed { encoded: Bytes::new(), decoded: OnceLock::new() }));
+        let edition = Edition { since: Position(since), upto: Position(since + 9), rows };
+        assert!(series.offer(edition, 0, Position(12)));
+    }
+    let since = |floor, pace| series.at(Position(floor), Position(pace)).map(|e| e.since.0);
+    assert_eq!([since(0, 12), since(0, 25), since(21, 12)], [Some(10), Some(20), Some(20)]);
+    assert_eq!([since(0, 50), since(40, 12)], [Some(30), None]);
 }
