@@ -19,7 +19,8 @@ use crate::keys;
 const ITEM_OVERHEAD: usize = 56;
 /// A bag that has less than one part in this many of the allowance stays in memory regardless.
 const NEGLIGIBLE_SHARE: usize = 1024;
-const WRITES_PER_BATCH: usize = 4096;
+/// The engine copies a batch twice, outside any budget.
+const BATCH_BYTES: usize = 128 << 10;
 
 /// A byte string, and how many times a bag has it.
 pub type Counted = (Box<[u8]>, i64);
@@ -138,16 +139,16 @@ impl Bag {
 
     fn spill(&mut self) {
         let changes = std::mem::take(&mut self.changes);
-        self.scratch.bags_bytes.fetch_sub(std::mem::take(&mut self.bytes), Relaxed);
         if self.failure.is_none() {
             self.failure = self.write(changes).err();
         }
+        self.scratch.bags_bytes.fetch_sub(std::mem::take(&mut self.bytes), Relaxed);
     }
 
     fn write(&mut self, changes: BTreeMap<Box<[u8]>, i64>) -> Result<(), EngineError> {
         let place = *self.place.get_or_insert_with(|| self.scratch.new_place());
         let before = (self.items_on_disk > 0).then(|| self.scratch.engine.snapshot());
-        let mut batch = Batch::default();
+        let (mut batch, mut batch_bytes) = (Batch::default(), 0);
         self.scratch.spilled.inc_by(changes.len() as u64);
         for (item, diff) in changes {
             let key = stored(place, &item);
@@ -166,7 +167,9 @@ impl Bag {
                     batch.push(Write::Put(&key, &count.to_le_bytes()));
                 }
             }
-            if batch.len() == WRITES_PER_BATCH {
+            batch_bytes += key.len() + ITEM_OVERHEAD;
+            if batch_bytes >= BATCH_BYTES {
+                batch_bytes = 0;
                 self.scratch.engine.write(&std::mem::take(&mut batch))?;
             }
         }
