@@ -59,6 +59,35 @@ carried past them all, and its next read of the slow one waited. The shelf now k
 Each change to the average paired 800,000 rows again, and each award walked 80,000. Both now work on the
 distinct values, and join the rows to the outcome.
 
+## Measured
+
+The large site at scale 5 on eight workers of `--memory 1GiB`, as `weir_views` and `weir_whole_view_bytes` report it.
+One run each, on a machine that was busy with other work. Much of the old figure was slices cached by a build.
+
+| | Before | After |
+|---|---|---|
+| All 43 views, on a worker | 109 to 244 MB | 17 to 26 MB |
+| `front_page_tags`, on all workers (it now shares the feeds of `front_page`) | 237 MB | 0.9 MB |
+| `most_discussed`; `moderation_log`; `newest_members` | 131; 89; 60 MB | 1.9; 1.0; 0.5 MB |
+| `leaders_by_country`; `newest_by_language` | 30; 29 MB | 5.8; 2.2 MB |
+
+Processor time of all workers for a build, both copies and the merges included, and whatever else they did meanwhile:
+
+| | Before | After, two runs |
+|---|---|---|
+| The most voted, from 635,000 votes | 4.0 s | 1.6 s; 1.2 s |
+| The same, joined to 50,000 stories | 4.5 s | 4.3 s; 3.2 s |
+| All of 246,000 comments, unreduced | 2.5 s | 4.9 s; 3.0 s |
+
+The last is slower. It used to be one scan into memory for each shard.
+
+In the simulator, 50 workers in three zones exchanged 69 messages a second each for whole views when idle, and 253 when
+busy, against 38 and 263 for the stream. Nothing was measured at the full size.
+
+*A bug.* A feed asked its bag for a page of no size, to see whether more lines followed. An item that had cancelled out
+between the disk and memory ended that page empty, and the merger lacked the rest. The simulator found it within ten seeds
+once bags were made to spill at `--view-memory`.
+
 ## Not done
 
 - A feed sends each shard's first rows, though few of those can be among the first of all. A bound that came
