@@ -9,6 +9,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
 - [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it.
+- [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square.
@@ -66,6 +67,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest.
+- [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield.
 - [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn.
 
 ## Testing

@@ -32,7 +32,9 @@ A corrupt disk takes the same path, but goes on serving what it can read while i
 The whole disk is then emptied, not only the shard in which corruption was met. A RocksDB file spans
 shards, and deleting a range leaves the file in place for the next compaction to fail on. A column family
 for each shard would allow the finer repair, at the price of a memtable each, which 128 MiB does not allow.
-That was argued, not measured.
+Dropping only the damaged files is no simpler: their tombstones go with them, so older rows of *every* shard in
+their range would return, and a file of the first level spans nearly all. And a disk that has damaged one
+file has not earned trust for the rest. So the store is the unit. That was argued, not measured.
 
 A full disk is neither stale nor corrupt: the writer waits, the worker is marked down, and it catches up
 when there is room. Tried once by hand, by filling a worker's file system during a load and then freeing it.
