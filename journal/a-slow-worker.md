@@ -34,6 +34,8 @@ The tail is halved, and **the aim is still missed.** The median peak is 3% lower
 What remains was not traced. The first suspect is the whole views: the slow worker keeps one of the two copies of some partitions and may
 be a merger, and the keyed views wait up to 15 ms for them. The second is that its keys have to be filled again at their next homes.
 
+It was [later put down](what-a-fault-costs.md) to the calls that a laggard still got.
+
 ## A measurement that failed
 
 To save time, the first comparison skipped the search for the peak and offered 185,000 reads/s to cold views. After 12 s of warming up the
