@@ -59,6 +59,22 @@ the rest. In one (2M rows, 4,000 reads/s), read p99 went from 52 to 610 ms and w
 reads/s, on other cores), they went from 9.9 to 10.4 and from 15.7 to 17.4. In both the backfill ran at about a tenth of its idle rate or
 less, so the throttle may be too shy. The goal of twice the normal p99 has yet to be measured on a quiet machine.
 
+A delay now counts as late from 1.6 times the usual p99, not 1.25. That was not compared with the old setting. At a load that the
+cluster could sustain, a backfill then ran at 15% of its idle rate, and at one that it could not, at 4%:
+see [the figures](../docs/migrations.md#measured).
+
+## What would have broken at 200 workers
+
+These were found by reading and arithmetic, and the changes have run on 12 workers at most.
+
+- A convoy left behind whoever kept it waiting for 2 s. But between two pages from one source a worker stores one from every
+  other, which with 200 and a share of 3% takes about 7 s. Each worker that was left would then have had the whole table scanned for
+  itself alone, and the backfill ends only with the last of them. The patience now grows with the cluster, and a pull that finds no
+  room waits instead of scanning alone.
+- The cursors of all 1,024 shards were cloned for each retained snapshot, and written again with each page of a few hundred rows.
+  They are now kept apart from what readers need, and recorded with flushes.
+- One worker checked a new constraint for the whole table, at full speed. Now each shard's home does, at the backfill's pace.
+
 ## A thousand migrations
 
 The first test for leaks compared memory after 250 migrations and after 1,000, and failed: 40, then 57 MiB. A longer run

@@ -42,4 +42,8 @@ What went wrong on the way:
 - A gateway left a worker out for 10 s after any failed call. One that had only restarted was then not asked to inspect the load, and
   had to copy all its shards again. Now only a call that was waited for in vain counts.
 
+Measured on a shared machine, once each, with one `COPY` of four integer columns through each worker: 6M rows in 21 s on 6 cores, and
+24M in 50 s on 12. That is 7 to 8 µs for each replica of a row. The large Lanternpost at scale 10, with 5.2M rows, took 34 s and
+then 45 s for its 300 views, and 15 KB of disk for each account (21 KB at the peak). Nothing was run on more than 12 workers.
+
 Not built: a replica that is down at the entry copies the whole of its shards again, where the one table would do.
