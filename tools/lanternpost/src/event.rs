@@ -108,20 +108,6 @@ pub(crate) enum Event {
 }
 
 impl Event {
-    /// The number of the one of [`TABLES`] that it adds a row to, if it is of the initial data's kinds.
-    pub(crate) fn table(&self) -> Option<usize> {
-        Some(match self {
-            Event::Topic(_) => 0,
-            Event::Account(_) => 1,
-            Event::Follow { .. } => 2,
-            Event::Story(_) => 3,
-            Event::Comment(_) => 4,
-            Event::Vote { .. } => 5,
-            Event::Marker { .. } => 6,
-            _ => return None,
-        })
-    }
-
     /// Its statements, which are to be one transaction.
     pub(crate) fn steps(&self, site: &Site) -> Vec<Step> {
         let number = |number: u64| Some(number.to_string());

@@ -199,10 +199,8 @@ impl Batch {
         if let Some(further) = self.table.checked_sub(TABLES.len()) {
             return emit(&LARGE_TABLES[further].row(site, id, None));
         }
-        site.initial_rows(id, |event| {
-            if event.table() == Some(self.table) {
-                event.steps(site).iter().for_each(|insert| emit(&insert.fields));
-            }
+        site.initial_rows_in(self.table, id, |event| {
+            event.steps(site).iter().for_each(|insert| emit(&insert.fields));
         });
     }
 }

@@ -203,27 +203,40 @@ impl Site {
 
     /// The initial rows that belong to the account, the story and the topic numbered `id`.
     pub(crate) fn initial_rows(&self, id: u64, mut emit: impl FnMut(Event)) {
-        if id <= self.topics {
-            emit(Event::Topic(id));
-        }
-        emit(Event::Account(id));
-        self.followees(id).for_each(|followee| emit(Event::Follow { follower: id, followee }));
+        (0..TABLES.len()).for_each(|table| self.initial_rows_in(table, id, &mut emit));
+    }
 
-        let story = id;
-        emit(Event::Story(story));
-        for nth in 0..self.initial_votes(story) {
-            emit(Event::Vote { account: self.voter(story, nth), story });
+    /// Those of them that are in one of the [`TABLES`].
+    pub(crate) fn initial_rows_in(&self, table: usize, id: u64, mut emit: impl FnMut(Event)) {
+        match TABLES[table] {
+            "topics" if id <= self.topics => emit(Event::Topic(id)),
+            "accounts" => emit(Event::Account(id)),
+            "follows" => {
+                self.followees(id)
+                    .for_each(|followee| emit(Event::Follow { follower: id, followee }));
+            }
+            "stories" => emit(Event::Story(id)),
+            "comments" => self.initial_comments(id).map(Event::Comment).for_each(emit),
+            "votes" => {
+                let vote = |nth| Event::Vote { account: self.voter(id, nth), story: id };
+                (0..self.initial_votes(id)).map(vote).for_each(emit);
+            }
+            "read_markers" => self.initial_markers(id, emit),
+            _ => {}
         }
-        let mut commenters = Vec::new();
-        for comment in self.initial_comments(story) {
-            commenters.push(self.comment_author(comment));
-            emit(Event::Comment(comment));
-        }
+    }
+
+    fn initial_markers(&self, story: u64, mut emit: impl FnMut(Event)) {
+        let mut commenters: Vec<u64> =
+            self.initial_comments(story).map(|comment| self.comment_author(comment)).collect();
+        // Worked out once: for each commenter anew, a long thread would cost its square.
+        let reply = |comment| Some((self.replies_to(comment)?, comment_serial(comment)));
+        let replies: Vec<(u64, u64)> = self.initial_comments(story).filter_map(reply).collect();
         commenters.sort_unstable();
         commenters.dedup();
         for account in commenters {
             if let Some(upto) = self.initial_marker(account, story) {
-                let read = self.initial_replies(account, story).filter(|&reply| reply <= upto);
+                let read = replies.iter().filter(|&&(to, serial)| to == account && serial <= upto);
                 emit(Event::Marker {
                     account,
                     story,
