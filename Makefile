@@ -36,7 +36,7 @@ test-drivers: build
 simulate: build
 	target/release/simulate $(SEEDS) $(ARGS)
 
-# Messages and bytes per node as the cluster grows. The largest takes some minutes.
+# Messages and bytes per node as the cluster grows. The largest takes 15 minutes and 34 GB.
 SIZES ?= 10 50 200 1000
 .PHONY: simulate-sizes
 simulate-sizes: build
