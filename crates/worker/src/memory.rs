@@ -62,6 +62,14 @@ impl Shares {
             pool,
         }
     }
+
+    /// For the rows of whole views that can go to the disk. A small worker gives them less than their
+    /// quarter, since writing them takes buffers whose size is fixed.
+    pub fn bags_bytes(&self) -> usize {
+        const BUFFERS_BYTES: usize = 8 << 20;
+        let quarter = self.whole_views.limit() / 4;
+        quarter.saturating_sub(BUFFERS_BYTES).max(quarter / 4)
+    }
 }
 
 /// A budget for work whose size is known before it starts, and which can therefore wait its turn.

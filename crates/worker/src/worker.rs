@@ -104,7 +104,7 @@ impl Worker {
             fuse_bytes: shares.replies.limit(),
             scratch: Scratch::new(
                 scratch,
-                (shares.whole_views.limit() / 4).min(view_memory_bytes as usize),
+                shares.bags_bytes().min(view_memory_bytes as usize),
                 host.metric("whole_view_rows_spilled", "Rows of whole views written to the disk"),
             ),
         };
