@@ -75,8 +75,12 @@ impl Roster {
         self.seats.iter().chain(self.heir()).chain(&self.retired).any(|other| other == voter)
     }
 
-    /// Brings a list of voters that may be old up to date, and keeps its order.
+    /// Brings a list of voters that may be old up to date, and keeps its order. A list that names
+    /// none of these voters is another cluster's, and is left alone.
     pub fn amend(&self, voters: &mut Vec<Address>) {
+        if !voters.iter().any(|voter| self.mentions(voter)) {
+            return;
+        }
         voters.retain(|voter| !self.retired.contains(voter));
         for voter in &self.seats {
             if !voters.contains(voter) {
