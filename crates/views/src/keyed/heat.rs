@@ -39,7 +39,8 @@ impl Heat {
             *count = count.saturating_add(1);
             *count
         });
-        counts.iter().all(|&count| count >= HOT)
+        let hot = if weir_types::is_tried("hot-at-3") { 3 } else { HOT };
+        counts.iter().all(|&count| count >= hot)
     }
 }
 
