@@ -70,7 +70,11 @@ impl Writer {
         let writer = Self {
             engine,
             history,
-            bundles: Arc::new(Bundles::new(if weir_types::is_tried("no-rows") { 0 } else { cache_bytes })),
+            bundles: Arc::new(Bundles::new(if weir_types::is_tried("no-rows") {
+                0
+            } else {
+                cache_bytes
+            })),
             address,
             position,
             time,

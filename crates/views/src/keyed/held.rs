@@ -211,12 +211,10 @@ impl Held {
         self.computed.drain(..).for_each(|output| self.lines.finish(output, Part::Leads));
     }
 
-    /// Starts the misses in line whose turn has come, `most` at most, and counts them.
-    pub fn admit(&mut self, most: usize, computations: &mut Vec<Computation>) -> usize {
+    /// Starts the misses in line whose turn has come, and counts them.
+    pub fn admit(&mut self, ration: usize, computations: &mut Vec<Computation>) -> usize {
         let mut admitted = 0;
-        while admitted < most
-            && let Some(miss) = self.lines.next()
-        {
+        while let Some(miss) = self.lines.next(ration) {
             admitted += 1;
             match self.answer(miss.output, &miss.keys, 0) {
                 Ok(answer) => drop(miss.reply.send(Ok(answer))),

@@ -35,7 +35,7 @@ pub enum Part {
     Follows,
 }
 
-/// How many misses leave the lines before the thread's other tasks have their turn.
+/// How many misses leave a long line before the thread's other tasks have their turn.
 pub struct Ration(usize);
 
 impl Default for Ration {
@@ -45,12 +45,12 @@ impl Default for Ration {
 }
 
 impl Ration {
-    const LEAST: usize = 4;
+    const LEAST: usize = 8;
     /// Other tasks that take longer for their turn have work queueing up.
     const BUSY: Duration = Duration::from_micros(700);
 
     pub fn size(&self) -> usize {
-        self.0
+        if weir_types::is_tried("no-ration") { MAX_FILLS } else { self.0 }
     }
 
     /// Takes in how long the others' turn lasted.
@@ -95,13 +95,11 @@ impl<V: Ord + Copy, T> Lines<V, T> {
         self.line(view).waiting.push_back((Instant::now(), read));
     }
 
-    /// A read whose turn has come.
-    pub fn next(&mut self) -> Option<T> {
-        let with_room = self.0.values_mut().filter(|line| line.fills < MAX_FILLS);
-        let longest = with_room
-            .filter(|line| !line.waiting.is_empty())
-            .min_by_key(|line| line.waiting[0].0)?;
-        longest.waiting.pop_front().map(|(_, read)| read)
+    /// A read whose turn has come. A view whose line is a storm's has only `ration` fills at once.
+    pub fn next(&mut self, ration: usize) -> Option<T> {
+        let limit = |line: &Line<T>| if line.waiting.len() > LONG / 2 { ration } else { MAX_FILLS };
+        let mut with_room = self.0.values_mut().filter(|line| line.fills < limit(line));
+        with_room.find_map(|line| line.waiting.pop_front()).map(|(_, read)| read)
     }
 
     pub fn start(&mut self, view: V, part: Part) {
@@ -154,10 +152,10 @@ mod tests {
         let mut lines = storm(2);
         assert_eq!(lines.judge(CALM, Part::Leads), Verdict::Start);
         assert_eq!(lines.judge(STORM, Part::Follows), Verdict::Start);
-        assert_eq!(lines.next(), None);
+        assert_eq!(lines.next(MAX_FILLS), None);
         lines.finish(STORM, Part::Leads);
         assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Wait, "nobody jumps the line");
-        assert_eq!(lines.next(), Some(0));
+        assert_eq!(lines.next(MAX_FILLS), Some(0));
     }
 
     #[tokio::test(start_paused = true)]
