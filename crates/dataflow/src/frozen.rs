@@ -146,9 +146,6 @@ impl Frozen {
 
     /// Whether `key` lost its answer to a change while it was in demand.
     pub fn needs_cells(&self, output: OutputId, key: &Key) -> bool {
-        if weir_types::is_tried("always-cells") || weir_types::is_tried("always-compute") {
-            return weir_types::is_tried("always-cells");
-        }
         let entry = self.find(output, key).map(|place| &self.entries[place as usize]);
         entry.is_some_and(|entry| entry.reads >= READS_FOR_CELLS)
     }

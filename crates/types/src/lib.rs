@@ -37,10 +37,3 @@ pub type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 /// A hash set whose iteration order is the same in every run. Make one with `default()`.
 pub type HashSet<T> = std::collections::HashSet<T, FixedState>;
-
-/// Whether `WEIR_TRY` names this alternative. For measurements only.
-pub fn is_tried(name: &str) -> bool {
-    static TRIED: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("WEIR_TRY").unwrap_or_default());
-    !TRIED.is_empty() && TRIED.contains(name)
-}

@@ -70,11 +70,7 @@ impl Writer {
         let writer = Self {
             engine,
             history,
-            bundles: Arc::new(Bundles::new(if weir_types::is_tried("no-rows") {
-                0
-            } else {
-                cache_bytes
-            })),
+            bundles: Arc::new(Bundles::new(cache_bytes)),
             address,
             position,
             time,

@@ -39,8 +39,7 @@ impl Heat {
             *count = count.saturating_add(1);
             *count
         });
-        let hot = if weir_types::is_tried("hot-at-3") { 3 } else { HOT };
-        counts.iter().all(|&count| count >= hot)
+        counts.iter().all(|&count| count >= HOT)
     }
 }
 

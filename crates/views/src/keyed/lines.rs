@@ -50,7 +50,7 @@ impl Ration {
     const BUSY: Duration = Duration::from_micros(700);
 
     pub fn size(&self) -> usize {
-        if weir_types::is_tried("no-ration") { MAX_FILLS } else { self.0 }
+        self.0
     }
 
     /// Takes in how long the others' turn lasted.

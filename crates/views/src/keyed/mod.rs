@@ -124,7 +124,6 @@ impl Keyed {
         let home = self
             .homes
             .of(&key, forward)
-            .filter(|_| !weir_types::is_tried("never-forward"))
             .filter(|_| !lane.holds(reader, &key) && !self.heat.touch(reader, &key));
         let Some(home) = home else { return lane.read(reader, vec![key], floor).await };
         let forward = forward();
