@@ -211,11 +211,11 @@ impl Held {
         self.computed.drain(..).for_each(|output| self.lines.finish(output, Part::Leads));
     }
 
-    /// Starts the misses in line whose turn has come, and counts them.
-    pub fn admit(&mut self, ration: usize, computations: &mut Vec<Computation>) -> usize {
-        let mut admitted = 0;
-        while let Some(miss) = self.lines.next(ration) {
-            admitted += 1;
+    /// Starts the misses in line whose turn has come. Says whether there were any.
+    pub fn admit(&mut self, computations: &mut Vec<Computation>) -> bool {
+        let mut any = false;
+        while let Some(miss) = self.lines.next() {
+            any = true;
             match self.answer(miss.output, &miss.keys, 0) {
                 Ok(answer) => drop(miss.reply.send(Ok(answer))),
                 Err(_) if miss.reply.is_closed() => {}
@@ -226,7 +226,7 @@ impl Held {
                 }
             }
         }
-        admitted
+        any
     }
 
     fn part(&self, miss: &Miss) -> Part {

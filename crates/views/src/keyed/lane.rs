@@ -18,7 +18,6 @@ use weir_types::{Cache, Key, Position, ReaderId, SqlState};
 
 use super::gate::Gate;
 use super::held::{Begun, Held, Outcome};
-use super::lines::Ration;
 use crate::upqueries::{Replies, Upqueries};
 use crate::{Answer, ReadError, context::Context, metrics::Share};
 
@@ -187,7 +186,6 @@ struct Feeder {
     budget_bytes: usize,
     cache: Cache,
     upqueries: Upqueries,
-    ration: Ration,
     /// When the latest pause of the stream ends, or ended.
     pause_ends: Instant,
     bytes: Share,
@@ -204,7 +202,6 @@ impl Feeder {
             budget_bytes,
             cache: lane.context.config.pool.cache(wake),
             upqueries: Upqueries::new(lane.context.clone()),
-            ration: Ration::default(),
             pause_ends: Instant::now(),
             bytes: Share::of(&metrics.bytes),
             keys: Share::of(&metrics.keys),
@@ -217,8 +214,12 @@ impl Feeder {
         let lane = self.lane.clone();
         let stream = &lane.context.stream;
         loop {
-            self.serve_lines().await;
-            let longest_wait = self.tend();
+            let mut admitted = Vec::new();
+            let longest_wait = self.tend(&mut admitted);
+            if !admitted.is_empty() {
+                admitted.into_iter().for_each(|each| lane.pursue(Some(each), Priority::Cold));
+                yield_now().await;
+            }
             let paused = self.pause_for(longest_wait);
             let look_again = if paused { self.pause_ends } else { Instant::now() + PATIENCE };
             let position = *lane.position.borrow();
@@ -277,28 +278,8 @@ impl Feeder {
         }
     }
 
-    /// Starts a ration of the misses that wait in line, and then lets all other tasks run.
-    async fn serve_lines(&mut self) {
-        let (lane, mut computations) = (self.lane.clone(), Vec::new());
-        {
-            let mut held = lane.held.lock();
-            held.answer_waiters();
-            self.ask(&mut held, Priority::Miss);
-            held.start_round();
-            if held.admit(self.ration.size(), &mut computations) == 0 {
-                return;
-            }
-            self.ask(&mut held, Priority::Cold);
-        }
-        computations.into_iter().for_each(|each| lane.pursue(Some(each), Priority::Cold));
-        lane.missed.notify_one();
-        let yielded = Instant::now();
-        yield_now().await;
-        self.ration.adjust(yielded.elapsed());
-    }
-
     /// Answers, evicts and sends upqueries. Returns how long the oldest read has waited.
-    fn tend(&mut self) -> Option<Duration> {
+    fn tend(&mut self, admitted: &mut Vec<Computation>) -> Option<Duration> {
         let lane = self.lane.clone();
         let mut held = lane.held.lock();
         held.answer_waiters();
@@ -308,6 +289,11 @@ impl Feeder {
         held.give_up(DEADLINE, || ReadError::unavailable("the store is taking too long"));
 
         self.ask(&mut held, Priority::Miss);
+        held.start_round();
+        while held.admit(admitted) {
+            self.ask(&mut held, Priority::Cold);
+            held.answer_waiters();
+        }
 
         let evictions = held.graph.stats().evictions;
         held.graph.evict_to(self.budget_bytes.min(self.cache.room()));

@@ -3,7 +3,6 @@
 //! A view has only so many fills in progress. While it stays under that it is *established*, and its
 //! misses start at once. Beyond it the view is *cold*: its misses wait their turn, holding no state,
 //! and rank below those of the others. When its line is both long and slow, more are refused at once.
-//! The lines are served a [`Ration`] at a time, so they get the time that other work leaves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -33,31 +32,6 @@ pub enum Part {
     Leads,
     /// It waits for a fill that another started.
     Follows,
-}
-
-/// How many misses leave a long line before the thread's other tasks have their turn.
-pub struct Ration(usize);
-
-impl Default for Ration {
-    fn default() -> Self {
-        Self(MAX_FILLS / 4)
-    }
-}
-
-impl Ration {
-    const LEAST: usize = 8;
-    /// Other tasks that take longer for their turn have work queueing up.
-    const BUSY: Duration = Duration::from_micros(700);
-
-    pub fn size(&self) -> usize {
-        self.0
-    }
-
-    /// Takes in how long the others' turn lasted.
-    pub fn adjust(&mut self, others: Duration) {
-        let size = if others > Self::BUSY { self.0 / 2 } else { self.0 + Self::LEAST };
-        self.0 = size.clamp(Self::LEAST, MAX_FILLS);
-    }
 }
 
 /// The lines of one lane: for each view `V`, of reads `T`.
@@ -95,10 +69,9 @@ impl<V: Ord + Copy, T> Lines<V, T> {
         self.line(view).waiting.push_back((Instant::now(), read));
     }
 
-    /// A read whose turn has come. A view whose line is a storm's has only `ration` fills at once.
-    pub fn next(&mut self, ration: usize) -> Option<T> {
-        let limit = |line: &Line<T>| if line.waiting.len() > LONG / 2 { ration } else { MAX_FILLS };
-        let mut with_room = self.0.values_mut().filter(|line| line.fills < limit(line));
+    /// A read whose turn has come.
+    pub fn next(&mut self) -> Option<T> {
+        let mut with_room = self.0.values_mut().filter(|line| line.fills < MAX_FILLS);
         with_room.find_map(|line| line.waiting.pop_front()).map(|(_, read)| read)
     }
 
@@ -152,10 +125,10 @@ mod tests {
         let mut lines = storm(2);
         assert_eq!(lines.judge(CALM, Part::Leads), Verdict::Start);
         assert_eq!(lines.judge(STORM, Part::Follows), Verdict::Start);
-        assert_eq!(lines.next(MAX_FILLS), None);
+        assert_eq!(lines.next(), None);
         lines.finish(STORM, Part::Leads);
         assert_eq!(lines.judge(STORM, Part::Leads), Verdict::Wait, "nobody jumps the line");
-        assert_eq!(lines.next(MAX_FILLS), Some(0));
+        assert_eq!(lines.next(), Some(0));
     }
 
     #[tokio::test(start_paused = true)]
@@ -165,15 +138,6 @@ mod tests {
         assert_eq!(short.judge(STORM, Part::Leads), Verdict::Wait);
         assert_eq!(long.judge(STORM, Part::Leads), Verdict::Shed);
         assert_eq!(long.judge(CALM, Part::Leads), Verdict::Start);
-    }
-
-    #[test]
-    fn a_ration_shrinks_while_others_are_busy_but_never_to_nothing() {
-        let mut ration = Ration::default();
-        (0..10).for_each(|_| ration.adjust(Ration::BUSY * 2));
-        assert_eq!(ration.size(), Ration::LEAST);
-        (0..20).for_each(|_| ration.adjust(Duration::ZERO));
-        assert_eq!(ration.size(), MAX_FILLS);
     }
 
     #[test]
