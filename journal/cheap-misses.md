@@ -16,7 +16,7 @@ and much of the rest in messages.
 
 ## Alternatives
 
-They are in "Offer the alternatives for filling, holding and forwarding, to be measured", behind `WEIR_TRY`. Closed loop from cold, 300
+They are in commit `edcc082`, behind `WEIR_TRY`. Closed loop from cold, 300
 views, eight workers on seven cores of a busy machine, one run each. The two of a pair ran at the same time, and the pairs minutes apart.
 That machine's speed drifts by as much as a half, so the difference between the pairs is only a hint.
 
@@ -43,7 +43,7 @@ Argued, not measured:
 Four workers on five busy cores, 14 views, scale 20. Up to 20,000 misses a second were all filled. Beyond what can be filled, **the other
 views' p99 rose to between 1 and 4.5 s, and a refusal took 1 to 2 s.** Fills at three times the peak were 98% of it in one run, and 65% in another.
 
-"Serve a storm only in the time that other work leaves" and its sequel rationed a long line by how long the thread's other tasks took.
-Side by side with the above, fills fell to 30% of their peak and the others were no better off, so it was taken back. The likely reason,
+Commit `4dbca6b` and its sequel rationed a long line by how long the thread's other tasks took.
+Side by side with the above, fills fell to 30% of their peak and the others were no better off, so `4545d59` took it back. The likely reason,
 not confirmed by a profile, is that reading, forwarding and refusing a read costs much of what filling it does, and none of that waits
 in a line. The next thing to try is to refuse at the gateway, and to read less from the connections that are being refused.
