@@ -133,6 +133,21 @@ fn a_load_meets_the_constraints_as_they_are_when_it_commits() -> Result<()> {
 }
 
 #[test]
+fn what_a_cursor_reads_after_a_load_must_not_have_changed_either() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    other.batch_execute("CREATE TABLE closed (rows bigint PRIMARY KEY)")?;
+    client.batch_execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM closed")?;
+    assert_eq!(copy(&mut client, 0..10, "")?, "ok");
+    // Each misses the other's write, so they cannot both commit.
+    other.batch_execute("INSERT INTO closed SELECT count(*) FROM t")?;
+    assert!(client.query("FETCH ALL FROM c", &[])?.is_empty());
+    assert_eq!(code(client.batch_execute("COMMIT")), "40001");
+    assert_eq!(rows(&mut other)?, 1);
+    Ok(())
+}
+
+#[test]
 fn a_load_can_be_watched_and_cancelled_and_a_change_to_its_table_waits_for_it() -> Result<()> {
     let cluster = cluster()?;
     let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

@@ -9,10 +9,10 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Found, Lookup, Query, Target};
+use weir_plan::{Catalog, Found, Lookup, Query, Read, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
-use weir_types::{Result, Row, SequenceId, TableId, Value};
+use weir_types::{Position, Result, Row, SequenceId, TableId, Value};
 
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
@@ -37,10 +37,6 @@ pub(crate) struct Workspace {
 }
 
 impl Workspace {
-    pub(crate) fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Workspace {
-        Workspace::within(worker.shares().statements.room(), worker, step, purpose)
-    }
-
     /// A workspace whose rows are charged to `room`.
     pub(crate) fn within(room: Room, worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Self {
         let (catalog, budget) = (step.state.catalog.clone(), room.budget().clone());
@@ -131,6 +127,11 @@ impl Workspace {
         if let Ok(foreseen) = rehearsal.fetch(store, store.room.budget().lease()).await {
             store.foreseen.get_or_init(|| foreseen);
         }
+    }
+
+    /// What has been read so far, and at which position.
+    pub(crate) fn observed(&self) -> (Vec<Read>, Position) {
+        (self.transaction.reads(), self.step().position)
     }
 
     /// Asks the log only whether what has been read so far is still current.

@@ -34,10 +34,8 @@ fn queries_and_transactions_that_fit_one_at_a_time_wait_for_each_other() {
     });
 }
 
-#[test]
-fn a_small_copy_is_an_ordinary_write_though_all_memory_is_taken() {
-    let (cluster, mut client) = small_worker();
-    // Cursors hold what they have sorted. Ever smaller ones leave nothing.
+/// A connection whose cursors hold what they have sorted. Ever smaller ones leave nothing.
+fn hoard(cluster: &Cluster) -> Client {
     let mut hoarder = Client::connect(cluster.workers[0].sql());
     hoarder.must("BEGIN");
     let (mut rows, mut cursors) = (4096, 0..);
@@ -52,6 +50,26 @@ fn a_small_copy_is_an_ordinary_write_though_all_memory_is_taken() {
         }
         hoarder.must("RESET statement_timeout");
     }
+    hoarder
+}
+
+#[test]
+fn a_staged_copy_waits_for_its_memory() {
+    let (cluster, mut client) = small_worker();
+    let mut hoarder = hoard(&cluster);
+    client.must("SET weir.copy = 'staged'; SET statement_timeout = '1s'");
+    client.begin_copy("COPY t FROM STDIN");
+    assert_eq!(client.end_copy("1\tone\n"), "ERROR 57014; ready I");
+    client.must("RESET statement_timeout");
+    client.begin_copy("COPY t FROM STDIN");
+    hoarder.send(&[query("ROLLBACK")]);
+    assert_eq!(client.end_copy("1\tone\n"), "COPY 1; ready I");
+}
+
+#[test]
+fn a_small_copy_is_an_ordinary_write_though_all_memory_is_taken() {
+    let (cluster, mut client) = small_worker();
+    let _hoarder = hoard(&cluster);
     client.begin_copy("BEGIN; COPY t FROM STDIN");
     assert_eq!(client.end_copy("1\tone\n"), "COPY 1; ready T");
     // No statement could follow one that had been staged as a load.

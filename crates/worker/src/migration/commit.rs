@@ -58,6 +58,10 @@ impl Proposal {
         Proposal { statements: Vec::new(), reads, snapshot, writes: None }
     }
 
+    pub fn reads(&self) -> &[Read] {
+        &self.reads
+    }
+
     /// A transaction that has written rows checks its new constraints itself, so as to see them.
     pub async fn of(draft: Draft, transaction: Transaction) -> Result<Proposal> {
         let (statements, snapshot) = (draft.statements().to_vec(), draft.origin().position);

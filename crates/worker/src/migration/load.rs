@@ -5,6 +5,7 @@
 //! many, while the tables are read and written. How the rows are kept, and why they are then exact,
 //! is in the store's `staging`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ use super::{Draft, Migrations, concurrent_change, cut_off, detached};
 use crate::Worker;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
+use crate::room::Room;
 use crate::workspace::{Purpose, Workspace};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,8 +38,9 @@ const COPIES_OF_FLIGHT: usize = 6;
 pub struct Load {
     worker: Worker,
     guard: Guard,
+    room: Room,
     hold: Hold,
-    /// What its transaction had read before it.
+    /// What its transaction has read.
     proposal: Proposal,
     copy: CopyIn,
     shipment: Shipment,
@@ -81,25 +84,36 @@ impl Migrations {
     }
 }
 
+/// Memory for flights as large as `room` can spare, and their size. The smallest take their turn.
+async fn lease_flights(room: &Room) -> Result<(Lease, usize)> {
+    let (least, most) = FLIGHT_BYTES;
+    let mut bytes = (room.budget().available() / 4 / COPIES_OF_FLIGHT).clamp(least, most);
+    let mut turn = room.turn_to_write();
+    loop {
+        match room.budget().charge(COPIES_OF_FLIGHT * bytes) {
+            Ok(lease) => return Ok((lease, bytes)),
+            Err(error) => turn.wait_after(error).await?,
+        }
+        bytes = least;
+    }
+}
+
 impl Load {
     /// Begins a load into `table`, as `copy` knows it. It will commit only if `reads` are still as
     /// they were at `snapshot`.
     pub(crate) async fn begin(
         worker: &Worker,
-        guard: Guard,
+        (guard, room): (Guard, Room),
         (copy, table): (&CopyIn, &Table),
         (reads, snapshot): (Vec<Read>, Position),
         now: i64,
     ) -> Result<Load> {
+        let (flights, flight_bytes) = guard.run(lease_flights(&room)).await?;
         let mut proposal = Proposal::of_reads(reads, snapshot);
         let declaring = worker.migrations().declare_load(table, &mut proposal);
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
-        let room = worker.budget().available() / 4 / COPIES_OF_FLIGHT;
-        let (flight_bytes, mut flights) =
-            (room.clamp(FLIGHT_BYTES.0, FLIGHT_BYTES.1), worker.budget().lease());
-        flights.grow(COPIES_OF_FLIGHT * flight_bytes)?;
         Ok(Load {
             shipment: worker.shards().shipment(&step.state, hold.id, flight_bytes),
             _flights: flights,
@@ -107,6 +121,7 @@ impl Load {
             copy: copy.clone(),
             reported: (Instant::now(), 0),
             guard,
+            room,
             hold,
             proposal,
             now,
@@ -122,8 +137,7 @@ impl Load {
     async fn stage(&mut self, lines: &[Row]) -> Result<()> {
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
-        let mut transaction = Workspace::new(&self.worker, head, Purpose::Writing).transaction;
-        let rows = transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await?;
+        let rows = self.rows_of(lines, head).await?;
         self.shipment.add(&rows).await?;
         if self.reported.0.elapsed() >= REPORT_INTERVAL {
             self.report(false).await?;
@@ -131,6 +145,18 @@ impl Load {
         // The client may have sent much more already, and this thread serves others too.
         tokio::task::yield_now().await;
         Ok(())
+    }
+
+    async fn rows_of(&self, lines: &[Row], head: Arc<Step>) -> Result<Vec<Row>> {
+        let Workspace { mut transaction, .. } =
+            Workspace::within(self.room.clone(), &self.worker, head, Purpose::Writing);
+        let mut turn = self.room.turn_to_write();
+        loop {
+            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
+                Err(error) => turn.wait_after(error).await?,
+                rows => return rows,
+            }
+        }
     }
 
     /// Tells the log how far it has come. That also keeps the transaction's reads within the log's
@@ -162,8 +188,16 @@ impl Load {
         guard.run(self.inspect()).await.map(drop)
     }
 
-    /// Makes the staged rows the table's.
-    pub(crate) async fn commit(mut self, guard: Guard) -> Result<Position> {
+    /// Makes the staged rows the table's, if all that its transaction has read is as it was.
+    pub(crate) async fn commit(
+        mut self,
+        guard: Guard,
+        (reads, snapshot): (Vec<Read>, Position),
+    ) -> Result<Position> {
+        // A cursor reads as it is fetched from, and so may have gone on since the load began.
+        if reads != self.proposal.reads() {
+            self.proposal = Proposal::of_reads(reads, snapshot);
+        }
         detached(async move {
             guard.run(self.take_turn()).await.map_err(harmless)?;
             let (draft, position) = self.publish(&guard).await?;

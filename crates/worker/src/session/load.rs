@@ -49,7 +49,8 @@ impl Session {
         let binding = self.current_binding(statement).await?;
         let Statement::CopyIn(copy) = &binding.statement else { unreachable!("only COPY loads") };
         let table = binding.catalog.table(copy.table).expect("the statement is bound");
-        Load::begin(&self.worker, self.guard.clone(), (copy, table), observed, self.now()).await
+        let bounds = (self.guard.clone(), self.room.clone());
+        Load::begin(&self.worker, bounds, (copy, table), observed, self.now()).await
     }
 
     /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.

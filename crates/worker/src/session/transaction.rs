@@ -258,7 +258,7 @@ impl Session {
         let (guard, now) = (self.guard.clone(), self.now());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
-        Ok((data.workspace.transaction.reads(), data.workspace.step().position))
+        Ok(data.workspace.observed())
     }
 
     pub(super) fn keep_load(&mut self, load: Load) {
@@ -399,7 +399,9 @@ impl Session {
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
         let guard = self.guard.clone();
         let position = match data.draft {
-            _ if let Some(load) = data.load => load.commit(guard).await?,
+            _ if let Some(load) = data.load => {
+                load.commit(guard, data.workspace.observed()).await?
+            }
             Some(draft) => {
                 let transaction = data.workspace.transaction;
                 self.worker.migrations().commit(draft, transaction, guard).await.map_err(expired)?
