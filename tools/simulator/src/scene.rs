@@ -11,7 +11,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::convergence::await_health;
-use crate::network::Name;
+use crate::network::{Millis, Name};
 use crate::shape::Shape;
 use crate::sql;
 use crate::world::World;
@@ -33,6 +33,8 @@ pub enum Scene {
     SetvalWhileCutOff,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
+    /// A staleness bound that is raised for the cluster keeps it serving for that long, and no longer.
+    RaisedBound,
 }
 
 impl Scene {
@@ -53,6 +55,7 @@ impl Scene {
             Scene::SlowScan => slow_scan(world),
             Scene::SetvalWhileCutOff => setval_while_cut_off(world),
             Scene::ChangeWhileDown => change_while_down(world),
+            Scene::RaisedBound => raised_bound(world),
         }
     }
 }
@@ -60,6 +63,13 @@ impl Scene {
 fn execute(world: &mut World, worker: usize, text: &str) -> Result<()> {
     let call = sql::execute(world.network.clone(), Name::Worker(worker), text.to_owned());
     world.perform(text, call)?.context(text.to_owned())
+}
+
+fn expect_refusal(world: &mut World, worker: usize, text: &str) -> Result<()> {
+    let error = execute(world, worker, text).err().with_context(|| format!("{text} succeeded"))?;
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    ensure!(code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+    Ok(())
 }
 
 /// Runs `work` on the first worker, while a rival keeps writing through the second.
@@ -129,9 +139,7 @@ fn setval_while_cut_off(world: &mut World) -> Result<String> {
     execute(world, 0, "SELECT setval('numbers', 1000)")?;
 
     let draw_anew = "SELECT 1 / (nextval('numbers') > 1000)::int";
-    let error = execute(world, 1, draw_anew).err().context("it drew while cut off")?;
-    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
-    ensure!(code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+    expect_refusal(world, 1, draw_anew)?;
     links.iter().for_each(|&link| world.network.mend(link));
     await_health(world)?;
     execute(world, 1, draw_anew).map(|()| "it refused, and then drew anew".to_owned())
@@ -151,4 +159,34 @@ fn change_while_down(world: &mut World) -> Result<String> {
     ensure!(world.now() - began < 10_000, "the worker could not tell that it had caught up");
     execute(world, 3, "SELECT * FROM another")?;
     Ok(format!("it took {took} ms"))
+}
+
+fn raised_bound(world: &mut World) -> Result<String> {
+    const BOUND: Millis = 20_000;
+    let counts = "SELECT n, count(*) AS rows FROM quiet GROUP BY n";
+    execute(world, 0, &format!("CREATE MATERIALIZED VIEW keyed WITH (key = 'n') AS {counts}"))?;
+    execute(world, 0, &format!("CREATE MATERIALIZED VIEW whole AS {counts}"))?;
+    execute(world, 0, "INSERT INTO quiet VALUES (1, 7), (2, 7)")?;
+    execute(world, 0, &format!("ALTER SYSTEM SET weir.max_staleness = '{BOUND}ms'"))?;
+    world.run_for(1000);
+    world.voters().into_iter().for_each(|voter| world.node(voter).kill());
+    let began = world.now();
+
+    world.run_for(BOUND * 3 / 4);
+    let sources = ["keyed".to_owned(), "whole".to_owned(), format!("({counts}) once")];
+    let reads = sources.map(|from| format!("SELECT rows FROM {from} WHERE n = 7"));
+    let workers = 0..world.shape.workers;
+    for (worker, read) in workers.clone().flat_map(|w| reads.iter().map(move |read| (w, read))) {
+        let (network, read) = (world.network.clone(), read.clone());
+        let rows = world.perform("a stale read", async move {
+            let client = sql::connect(&network, Name::Worker(worker)).await?;
+            anyhow::Ok(client.query_one(&read, &[]).await?.get::<_, i64>(0))
+        })??;
+        ensure!(rows == 2, "worker {worker} counts {rows} rows");
+    }
+    world.run_for((began + BOUND).saturating_sub(world.now()));
+    for (worker, read) in workers.zip(reads.iter().cycle()) {
+        expect_refusal(world, worker, read)?;
+    }
+    Ok("every worker answered, and then refused".to_owned())
 }

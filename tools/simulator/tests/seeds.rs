@@ -27,7 +27,13 @@ fn a_sample_of_the_migration_drills_passes() {
 
 #[test]
 fn every_scene_passes() {
-    for scene in ["long-transaction", "slow-scan", "setval-while-cut-off", "change-while-down"] {
+    for scene in [
+        "long-transaction",
+        "slow-scan",
+        "setval-while-cut-off",
+        "change-while-down",
+        "raised-bound",
+    ] {
         simulate(&["0..2", "--scene", scene]);
     }
 }
