@@ -14,6 +14,7 @@ mod drill;
 mod history;
 mod migrations;
 mod model;
+mod races;
 mod recipes;
 mod report;
 mod script;

@@ -20,6 +20,7 @@ use crate::connection::Connect;
 use crate::history::History;
 use crate::migrations::migrate;
 use crate::model::{Query, Reply, Shape, Source, Statement};
+use crate::races::{self, Races};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
 use crate::tickets::Tickets;
@@ -92,6 +93,7 @@ pub struct Workload<C> {
     groups: Vec<Group>,
     next_round: Cell<Instant>,
     ballast: Ballast,
+    races: Races,
     /// Retired rounds that may have rows, since their deletion failed or a write is in doubt.
     in_doubt: RefCell<BTreeSet<i64>>,
 }
@@ -117,7 +119,16 @@ impl<C: Connect> Workload<C> {
         let drawn = shapes.choose_multiple(&mut run.fork_rng(), config.recipes);
         let groups = (0..config.groups).map(|_| Group::default()).collect();
         let (next_round, ballast) = (Cell::new(run.started), Ballast::new(config.ballast));
-        Workload { run, config, drawn, groups, next_round, ballast, in_doubt: RefCell::default() }
+        Workload {
+            run,
+            config,
+            drawn,
+            groups,
+            next_round,
+            ballast,
+            races: Races::default(),
+            in_doubt: RefCell::default(),
+        }
     }
 
     /// What has been found so far.
@@ -129,7 +140,7 @@ impl<C: Connect> Workload<C> {
     pub async fn set_up(&self) -> Result<(), Violation> {
         let schema = sql::schema(self.config.groups, &self.drawn);
         let ballast = self.ballast.schema(self.config.ballast_padding);
-        for text in chain!(schema, ballast, Tickets::schema(), tide::schema()) {
+        for text in chain!(schema, ballast, Tickets::schema(), Races::schema(), tide::schema()) {
             self.insist(&text).await?;
         }
         let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
@@ -165,7 +176,13 @@ impl<C: Connect> Workload<C> {
                 sleep(self.config.pause * 5).await;
             }
         };
-        join5(join_all(groups), migrations, churn, join_all(clerks), tide).await;
+        let races = async {
+            while !stop() {
+                self.races.hold_one(&self.run, self.config.timeout).await;
+                sleep(self.config.pause * 8).await;
+            }
+        };
+        join5(join_all(groups), migrations, churn, join_all(clerks), join(tide, races)).await;
     }
 
     /// Sleeps until the next multiple of `beat`, so that those who do wake together, and race.
@@ -199,7 +216,7 @@ impl<C: Connect> Workload<C> {
         }
     }
 
-    /// Checks that the tables hold no other rounds than these, and all of the ballast.
+    /// Checks that the tables hold no other rounds than these, and all of the races and the ballast.
     async fn check_remains(&self, rounds: &BTreeSet<i64>) -> Result<(), Violation> {
         for table in sql::TABLES.map(sql::name) {
             let rows = self.insist(&format!("SELECT DISTINCT round FROM {table}")).await?;
@@ -208,6 +225,10 @@ impl<C: Connect> Workload<C> {
                 return Err(Violation { kind: Kind::NoConvergence, detail });
             }
         }
+        let rows = self.insist(races::RESULTS).await?;
+        self.races
+            .judge_all(rows)
+            .map_err(|detail| Violation { kind: Kind::WrongAnswer, detail })?;
         let rows = self.insist(ballast::SUMMARY).await?;
         let detail = format!("the ballast is {rows:?}");
         self.ballast
