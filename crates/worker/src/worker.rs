@@ -294,6 +294,12 @@ impl Worker {
 
     /// A position that is fresh enough for a read that was sent before the call.
     pub(crate) async fn await_proof(&self, max_staleness: Duration) -> Result<Position> {
+        if let Some(position) = self.stream().proved(max_staleness) {
+            self.reach(position).await?;
+            if self.stream().may_rely_on(position, max_staleness) {
+                return Ok(position);
+            }
+        }
         let periodic = async {
             loop {
                 match self.stream().required(max_staleness) {

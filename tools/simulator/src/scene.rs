@@ -33,6 +33,8 @@ pub enum Scene {
     SetvalWhileCutOff,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
+    /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
+    ChangeWhileReturning,
     /// A staleness bound that is raised for the cluster keeps it serving for that long, and no longer.
     RaisedBound,
 }
@@ -55,6 +57,7 @@ impl Scene {
             Scene::SlowScan => slow_scan(world),
             Scene::SetvalWhileCutOff => setval_while_cut_off(world),
             Scene::ChangeWhileDown => change_while_down(world),
+            Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::RaisedBound => raised_bound(world),
         }
     }
@@ -70,6 +73,11 @@ fn expect_refusal(world: &mut World, worker: usize, text: &str) -> Result<()> {
     let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
     ensure!(code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
     Ok(())
+}
+
+fn links_of(world: &World, node: Name) -> Vec<(Name, Name)> {
+    let others = world.nodes.keys().filter(|&&name| name != node);
+    others.flat_map(|&other| [(node, other), (other, node)]).collect()
 }
 
 /// Runs `work` on the first worker, while a rival keeps writing through the second.
@@ -132,9 +140,7 @@ fn slow_scan(world: &mut World) -> Result<String> {
 fn setval_while_cut_off(world: &mut World) -> Result<String> {
     // Its blocks double, and five draws leave two of the third.
     (0..5).try_for_each(|_| execute(world, 1, "SELECT nextval('numbers')"))?;
-    let cut_off = Name::Worker(1);
-    let others = world.nodes.keys().filter(|&&name| name != cut_off);
-    let links: Vec<_> = others.flat_map(|&other| [(cut_off, other), (other, cut_off)]).collect();
+    let links = links_of(world, Name::Worker(1));
     links.iter().for_each(|&link| world.network.cut(link));
     execute(world, 0, "SELECT setval('numbers', 1000)")?;
 
@@ -159,6 +165,41 @@ fn change_while_down(world: &mut World) -> Result<String> {
     ensure!(world.now() - began < 10_000, "the worker could not tell that it had caught up");
     execute(world, 3, "SELECT * FROM another")?;
     Ok(format!("it took {took} ms"))
+}
+
+fn change_while_returning(world: &mut World) -> Result<String> {
+    let define =
+        |n| format!("CREATE OR REPLACE VIEW edition AS SELECT {n} + count(*) n FROM quiet");
+    execute(world, 0, &define(0))?;
+    let (straggler, edition) = (Name::Worker(3), Rc::new(Cell::new(0)));
+    let (links, mut reads) = (links_of(world, straggler), Vec::new());
+    for _ in 0..6 {
+        links.iter().for_each(|&link| world.network.cut(link));
+        world.run_for(3000);
+        // Its first proofs then come well before its entries.
+        world.network.congest(straggler, 200);
+        links.iter().for_each(|&link| world.network.mend(link));
+        let until = world.now() + 2500;
+        while world.now() < until {
+            let (network, seen) = (world.network.clone(), edition.clone());
+            reads.push(world.outside.spawn(async move {
+                let Ok(client) = sql::connect(&network, straggler).await else { return Ok(()) };
+                let due = seen.get();
+                let Ok(rows) = client.query_typed("SELECT n FROM edition", &[]).await else {
+                    return Ok(());
+                };
+                let read: i64 = rows[0].get(0);
+                ensure!(read >= due, "it read edition {read} after {due} was acknowledged");
+                Ok(())
+            }));
+            execute(world, 0, &define(edition.get() + 1))?;
+            edition.update(|edition| edition + 1);
+        }
+        world.network.congest(straggler, 0);
+        await_health(world)?;
+    }
+    reads.into_iter().try_for_each(|read| world.join("a read ends", read)?)?;
+    Ok(format!("none of {} editions was read too late", edition.get()))
 }
 
 fn raised_bound(world: &mut World) -> Result<String> {

@@ -36,6 +36,8 @@ fn every_scene_passes() {
     ] {
         simulate(&["0..2", "--scene", scene]);
     }
+    // About half of its seeds line the events up.
+    simulate(&["0..10", "--scene", "change-while-returning"]);
 }
 
 #[test]

@@ -182,18 +182,23 @@ impl Stream {
 
     /// An answer true at or after this position reflects every write acknowledged more than
     /// `max_staleness` ago. `None` means that no position is known to.
-    ///
-    /// No one waits for news to reach a worker that is [marked down](Self::everywhere). So unless the
-    /// bound was raised, such a worker must ask for the [`latest`](Self::latest) every time.
     pub fn required(&self, max_staleness: Duration) -> Option<Position> {
-        if self.0.is_marked_down.load(Ordering::Acquire) && max_staleness <= self.spread() {
-            return None;
-        }
-        self.proved(max_staleness)
+        self.proved(max_staleness).filter(|&position| self.may_rely_on(position, max_staleness))
     }
 
-    /// Like [`required`](Self::required) even while marked down, for a worker that only wants to know
-    /// whether it has caught up. No answer to a client may rest on it.
+    /// Whether answers may rest on a [`proved`](Self::proved) position, and on the head from now on.
+    ///
+    /// No one waits for news to reach a worker that is [marked down](Self::everywhere). So unless the
+    /// bound was raised, such a worker must ask for the [`latest`](Self::latest) every time. And one
+    /// whose entries have yet to reach its proof cannot tell that it is not such a worker.
+    pub fn may_rely_on(&self, proved: Position, max_staleness: Duration) -> bool {
+        let head = self.head();
+        (head.position >= proved && !self.0.is_marked_down.load(Ordering::SeqCst))
+            || max_staleness > spread(&head.state)
+    }
+
+    /// Like [`required`](Self::required) for all writes, but perhaps not for changes of schema. That
+    /// is enough to tell whether this worker has caught up.
     pub fn proved(&self, max_staleness: Duration) -> Option<Position> {
         self.0.proofs.required(max_staleness)
     }

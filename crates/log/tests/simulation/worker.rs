@@ -139,7 +139,7 @@ impl Worker {
             let mut tightest = None;
             // Tight bounds leave a wrong proof no room to hide in.
             for bound in (1..=40).rev().map(|steps| Duration::from_millis(25 * steps)) {
-                let Some(required) = self.stream.required(bound) else { break };
+                let Some(required) = self.stream.proved(bound) else { break };
                 assert!(
                     required >= record.seen_before(now().saturating_sub(bound)),
                     "a proof is wrong"

@@ -107,9 +107,10 @@ impl Session {
         if self.settings.current.consistency == Consistency::Strict {
             return None;
         }
-        let step = self.worker.stream().head();
-        let fresh = self.worker.stream().required(self.max_staleness(&step))?;
-        Some(Horizon { fresh, step, now: self.worker.now() })
+        let stream = self.worker.stream();
+        let fresh = stream.required(self.max_staleness(&stream.head()))?;
+        // An earlier head may be from while this worker was marked down.
+        Some(Horizon { fresh, step: stream.head(), now: self.worker.now() })
     }
 
     fn floor_for(&self, fresh: Position) -> Position {
