@@ -4,7 +4,9 @@
 //! what lets the simulator run the same node.
 
 mod admin;
+mod backup;
 mod certs;
+mod client;
 mod folder;
 mod gate;
 mod http;
@@ -42,6 +44,10 @@ enum Command {
     Status(admin::Status),
     /// Runs a file of schema changes, and shows their progress.
     Migrate(migrate::Migrate),
+    /// Copies the database, as of one position, to a new folder.
+    Backup(backup::Backup),
+    /// Fills a new cluster, of any size, from a backup.
+    Restore(backup::Restore),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
     /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
@@ -68,6 +74,8 @@ fn run(command: Command) -> ExitCode {
         Command::Init(init) => block_on(1, init.run()),
         Command::Status(status) => block_on(1, status.run()),
         Command::Migrate(migrate) => block_on(1, migrate.run()),
+        Command::Backup(backup) => block_on(1, backup.run()),
+        Command::Restore(restore) => block_on(1, restore.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
         Command::Certs(certs) => certs.run(),
         Command::ReplaceVoter(replace) => block_on(1, replace.run()),

@@ -6,19 +6,16 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio_postgres::config::Host as Target;
-use tokio_postgres::{Client, Config, NoTls};
-use weir_net::{Address, Host, Socket};
+use tokio_postgres::{Client, NoTls};
+
+use crate::client::{Gateway, LOCAL_URL, explain};
 
 const POLL: Duration = Duration::from_millis(250);
 const PROGRESS: &str = "SELECT id, objects, phase, rows_done, rows_expected, rows_per_second, \
                         seconds_left FROM weir_migrations";
 const HEADLINE_CHARS: usize = 70;
-const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
-const POSTGRES_PORT: u16 = 5432;
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -26,7 +23,7 @@ pub struct Migrate {
     #[arg(value_name = "FILE.sql")]
     file: PathBuf,
     /// Any worker.
-    #[arg(long, default_value = "postgresql://weir@127.0.0.1:5455/weir")]
+    #[arg(long, default_value = LOCAL_URL)]
     url: String,
     /// An operator's folder from `weir certs`, for a cluster that demands certificates.
     #[arg(long, value_name = "DIR")]
@@ -40,7 +37,8 @@ impl Migrate {
             std::fs::read_to_string(&self.file).with_context(|| format!("cannot read {file}"))?;
         let statements =
             weir_sql::parse(&text).with_context(|| format!("nothing in {file} was run"))?;
-        let (client, watcher) = (self.connect().await?, self.connect().await?);
+        let gateway = Gateway::new(&self.url, self.certs.as_deref())?;
+        let (client, watcher) = (gateway.connect().await?, gateway.connect().await?);
         let mut stop = std::pin::pin!(crate::stop_requested()?);
         for (number, statement) in (1..).zip(&statements) {
             let name = format!("[{number}/{}] {}", statements.len(), headline(statement.text()));
@@ -51,7 +49,7 @@ impl Migrate {
                 () = show_progress(&watcher) => work.await,
                 () = &mut stop => {
                     interrupted = true;
-                    client.cancel_token().cancel_query_raw(self.socket().await?, NoTls).await?;
+                    client.cancel_token().cancel_query_raw(gateway.socket().await?, NoTls).await?;
                     work.await
                 }
             };
@@ -64,31 +62,10 @@ impl Migrate {
         ensure!(!left_open, "{file} ends in a transaction, which has been rolled back");
         Ok(())
     }
-
-    async fn connect(&self) -> Result<Client> {
-        let (config, socket) = (self.url.parse::<Config>()?, self.socket().await?);
-        let (client, connection) = config.connect_raw(socket, NoTls).await.map_err(explain)?;
-        tokio::spawn(connection);
-        Ok(client)
-    }
-
-    /// A connection to the worker, which is under TLS already if there are certificates.
-    async fn socket(&self) -> Result<Box<dyn Socket>> {
-        let config: Config = self.url.parse()?;
-        let [Target::Tcp(host)] = config.get_hosts() else { bail!("--url must name one host") };
-        let port = config.get_ports().first().unwrap_or(&POSTGRES_PORT);
-        let address = Address::from(format!("{host}:{port}"));
-        let socket = Host::real().connect(&address).await;
-        let mut socket = socket.with_context(|| format!("cannot connect to {address}"))?;
-        let Some(certs) = &self.certs else { return Ok(socket) };
-        socket.write_all(&SSL_REQUEST).await?;
-        ensure!(socket.read_u8().await? == b'S', "{address} has no certificates");
-        Ok(crate::security::load(certs)?.connect(socket, &address).await?)
-    }
 }
 
 /// Draws a bar for each running migration, for as long as the worker answers.
-async fn show_progress(watcher: &Client) {
+pub async fn show_progress(watcher: &Client) {
     let (screen, mut bars) = (MultiProgress::new(), BTreeMap::<i64, ProgressBar>::new());
     let style =
         ProgressStyle::with_template("{prefix:.bold} {bar:30} {wide_msg}").expect("it is valid");
@@ -123,8 +100,4 @@ fn headline(sql: &str) -> String {
     let words = code.flat_map(str::split_whitespace);
     let words: Vec<&str> = words.take_while(|w| !w.to_lowercase().contains("password")).collect();
     words.join(" ").chars().take(HEADLINE_CHARS).collect()
-}
-
-fn explain(error: tokio_postgres::Error) -> anyhow::Error {
-    error.as_db_error().map(|error| anyhow!("{error}")).unwrap_or_else(|| error.into())
 }

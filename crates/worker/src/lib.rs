@@ -9,6 +9,7 @@
 extern crate weir_store;
 
 mod access;
+mod backup;
 mod explain;
 mod interrupt;
 mod literals;

@@ -1,25 +1,28 @@
 //! The rows of the system tables, as of one step of the log.
 
+use std::sync::Arc;
+
 use weir_log::Step;
 use weir_plan::Catalog;
 use weir_sql::SystemTable;
-use weir_types::{Row, TableId, Value};
+use weir_types::{Result, Row, TableId, Value};
 
 use crate::migration::{MigrationFacts, progress};
-use crate::{Worker, survey};
+use crate::{Worker, backup, survey};
 
 /// The rows of `table`, for a statement that reads at `step` and sees `catalog`.
 pub(crate) async fn rows(
     worker: &Worker,
     table: TableId,
-    step: &Step,
+    step: &Arc<Step>,
     catalog: &Catalog,
-) -> Vec<Row> {
+) -> Result<Vec<Row>> {
     let table = SystemTable::with_id(table).expect("the binder found the table");
     if let Some(rows) = table.rows(catalog) {
-        return rows;
+        return Ok(rows);
     }
-    match table.name() {
+    Ok(match table.name() {
+        "weir_backup" => vec![backup::row(step)?],
         "weir_health" => survey::health(worker, step).await,
         "weir_homes" => homes(worker, step),
         "weir_hot_keys" => survey::hot_keys(worker, step).await,
@@ -31,7 +34,7 @@ pub(crate) async fn rows(
         "weir_worker_activity" => survey::worker_activity(worker, step).await,
         "weir_workers" => workers(step),
         name => unreachable!("no rows are made for {name}"),
-    }
+    })
 }
 
 /// All that a client needs to work out [`weir_cluster::Placement::home`] for itself.

@@ -229,7 +229,7 @@ impl Snapshot for StoreAt {
     }
 
     async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {
-        Ok(crate::system::rows(&self.worker, table, &self.step, catalog).await)
+        crate::system::rows(&self.worker, table, &self.step, catalog).await
     }
 
     async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {

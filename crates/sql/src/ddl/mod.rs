@@ -12,6 +12,7 @@ mod drop;
 mod editor;
 mod index;
 mod renew;
+mod restore;
 mod role;
 mod sequence;
 mod table;
@@ -30,6 +31,7 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused_indexes;
 pub use self::renew::{OldRows, renew};
+pub use self::restore::image;
 
 /// Finds or makes an index that starts with the given columns of a table.
 pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;
@@ -63,6 +65,7 @@ impl Ddl {
             NodeEnum::CreateTableAsStmt(_) => "CREATE MATERIALIZED VIEW",
             NodeEnum::RefreshMatViewStmt(_) => "REFRESH MATERIALIZED VIEW",
             NodeEnum::AlterTableStmt(_) => "ALTER TABLE",
+            NodeEnum::CallStmt(call) if restore::is_restore(call) => "CALL",
             NodeEnum::RenameStmt(rename) => match rename.rename_type() {
                 ObjectType::ObjectIndex => "ALTER INDEX",
                 ObjectType::ObjectView => "ALTER VIEW",
@@ -124,6 +127,7 @@ impl Ddl {
             NodeEnum::AlterRoleStmt(alter) => editor.alter_role(alter),
             NodeEnum::DropRoleStmt(drop) => editor.drop_roles(drop),
             NodeEnum::GrantStmt(grant) => editor.grant(grant),
+            NodeEnum::CallStmt(call) => editor.restore(call),
             _ => Err(Error::unsupported(self.tag)),
         }?;
         Ok(editor.finish())

@@ -210,7 +210,7 @@ impl Editor {
     }
 
     /// Compiles a way to read `view`, making the indexes that it needs.
-    fn reader(
+    pub(super) fn reader(
         &mut self,
         view: &View,
         name: Option<String>,

@@ -103,6 +103,12 @@ static WEIR: &[Declaration] = &[
         "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4",
         Source::Worker,
     ),
+    Declaration(
+        12520,
+        "weir_backup",
+        "position:int8 image:text tables:text[] statements:text[]",
+        Source::Worker,
+    ),
 ];
 
 /// Builds one row of a system table from values of any types.

@@ -1,0 +1,161 @@
+//! `weir backup` and `weir restore`, which are ordinary clients.
+//!
+//! A backup is one read-only transaction, so its schema, sequences and rows are all of one position
+//! whatever happens meanwhile. If that position can no longer be read, it fails. It holds no more
+//! than a few rows at a time, and the stores give its scans their lowest priority.
+
+mod archive;
+mod restore;
+
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use futures::TryStreamExt;
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use tokio::time::{Instant, sleep_until};
+use tokio_postgres::Client;
+
+use self::archive::{Archive, Manifest, Part};
+pub use self::restore::Restore;
+use crate::client::{Gateway, LOCAL_URL, explain};
+
+const SNAPSHOT: &str = "SELECT position, image, tables, statements FROM weir_backup";
+/// Each part is restored by one load, and loads are best few and large.
+const PART_BYTES: u64 = 256 << 20;
+/// How much is read between two looks at the clock.
+const STRIDE_BYTES: u64 = 64 << 10;
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// Where to put it: a folder that is empty, or does not exist.
+    #[arg(value_name = "DIR")]
+    dir: PathBuf,
+    /// Any worker, as a superuser. A password is taken from PGPASSWORD.
+    #[arg(long, default_value = LOCAL_URL)]
+    url: String,
+    /// An operator's folder from `weir certs`, for a cluster that demands certificates.
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// The most to read in a second, such as 20MiB.
+    #[arg(long, value_name = "BYTES")]
+    max_rate: Option<ByteSize>,
+}
+
+impl Backup {
+    pub async fn run(self) -> Result<()> {
+        let client = Gateway::new(&self.url, self.certs.as_deref())?.connect().await?;
+        client.batch_execute("BEGIN READ ONLY").await.map_err(explain)?;
+        let manifest = describe(&client).await?;
+        // A backup that could not be restored must not seem to succeed.
+        weir_sql::parse(&restore::call(restore::FINISH, &manifest))
+            .context("the schema is too large to be restored")?;
+        let archive = Archive::create(&self.dir)?;
+        let dir = self.dir.display();
+        let failed = || format!("{dir} is not a backup; remove it, and run this again");
+        unless_stopped(self.fill(&client, archive, manifest)).await.with_context(failed)
+    }
+
+    async fn fill(&self, client: &Client, archive: Archive, mut manifest: Manifest) -> Result<()> {
+        let (position, count) = (manifest.position, manifest.tables.len());
+        println!("Backing up {count} tables at position {position}");
+        let mut reader = Reader {
+            client,
+            archive: &archive,
+            bar: bar(None, "{prefix:.bold} {bytes}, {bytes_per_sec}"),
+            max_rate: self.max_rate.and_then(|rate| NonZeroU64::new(rate.as_u64())),
+            paced: Instant::now(),
+            unpaced_bytes: 0,
+        };
+        for (number, table) in (1..).zip(&manifest.tables) {
+            let name = format!("[{number}/{count}] {table}");
+            reader.bar.set_prefix(name.clone());
+            let rows = reader.copy(table, &mut manifest.parts).await.context(name.clone())?;
+            reader.bar.suspend(|| println!("{name}: {} rows", HumanCount(rows)));
+        }
+        reader.bar.finish_and_clear();
+        // A pooler between here and the worker could have spread the statements over sessions.
+        ensure!(describe(client).await?.position == position, "the transaction did not last");
+        let summary = summary(&manifest);
+        archive.seal(manifest)?;
+        println!("Backed up {summary}");
+        Ok(())
+    }
+}
+
+/// The manifest, but for its parts.
+async fn describe(client: &Client) -> Result<Manifest> {
+    let row = client.query_one(SNAPSHOT, &[]).await.map_err(explain)?;
+    Ok(Manifest {
+        position: row.try_get("position")?,
+        made_by: env!("CARGO_PKG_VERSION").to_owned(),
+        tables: row.try_get("tables")?,
+        parts: Vec::new(),
+        statements: row.try_get("statements")?,
+        image: row.try_get("image")?,
+    })
+}
+
+/// Takes the rows of tables to an archive, no faster than it may.
+struct Reader<'a> {
+    client: &'a Client,
+    archive: &'a Archive,
+    bar: ProgressBar,
+    max_rate: Option<NonZeroU64>,
+    paced: Instant,
+    unpaced_bytes: u64,
+}
+
+impl Reader<'_> {
+    /// Adds all of `table` to `parts`, and says how many rows it has.
+    async fn copy(&mut self, table: &str, parts: &mut Vec<Part>) -> Result<u64> {
+        let copy = format!("COPY {table} TO STDOUT");
+        // The protocol gives each row a message of its own.
+        let mut rows = pin!(self.client.copy_out(&copy).await.map_err(explain)?);
+        let (first, mut writer) = (parts.len(), self.archive.write(parts.len(), table)?);
+        while let Some(row) = rows.try_next().await.map_err(explain)? {
+            if writer.push(&row)? >= PART_BYTES {
+                parts.push(writer.finish()?);
+                writer = self.archive.write(parts.len(), table)?;
+            }
+            self.pace(row.len() as u64).await;
+        }
+        parts.push(writer.finish()?);
+        Ok(parts[first..].iter().map(|part| part.rows).sum())
+    }
+
+    async fn pace(&mut self, bytes: u64) {
+        self.unpaced_bytes += bytes;
+        if self.unpaced_bytes < STRIDE_BYTES {
+            return;
+        }
+        let bytes = std::mem::take(&mut self.unpaced_bytes);
+        self.bar.inc(bytes);
+        if let Some(rate) = self.max_rate {
+            self.paced += Duration::from_secs_f64(bytes as f64 / rate.get() as f64);
+            self.paced = self.paced.max(Instant::now());
+            sleep_until(self.paced).await;
+        }
+    }
+}
+
+fn bar(length: Option<u64>, template: &str) -> ProgressBar {
+    let bar = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
+    bar.with_style(ProgressStyle::with_template(template).expect("it is valid"))
+}
+
+fn summary(manifest: &Manifest) -> String {
+    let (rows, bytes) = (HumanCount(manifest.rows()), HumanBytes(manifest.bytes()));
+    format!("{rows} rows ({bytes}), as of position {}", manifest.position)
+}
+
+async fn unless_stopped(work: impl Future<Output = Result<()>>) -> Result<()> {
+    let stop = crate::stop_requested()?;
+    tokio::select! {
+        outcome = work => outcome,
+        () = stop => Err(anyhow!("interrupted")),
+    }
+}
