@@ -61,6 +61,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [one-pool-of-memory](one-pool-of-memory.md): how statements, views and caches share a worker's memory.
 - [taking-turns-at-memory](taking-turns-at-memory.md): a statement that is crowded out waits, and only one that is too large fails.
 - [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
+- [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for.
 
 ## Speed

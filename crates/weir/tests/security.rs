@@ -177,6 +177,32 @@ fn a_foreign_certificate_is_refused_and_so_is_none() {
     .unwrap();
 }
 
+#[test]
+fn a_restored_cluster_has_the_same_passwords_and_grants() {
+    let certs = Certs::new();
+    let secure = || Cluster::start(Options { certs: Some(certs.path("127.0.0.1")), ..small() });
+    let weir = |verb: &str, user: &str, cluster: &Cluster| {
+        let (mut command, at) = (Command::new(WEIR), cluster.workers[0].sql());
+        command.args([verb, "--url", &format!("postgresql://{user}@{at}/weir"), "--certs"]);
+        command.args([certs.path("operator"), certs.path("backup")]);
+        command
+    };
+    let source = secure().unwrap();
+    printed(&mut certs.psql(source.workers[0].sql(), &certs.operator(), SITE));
+    let mut as_web = weir("backup", "web", &source);
+    assert_says(as_web.env("PGPASSWORD", "correct horse"), "permission denied");
+    printed(&mut weir("backup", "weir", &source));
+    drop(source);
+
+    let target = secure().unwrap();
+    printed(&mut weir("restore", "weir", &target));
+    let at = target.workers[1].sql();
+    let web = |password, sql| certs.psql(at, &format!("user=web password='{password}'"), sql);
+    assert_eq!(printed(&mut web("correct horse", "SELECT name FROM names")), "ada\n");
+    assert_says(&mut web("correct horse", "TABLE users"), "permission denied for table users");
+    assert_says(&mut web("wrong", "SELECT 1"), "password authentication failed");
+}
+
 #[tokio::test]
 async fn clients_need_tls_and_the_right_password() {
     let certs = Certs::new();
@@ -275,6 +301,8 @@ async fn a_role_can_do_only_what_it_was_granted() {
         "ALTER ROLE weir PASSWORD 'x'",
         "ALTER SYSTEM SET weir.max_staleness = '5s'",
         "CALL weir_cancel_migration(1)",
+        "SELECT image FROM weir_backup",
+        "CALL weir_finish_restore('')",
     ] {
         // Sessions share bindings, and a superuser's must not let anyone else through.
         neighbour.prepare(sql).await.unwrap();

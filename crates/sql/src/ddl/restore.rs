@@ -127,8 +127,9 @@ impl Editor {
             return Ok(());
         }
         if self.catalog.ids() != Catalog::default().ids() {
-            return Err(out_of_turn("the cluster is not new")
-                .with_hint("Restore into one that has never had a table, view, sequence or role."));
+            return Err(out_of_turn("the cluster is not new").with_hint(
+                "Restore into one that has never had a table, view, sequence or role.",
+            ));
         }
         // Its id is above the image's, so none of those is handed out while the rows are loaded.
         let marker = Sequence {

@@ -1,0 +1,362 @@
+//! A restored backup equals its source at the backup's position, and nothing else is restored.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::{fs, io, thread};
+
+use anyhow::{Result, ensure};
+use postgres::Client;
+use weir_harness::{Cluster, Options, text_rows, wait_for};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+/// What would not survive being written back as SQL, or being loaded in any one order.
+const SITE: &[&str] = &[
+    "CREATE TABLE teams (id smallint GENERATED ALWAYS AS IDENTITY (START 7 INCREMENT 3) PRIMARY KEY,
+       gone int, name text NOT NULL UNIQUE CHECK (length(name) BETWEEN 1 AND 20), captain int)",
+    "CREATE TABLE people (id serial PRIMARY KEY, team text REFERENCES teams (name) ON DELETE CASCADE,
+       boss int REFERENCES people, email text, active bool DEFAULT true, at timestamptz(2) DEFAULT now())",
+    "ALTER TABLE teams ADD FOREIGN KEY (captain) REFERENCES people DEFERRABLE INITIALLY DEFERRED",
+    "CREATE UNIQUE INDEX one_email ON people (email) WHERE active",
+    "INSERT INTO teams (name) VALUES ('red'), ('blue')",
+    "INSERT INTO people (team, email) SELECT 'red', g || '@x' FROM generate_series(1, 50) g",
+    "UPDATE people SET boss = 51 - id, team = CASE WHEN id % 3 = 0 THEN 'blue' ELSE team END",
+    "UPDATE teams SET captain = 3",
+    "ALTER TABLE teams DROP gone, ADD score numeric(6, 2) NOT NULL DEFAULT 1.5",
+    "CREATE VIEW staff (who, side) AS SELECT id, team FROM people WHERE active",
+    "CREATE MATERIALIZED VIEW sides WITH (key = 'side') AS
+       SELECT who, side, score FROM staff JOIN teams ON name = side ORDER BY who DESC",
+    "CREATE INDEX sides_by_who ON sides (who)",
+    "CREATE MATERIALIZED VIEW sizes AS SELECT side, count(*) FROM sides GROUP BY side",
+    "CREATE MATERIALIZED VIEW everyone WITH (key = 'id') AS SELECT * FROM people",
+    "ALTER TABLE people RENAME team TO squad",
+    "ALTER TABLE people ADD team int",
+    "ALTER TABLE people RENAME TO \"Folk's \"\"list\"\"\"",
+    "CREATE TABLE people (id int PRIMARY KEY)",
+    "COMMENT ON TABLE teams IS 'it''s a comment'",
+    "CREATE TABLE pg_class (id int PRIMARY KEY, f float8, r real, n numeric, t text, c char(3), b bytea,
+       u uuid, d date, s timestamp, i interval, j json, k jsonb, a text[])",
+    "INSERT INTO public.pg_class VALUES
+       (1, 'NaN', 0.1, 1.500, E'a\\tb\\n\\\\.\\n\\r', 'x', '\\x000aff', gen_random_uuid(), 'infinity',
+        '2001-02-03 04:05:06.789012', '1 mon -2 days 3.5 s', E'{\"a\":\\n 1}', '[1.0]', ARRAY['', NULL, 'NULL', '\"{']),
+       (2, '-0', 'Infinity', 'NaN', '\\N', '', '', NULL, NULL, NULL, NULL, 'null', 'null', '{}')",
+    "CREATE SEQUENCE fresh START 5",
+    "CREATE SEQUENCE \"it's down\" INCREMENT -2",
+    "SELECT setval('\"it''s down\"', -41)",
+    "CREATE SEQUENCE spent MAXVALUE 2",
+    "SELECT nextval('spent'), nextval('spent')",
+    "CREATE ROLE web LOGIN PASSWORD 'correct horse'",
+    "GRANT SELECT ON sides TO web",
+    "GRANT USAGE ON SEQUENCE fresh TO PUBLIC",
+    "ALTER SYSTEM SET weir.give_up_after = '7min'",
+    "ALTER SYSTEM SET weir.max_backfill_rate = 900000",
+];
+
+const BANK: &[&str] = &[
+    "CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL)",
+    "INSERT INTO accounts SELECT g, 0 FROM generate_series(0, 99) g",
+    "CREATE TABLE ballast (id int PRIMARY KEY, filler text)",
+    "CREATE TABLE transfers (id bigserial PRIMARY KEY, payer int REFERENCES accounts, payee int)",
+    "CREATE MATERIALIZED VIEW paid WITH (key = 'payer') AS
+       SELECT payer, count(*) FROM transfers GROUP BY payer",
+];
+
+/// More than the sockets between a worker and its client can hold.
+const BALLAST_ROWS: usize = 24_000;
+const BALLAST_ROW_BYTES: usize = 1000;
+
+const CATALOGS: &[&str] = &[
+    "SELECT relname, relkind, relnatts, reloptions, relacl, obj_description(oid, 'pg_class') FROM pg_catalog.pg_class",
+    "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint",
+    "SELECT * FROM information_schema.columns",
+    "SELECT * FROM pg_indexes",
+    "SELECT * FROM pg_views",
+    "SELECT * FROM pg_matviews",
+    "SELECT * FROM pg_sequence",
+    "SELECT * FROM pg_roles",
+    "SHOW ALL",
+];
+
+fn cluster(workers: usize) -> Result<Cluster> {
+    Cluster::start(Options { voters: 1, workers, ..Options::new(WEIR) })
+}
+
+fn run_all(client: &mut Client, statements: &[&str]) {
+    statements.iter().for_each(|sql| client.batch_execute(sql).expect(sql));
+}
+
+fn value(client: &mut Client, sql: &str) -> String {
+    text_rows(client, sql).unwrap().remove(0).remove(0).unwrap()
+}
+
+fn code(client: &mut Client, sql: &str) -> String {
+    client.batch_execute(sql).expect_err(sql).code().unwrap().code().to_owned()
+}
+
+fn add_ballast(client: &mut Client) -> Result<()> {
+    let mut copy = client.copy_in("COPY ballast FROM STDIN")?;
+    (0..BALLAST_ROWS).try_for_each(|id| writeln!(copy, "{id}\t{id:x>BALLAST_ROW_BYTES$}"))?;
+    Ok(copy.finish().map(drop)?)
+}
+
+type Contents = BTreeMap<String, Vec<Vec<Option<String>>>>;
+
+/// The catalogs, and the rows of every table and view.
+fn contents(client: &mut Client) -> Result<Contents> {
+    let names = "SELECT quote_ident(relname) FROM pg_catalog.pg_class
+                 WHERE relkind IN ('r', 'v', 'm') AND relnamespace = 2200";
+    let names = text_rows(client, names)?.into_iter().flatten().flatten();
+    let queries = names.map(|name| match &*name {
+        "ballast" => "SELECT id, md5(filler) FROM ballast".to_owned(),
+        name => format!("SELECT * FROM public.{name}"),
+    });
+    let answer = |sql: String| {
+        let mut rows = text_rows(client, &sql)?;
+        rows.sort();
+        Ok((sql, rows))
+    };
+    queries.chain(CATALOGS.iter().map(|&sql| sql.to_owned())).map(answer).collect()
+}
+
+fn assert_holds(client: &mut Client, expected: &Contents) -> Result<()> {
+    let found = contents(client)?;
+    assert_eq!(Vec::from_iter(found.keys()), Vec::from_iter(expected.keys()));
+    expected.iter().for_each(|(sql, rows)| assert_eq!(&found[sql], rows, "{sql}"));
+    Ok(())
+}
+
+fn weir(verb: &str, dir: &Path, workers: &[SocketAddr]) -> Command {
+    let mut command = Command::new(WEIR);
+    command.arg(verb).arg(dir).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command.args(workers.iter().map(|at| format!("--url=postgresql://weir@{at}/weir")));
+    command
+}
+
+fn addresses(cluster: &Cluster) -> Vec<SocketAddr> {
+    cluster.workers.iter().map(|worker| worker.sql()).collect()
+}
+
+#[track_caller]
+fn succeeds(output: io::Result<Output>) {
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[track_caller]
+fn fails(output: io::Result<Output>, why: &str) {
+    let output = output.unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(why), "{said}");
+}
+
+/// Starts a command whose first connection stops once a megabyte has passed either way, and returns
+/// then. It goes on when the sender is dropped.
+fn held_midway(verb: &str, dir: &Path, worker: SocketAddr) -> Result<(Child, mpsc::Sender<()>)> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let child = weir(verb, dir, &[listener.local_addr()?]).spawn()?;
+    let (stopped, stops) = mpsc::channel();
+    let relay = move |mut from: TcpStream, mut to: TcpStream, stopped: mpsc::Sender<_>| {
+        if let Ok(1_000_000) = io::copy(&mut (&from).take(1_000_000), &mut to) {
+            let (resume, resumed) = mpsc::channel::<()>();
+            let _ = stopped.send(resume);
+            let _ = resumed.recv();
+            let _ = io::copy(&mut from, &mut to);
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (near, far) = (listener.accept()?.0, TcpStream::connect(worker)?);
+            for (from, to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+                let stopped = stopped.clone();
+                thread::spawn(move || relay(from, to, stopped));
+            }
+        }
+    });
+    Ok((child, stops.recv_timeout(weir_harness::PATIENCE)?))
+}
+
+#[test]
+fn a_backup_is_of_one_position_whatever_happens_while_it_is_read() -> Result<()> {
+    let (mut source, dir) = (cluster(3)?, tempfile::tempdir()?);
+    let mut client = source.workers[1].connect()?;
+    run_all(&mut client, &BANK[..3]);
+    run_all(&mut client, SITE);
+    add_ballast(&mut client)?;
+    let expected = contents(&mut client)?;
+    let (backup, resume) = held_midway("backup", dir.path(), source.workers[0].sql())?;
+    run_all(
+        &mut client,
+        &[
+            "TRUNCATE ballast",
+            "DROP TABLE public.pg_class",
+            "UPDATE teams SET score = 9",
+            "ALTER TABLE teams RENAME score TO points",
+            "ALTER TABLE people RENAME TO nobody",
+            "DROP MATERIALIZED VIEW sizes",
+            "DROP ROLE web",
+            "SELECT nextval('fresh')",
+            "SET weir.copy = 'staged'",
+        ],
+    );
+    let mut copy = client.copy_in("COPY nobody FROM STDIN")?;
+    copy.write_all(b"1\n")?;
+    copy.finish()?;
+    source.workers[2].kill()?;
+    fails(weir("restore", dir.path(), &[]).arg("--check").output(), "not a complete backup");
+    drop(resume);
+    succeeds(backup.wait_with_output());
+    drop((client, source));
+
+    let target = cluster(2)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[1].connect()?;
+    assert_holds(client, &expected)?;
+    assert_goes_on(client);
+    Ok(())
+}
+
+/// What a restored [`SITE`] must do, beyond holding the same.
+fn assert_goes_on(client: &mut Client) {
+    assert_eq!(value(client, "SELECT nextval('fresh')"), "5");
+    assert_eq!(value(client, "SELECT nextval('\"it''s down\"')"), "-43");
+    assert_eq!(code(client, "SELECT nextval('spent')"), "2200H");
+    let team: i32 =
+        value(client, "INSERT INTO teams (name) VALUES ('green') RETURNING id").parse().unwrap();
+    assert!(team > 10 && team % 3 == 1, "{team}");
+    let hire = "INSERT INTO \"Folk's \"\"list\"\"\" (squad, email) VALUES";
+    assert_eq!(code(client, &format!("{hire} ('none', 'new')")), "23503");
+    assert_eq!(code(client, &format!("{hire} ('red', '1@x')")), "23505");
+    assert_eq!(code(client, "INSERT INTO teams (name) VALUES ('')"), "23514");
+    let who = value(client, &format!("{hire} ('green', 'new') RETURNING id"));
+    assert_eq!(value(client, "SELECT who FROM sides WHERE side = 'green'"), who);
+    assert_eq!(value(client, &format!("SELECT side FROM sides WHERE who = {who}")), "green");
+    assert_eq!(value(client, "SELECT count FROM sizes WHERE side = 'green'"), "1");
+    // This binds the texts above it again, by the names that they knew.
+    let replace = "CREATE OR REPLACE VIEW staff (who, side) AS SELECT id, 'red'::text FROM people";
+    run_all(client, &[replace]);
+    assert_eq!(value(client, "SELECT count(*) FROM sizes"), "0");
+}
+
+#[test]
+fn a_backup_under_transfers_and_migrations_balances() -> Result<()> {
+    let (source, dir) = (cluster(2)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, BANK);
+    add_ballast(&mut client)?;
+    let (stop, made) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    let transfer = |n: u64| {
+        let (payer, payee) = (n * 7 % 100, n * 13 % 97);
+        format!(
+            "UPDATE accounts SET balance = balance - 1 WHERE id = {payer};
+             UPDATE accounts SET balance = balance + 1 WHERE id = {payee};
+             INSERT INTO transfers (payer, payee) VALUES ({payer}, {payee})"
+        )
+    };
+    let acknowledged = thread::scope(|scope| -> Result<u64> {
+        for worker in &source.workers {
+            let mut client = worker.connect()?;
+            scope.spawn(move || {
+                while !stop.load(SeqCst) {
+                    run_all(&mut client, &[&transfer(made.load(SeqCst))]);
+                    made.fetch_add(1, SeqCst);
+                }
+            });
+        }
+        let churn = ["CREATE INDEX passing ON ballast (id)", "DROP INDEX passing"];
+        let churn =
+            [&churn[..], &["ALTER TABLE accounts ADD n int", "ALTER TABLE accounts DROP n"]];
+        scope.spawn(move || {
+            while !stop.load(SeqCst) {
+                churn.iter().for_each(|pair| run_all(&mut client, pair));
+            }
+        });
+        let busy = wait_for("transfers", || {
+            Some(made.load(SeqCst)).filter(|&n| n >= 50).ok_or(anyhow::anyhow!("too few"))
+        });
+        let backup = weir("backup", dir.path(), &addresses(&source)[..1]).output();
+        stop.store(true, SeqCst);
+        succeeds(backup);
+        busy
+    })?;
+    drop(source);
+
+    let target = cluster(4)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[3].connect()?;
+    let unbalanced = "SELECT count(*) FROM accounts a
+        WHERE balance <> (SELECT count(*) FROM transfers WHERE payee = a.id)
+                       - coalesce((SELECT count FROM paid WHERE payer = a.id), 0)";
+    assert_eq!(value(client, unbalanced), "0");
+    assert!(value(client, "SELECT count(*) FROM transfers").parse::<u64>()? >= acknowledged);
+    let is_new = "WITH new AS (INSERT INTO transfers DEFAULT VALUES RETURNING id)
+                  SELECT id > (SELECT max(id) FROM transfers) FROM new";
+    assert_eq!(value(client, is_new), "t");
+    Ok(())
+}
+
+#[test]
+fn only_a_whole_backup_is_restored_and_only_into_a_new_cluster() -> Result<()> {
+    let (mut source, dirs) = (cluster(1)?, tempfile::tempdir()?);
+    let [dir, lost, partial] = ["whole", "lost", "partial"].map(|name| dirs.path().join(name));
+    let (mut client, from) = (source.workers[0].connect()?, addresses(&source));
+    run_all(&mut client, BANK);
+    add_ballast(&mut client)?;
+    let expected = contents(&mut client)?;
+    succeeds(weir("backup", &dir, &from).arg("--max-rate=100MiB").output());
+    fails(weir("backup", &dir, &from).output(), "is not empty");
+    fails(weir("restore", &dir, &from).output(), "the cluster is not new");
+    assert_holds(&mut client, &expected)?;
+
+    let (backup, resume) = held_midway("backup", &lost, from[0])?;
+    source.workers[0].kill()?;
+    drop(resume);
+    fails(backup.wait_with_output(), "is not a backup");
+    drop((client, source));
+
+    let target = cluster(1)?;
+    let (client, to) = (&mut target.workers[0].connect()?, addresses(&target));
+    let empty = contents(client)?;
+    fails(weir("restore", &lost, &to).output(), "not a complete backup");
+    assert_damage_is_found(&dir, &to)?;
+    assert_eq!(code(client, "CALL weir_begin_restore('1:0:AAAA')"), "22023");
+    assert_holds(client, &empty)?;
+
+    let (mut restore, resume) = held_midway("restore", &dir, to[0])?;
+    restore.kill()?;
+    restore.wait()?;
+    drop(resume);
+    assert_eq!(value(client, "SELECT count(*) FROM accounts"), "100");
+    fails(weir("backup", &partial, &to).output(), "unfinished restore");
+    wait_for("the load to be undone", || {
+        ensure!(value(client, "SELECT count(*) FROM weir_migrations") == "0");
+        Ok(())
+    })?;
+    succeeds(weir("restore", &dir, &to).output());
+    fails(weir("restore", &dir, &to).output(), "the cluster is not new");
+    assert_holds(client, &expected)
+}
+
+fn assert_damage_is_found(dir: &Path, to: &[SocketAddr]) -> Result<()> {
+    let damage = [
+        ("000000.copy", "\t0\n", "\t1\n", "000000.copy, of public.accounts, is damaged"),
+        ("000000.copy", "57\t0\n", "", "is damaged"),
+        ("manifest.json", "\"rows\": 100", "\"rows\": 101", "manifest.json is damaged"),
+        ("manifest.json", "\n}", "", "manifest.json is damaged"),
+        ("manifest.json", "\"format\": 1", "\"format\": 99", "is in format 99"),
+    ];
+    for (file, old, new, why) in damage {
+        let intact = fs::read_to_string(dir.join(file))?;
+        fs::write(dir.join(file), intact.replacen(old, new, 1))?;
+        fails(weir("restore", dir, to).output(), why);
+        fs::write(dir.join(file), intact)?;
+    }
+    fs::rename(dir.join("000001.copy"), dir.join("aside"))?;
+    fails(weir("restore", dir, to).output(), "cannot read 000001.copy");
+    Ok(fs::rename(dir.join("aside"), dir.join("000001.copy"))?)
+}
