@@ -66,6 +66,13 @@ const BANK: &[&str] = &[
        SELECT payer, count(*) FROM transfers GROUP BY payer",
 ];
 
+const CHURN: &[&str] = &[
+    "CREATE INDEX passing ON transfers (payee)",
+    "ALTER TABLE accounts ADD n int CHECK (n > 0)",
+    "DROP INDEX passing",
+    "ALTER TABLE accounts DROP n",
+];
+
 /// More than the sockets between a worker and its client can hold.
 const BALLAST_ROWS: usize = 24_000;
 const BALLAST_ROW_BYTES: usize = 1000;
@@ -268,12 +275,9 @@ fn a_backup_under_transfers_and_migrations_balances() -> Result<()> {
                 }
             });
         }
-        let churn = ["CREATE INDEX passing ON ballast (id)", "DROP INDEX passing"];
-        let churn =
-            [&churn[..], &["ALTER TABLE accounts ADD n int", "ALTER TABLE accounts DROP n"]];
         scope.spawn(move || {
             while !stop.load(SeqCst) {
-                churn.iter().for_each(|pair| run_all(&mut client, pair));
+                run_all(&mut client, CHURN);
             }
         });
         let busy = wait_for("transfers", || {
