@@ -20,6 +20,8 @@ use crate::migrate::show_progress;
 
 const BEGIN: &str = "weir_begin_restore";
 pub(super) const FINISH: &str = "weir_finish_restore";
+/// A part of this size goes straight to its shards, even if it might fit in a worker's memory.
+const STAGED_BYTES: u64 = 256 << 10;
 const BAR: &str = "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 const UNFINISHED: &str = "the restore did not finish. Keep clients away, and once weir_migrations \
                           is empty run this again";
@@ -111,6 +113,8 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest) -> Res
 }
 
 async fn send(client: &Client, archive: &Archive, part: &Part, bar: &ProgressBar) -> Result<()> {
+    let way = if part.bytes >= STAGED_BYTES { "staged" } else { "auto" };
+    execute(client, &format!("SET weir.copy = '{way}'")).await?;
     let copy = format!("COPY {} FROM STDIN", part.table);
     let mut sink = pin!(client.copy_in(&copy).await.map_err(explain)?);
     let pass_on = async |chunk: bytes::Bytes| {
