@@ -205,3 +205,19 @@ fn replicas_that_miss_a_load_or_forget_it_end_up_with_every_row() -> Result<()> 
     }
     Ok(())
 }
+
+/// Narrow rows cost a transaction many times their own size.
+#[test]
+fn no_copy_is_too_large_to_hold_and_yet_too_small_to_stage() -> Result<()> {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster =
+        Cluster::start(Options { voters: 1, workers: 1, memory: "128MiB".into(), ..options })?;
+    let mut client = cluster.workers[0].connect()?;
+    client.batch_execute("CREATE TABLE pairs (a bigint, b bigint, PRIMARY KEY (a, b))")?;
+    for count in (39_000..=66_000).step_by(3000) {
+        let mut writer = client.copy_in("COPY pairs FROM STDIN")?;
+        (0..count).try_for_each(|b| writeln!(writer, "{count}\t{b}"))?;
+        assert_eq!(code(writer.finish()), "ok", "{count} rows");
+    }
+    Ok(())
+}

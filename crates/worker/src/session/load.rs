@@ -18,6 +18,8 @@ const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
 const MIN_STAGED_BYTES: usize = 4 << 20;
 /// What a transaction keeps for a row, besides its values, in each index and in two lists.
 const ENTRY_BYTES: usize = 96;
+/// What it keeps for each key that it must look up, for a unique index or a foreign key.
+const LOOKUP_BYTES: usize = 288;
 
 /// What a `COPY` has gathered so far.
 #[derive(Clone, Copy, Debug)]
@@ -33,8 +35,13 @@ pub struct Gathered {
 impl Session {
     /// Whether a `COPY` should go on as a [`Load`], rather than through the log.
     pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
-        let entries = self.worker.stream().head().state.catalog.indexes_of(copy.table).len() + 2;
-        let needed = gathered.memory_bytes + gathered.rows * entries * ENTRY_BYTES;
+        let catalog = self.worker.stream().head().state.catalog.clone();
+        let indexes = catalog.indexes_of(copy.table);
+        let lookups = indexes.iter().filter(|index| index.is_exclusive()).count()
+            + catalog.table(copy.table).map_or(0, |table| table.foreign_keys.len());
+        let row_bytes = (indexes.len() + 2) * ENTRY_BYTES + lookups * LOOKUP_BYTES;
+        // The lines are still held when the rows have been made of them.
+        let needed = 2 * gathered.memory_bytes + gathered.rows * row_bytes;
         let is_large = gathered.wire_bytes > MAX_HELD_BYTES
             || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
         (is_large || self.settings.current.stages_copies()) && !self.has_changed_anything()
