@@ -19,6 +19,8 @@ demo: build
 	@scripts/prerequisites psql || echo "The demo runs without psql."
 	@target/release/lanternpost demo $(ARGS)
 
+# Optimizing each of some forty test programs as a whole would take longer than running them.
+test: export CARGO_PROFILE_RELEASE_LTO = false
 test:
 	@scripts/prerequisites build lint postgres psql redis network browser
 	cargo fmt --all --check
