@@ -75,6 +75,14 @@ impl Server {
         }
     }
 
+    /// Takes note of a read that failed.
+    pub fn note(&self, error: EngineError) {
+        match error {
+            EngineError::Corrupt(_) => *self.corruption.lock() = Some(error),
+            EngineError::Failed(_) => tracing::warn!(%error, "a read failed"),
+        }
+    }
+
     pub fn take_corruption(&self) -> Option<EngineError> {
         self.corruption.lock().take()
     }
@@ -272,10 +280,7 @@ impl Server {
             ReadError::Incomplete(..) => Declined::NotHeld,
             ReadError::NoSuchIndex(index) => Declined::NoSuchIndex(index),
             ReadError::Engine(error) => {
-                match error {
-                    EngineError::Corrupt(_) => *self.corruption.lock() = Some(error),
-                    EngineError::Failed(_) => tracing::warn!(%error, "a read failed"),
-                }
+                self.note(error);
                 Declined::Unreadable
             }
         }

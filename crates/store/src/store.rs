@@ -25,6 +25,11 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A scrub reads 1 MiB a second, which is a terabyte in under two weeks.
+const SCRUB_STEP_BYTES: usize = 256 << 10;
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(250);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+
 /// Entries with fewer rows than this are applied without a hop to another thread.
 const LIGHT_ROWS: usize = 64;
 
@@ -87,6 +92,7 @@ impl Store {
         tokio::spawn(replica.clone().keep_durable(server.clone()));
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
+        tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
         tokio::spawn(repair::run(replica, backfills.clone()));
@@ -216,6 +222,23 @@ impl Replica {
             sleep(FLUSH_INTERVAL).await;
             let engine = self.engine.clone();
             self.host.blocking(move || engine.reclaim()).await;
+        }
+    }
+
+    /// Otherwise rot in rows that nobody reads here would be found only when the other replicas
+    /// were gone.
+    async fn scrub(self: Arc<Self>, server: Arc<Server>) {
+        loop {
+            let mut next = Some(Vec::new());
+            while let Some(from) = next.take() {
+                let engine = self.engine.clone();
+                match self.host.blocking(move || engine.scrub(&from, SCRUB_STEP_BYTES)).await {
+                    Ok(rest) => next = rest,
+                    Err(error) => server.note(error),
+                }
+                sleep(SCRUB_STEP_INTERVAL).await;
+            }
+            sleep(SCRUB_INTERVAL).await;
         }
     }
 

@@ -41,6 +41,11 @@ pub trait Engine: Send + Sync {
     fn flush(&self) -> Result<(), EngineError>;
     /// Gives back the room of deleted prefixes that no snapshot has any more. It may take long.
     fn reclaim(&self) {}
+    /// Reads about `bytes` of the disk, from the key `from` on, only to see that they are sound.
+    /// Gives the key to go on from, unless that was all.
+    fn scrub(&self, _from: &[u8], _bytes: usize) -> Result<Option<Vec<u8>>, EngineError> {
+        Ok(None)
+    }
     /// Starts again with nothing, leaving any corrupt file behind.
     fn wipe(&self) -> Result<(), EngineError>;
 }

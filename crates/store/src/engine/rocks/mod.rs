@@ -275,6 +275,20 @@ impl Engine for RocksEngine {
         }
     }
 
+    fn scrub(&self, from: &[u8], bytes: usize) -> Result<Option<Vec<u8>>, EngineError> {
+        let (generation, mut options) = (self.generation(), ReadOptions::default());
+        options.set_total_order_seek(true);
+        options.fill_cache(false);
+        let (mut rows, mut read) = (generation.db.raw_iterator_opt(options), 0);
+        rows.seek(from);
+        while let Some((key, value)) = rows.item().filter(|_| read < bytes) {
+            read += key.len() + value.len();
+            rows.next();
+        }
+        rows.status()?;
+        Ok(rows.key().map(<[u8]>::to_vec))
+    }
+
     fn wipe(&self) -> Result<(), EngineError> {
         let old = self.generation();
         *self.current.write() =
