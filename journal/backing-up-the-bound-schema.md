@@ -1,6 +1,6 @@
 # Backing up the bound schema
 
-A backup must be of one position, be taken under load, and fit a cluster of another size. All that follows was
+A backup must be of one position, be taken under load, and fit a cluster of another size. The choices were
 argued from the code; only the chosen design was built.
 
 ## The rows
@@ -38,3 +38,13 @@ side. Without views, no load makes them start afresh. Without roles, no applicat
 
 A sequence, `weir_unfinished_restore`, exists between the calls. It is what tells an interrupted restore, whose tables may be emptied and loaded again, from a
 finished one with the same schema, whose rows are by now someone's data. Its id is above all of the image's, which reserves them.
+
+## Measured
+
+Once each, on a machine with a load average of about 200 on 32 cores, so the times are only hints. The site of `lanternpost load --scale 2 --views 300` has 41 tables
+and 1,053,099 rows, and was on three workers of one thread and 512 MiB.
+
+- The backup took 1.9 s, for 42 MiB. A second one was held to 500 KiB a second, and every table was truncated 2 s into it. Its files of rows were the same, byte for byte.
+- Restoring that one into five workers, through two, took 39 s; making the site had taken 27 s. The 242 tables and views that were compared in the time allowed had the same rows.
+- The first restore failed with `53200`, and so did the same `COPY` from psql: 261,727 rows of two integers. The estimate by which a `COPY` is staged
+  left out the keys that a transaction looks up, so a narrow band of sizes was neither staged nor able to fit. The estimate now counts them, and a restore stages all but small files anyway.
