@@ -27,6 +27,15 @@ pub(crate) struct Prefix {
     truncated: bool,
 }
 
+impl Prefix {
+    fn truncate(&mut self, length: usize) {
+        if self.rows.len() > length {
+            self.truncated = true;
+            self.rows_weight -= self.rows.drain(length..).map(|row| row.weight()).sum::<usize>();
+        }
+    }
+}
+
 impl First {
     /// How long a prefix may be.
     pub fn capacity(&self) -> usize {
@@ -56,9 +65,11 @@ impl First {
         changes.sort_by(|a, b| {
             (a.1 < 0).cmp(&(b.1 < 0)).then_with(|| total_order(&self.order, &a.0, &b.0))
         });
+        // No delete can draw in a row from beyond here, so a row's further copies cost nothing.
+        let reach = self.capacity().saturating_add(prefix.rows.len());
         for (row, diff) in changes {
             let at = prefix.rows.partition_point(|r| total_order(&self.order, r, &row).is_lt());
-            for _ in 0..diff.abs() {
+            for _ in 0..(diff.unsigned_abs() as usize).min(reach.saturating_add(1)) {
                 match prefix.rows.get(at) {
                     // Rows that are not known may come before this one.
                     None if prefix.truncated => break,
@@ -69,13 +80,10 @@ impl First {
                     }
                 }
             }
+            prefix.truncate(reach);
         }
-        if prefix.rows.len() > self.capacity() {
-            prefix.truncated = true;
-            let dropped = prefix.rows.drain(self.capacity()..);
-            prefix.rows_weight -= dropped.map(|row| row.weight()).sum::<usize>();
-            prefix.rows.shrink_to(self.capacity() + 1);
-        }
+        prefix.truncate(self.capacity());
+        prefix.rows.shrink_to(self.capacity().saturating_add(1));
     }
 
     fn insert(&self, prefix: &mut Prefix, at: usize, row: Row, out: &mut Delta) {
@@ -132,4 +140,17 @@ impl Weigh for Prefix {
     fn weight(&self) -> usize {
         self.rows.capacity() * size_of::<Row>() + BLOCK_OVERHEAD + self.rows_weight
     }
+}
+
+#[test]
+fn the_copies_of_a_row_cost_no_more_than_the_prefix_holds() {
+    let row = |n| Row::from_iter([weir_types::Value::Int(n)]);
+    let first = First { order: Vec::new(), limit: 2, spare: 1 };
+    let (mut prefix, mut out) = (first.load(vec![row(1), row(9)]), Delta::default());
+    first.update(&mut prefix, vec![(row(1), -1), (row(5), 10_000)], &mut out);
+    assert!(out.rows.len() < 20, "{} changes were made", out.rows.len());
+    assert_eq!(first.rows(&prefix), [(row(5), 1), (row(5), 1)]);
+
+    first.update(&mut prefix, vec![(row(5), -10_000)], &mut out);
+    assert!(first.is_short(&prefix), "the last row was dropped, and is not guessed");
 }
