@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_cluster::Command;
+use weir_cluster::{Command, FANOUT};
 use weir_expr::SortKey;
 use weir_plan::{Lookup, Reduce, Selection, Target};
 use weir_store::{MemoryEngine, Priority};
@@ -178,6 +178,33 @@ fn workers_share_the_scans_of_a_backfill() {
         total(&mut world, "store_rows_scanned_for_backfills"),
     );
     assert!(covered > 6 * scanned, "{scanned} rows were scanned for {covered}");
+}
+
+#[test]
+fn a_small_table_comes_down_the_tree_or_round_a_dead_parent() {
+    const WORKERS: usize = FANOUT + 3;
+    let mut world = World::with_small_table(WORKERS as u32, 10);
+    let users = |world: &mut World, method: &'static str| {
+        (0..WORKERS).filter(|&w| world.on(w, async move |node| node.has_used(method))).count()
+    };
+    world.until("an index is built", |world| world.model.borrow().indexes_built >= 1);
+    assert_eq!(users(&mut world, "store.pull"), 0);
+    assert!(users(&mut world, "store.small_table") > 3);
+
+    // Every worker is a source of some shard, and this one is a parent too.
+    let parent = world.on(0, async |node| {
+        let placement = node.stream.head().state.placement.clone();
+        let parents = placement.up_workers().iter().filter_map(|&worker| placement.parent(worker));
+        let is_parent =
+            |&number: &usize| parents.clone().any(|p| *placement.address(p) == address(number));
+        (1..WORKERS).find(is_parent).unwrap()
+    });
+    let built = world.model.borrow().indexes_built;
+    world.crash(parent);
+    world.until("another index is built", |world| world.model.borrow().indexes_built > built);
+    world.model.borrow_mut().pause = true;
+    world.restart(parent);
+    world.audit();
 }
 
 /// Each round may lose one disk, and overlaps that with a fault that loses none.

@@ -55,6 +55,8 @@ pub struct Model {
     pub pause: bool,
     pub paused: bool,
     pub indexes_built: usize,
+    /// Whether its rows are so short that the whole table is handed down the tree.
+    pub is_small: bool,
 }
 
 impl Model {
@@ -149,10 +151,11 @@ impl Writer {
     /// Most rows are in group 0, whose shard then takes several pages to read or to copy.
     async fn write(&mut self, rows: usize) {
         let mut changes = Vec::new();
+        let repeats = if self.model.borrow().is_small { 1 } else { 40 };
         for _ in 0..rows {
             let id = self.random.random_range(0..IDS);
             let group = self.random.random_range(-150..50i64).max(0);
-            let text = Value::text(self.random.random::<u64>().to_string().repeat(40));
+            let text = Value::text(self.random.random::<u64>().to_string().repeat(repeats));
             let added = (3..self.contents.columns.len())
                 .map(|_| Value::Int(self.random.random_range(0..50)));
             let row: Row =

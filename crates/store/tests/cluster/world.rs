@@ -39,6 +39,11 @@ impl Node {
     pub fn counter(&self, name: &str) -> u64 {
         metric(&self.host, &format!("{name}_total"))
     }
+
+    /// Whether it has sent or received any message of `method`.
+    pub fn has_used(&self, method: &str) -> bool {
+        self.host.metrics_text().contains(&format!("method=\"{method}\""))
+    }
 }
 
 fn metric(host: &Host, name: &str) -> u64 {
@@ -68,6 +73,15 @@ pub struct World {
 impl World {
     /// A healthy cluster whose table is loaded and being written.
     pub fn new(workers: u32, seed: u64) -> Self {
+        Self::of(Model::default(), NonZeroU32::new(1000), workers, seed)
+    }
+
+    /// Likewise, with a small table and no limit on the rate of backfills.
+    pub fn with_small_table(workers: u32, seed: u64) -> Self {
+        Self::of(Model { is_small: true, ..Model::default() }, None, workers, seed)
+    }
+
+    fn of(model: Model, backfill_rate: Option<NonZeroU32>, workers: u32, seed: u64) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)
             .simulation_duration(Duration::MAX)
@@ -88,13 +102,14 @@ impl World {
                 std::future::pending().await
             }
         });
-        let mut world = Self { sim, seed, voter, machines: Vec::new(), model: Rc::default() };
+        let model = Rc::new(RefCell::new(model));
+        let mut world = Self { sim, seed, voter, machines: Vec::new(), model };
         (0..workers).for_each(|_| world.add_worker());
         world.on(0, async move |node| {
             weir_log::init(&node.endpoint, &voters(), workers).await.unwrap()
         });
         world.command(Command::Set(Setting::GiveUpAfter(GIVE_UP_AFTER)));
-        world.command(Command::Set(Setting::MaxBackfillRate(NonZeroU32::new(1000))));
+        world.command(Command::Set(Setting::MaxBackfillRate(backfill_rate)));
         let model = world.model.clone();
         world.on(0, async move |node| drop(spawn_local(Writer::run(node, model, seed))));
         world.until("the table is loaded", |world| world.model.borrow().history.len() > 1);
