@@ -3,10 +3,10 @@
 //! When a read has to wait, the reads behind it are started too, as they arrive. Consecutive writes share a round
 //! trip to the log. The replies are the same as if each statement had waited for its turn.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::FutureExt;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use weir_types::Result;
 use weir_worker::{Company, Input, Outcome, Prepared};
 
@@ -16,9 +16,6 @@ use crate::frontend::{self, Bind, Message, Target};
 
 /// How many of a pipeline's writes may share a commit.
 const MAX_WRITES_AHEAD: usize = 256;
-
-/// How long a read's turn is put off in order to take in more. It cannot be cancelled meanwhile.
-const LONGEST_INTAKE: Duration = Duration::from_millis(250);
 
 impl Connection {
     /// Runs the statement of an Execute that may have to wait.
@@ -103,15 +100,14 @@ impl Connection {
     /// move a buffer at a time, each at the pace of its slowest read.
     async fn keep_reading_ahead(&mut self, first: Request<'_>) -> Result<()> {
         let began = Instant::now();
-        if self.session.await_next_read(began).now_or_never().is_some() {
-            return Ok(());
+        if let Some(result) = self.session.await_next_read(began).now_or_never() {
+            return result;
         }
         self.wire.flush_replies().await?;
         loop {
             tokio::select! {
                 biased;
-                () = self.session.await_next_read(began) => return Ok(()),
-                () = sleep_until(began + LONGEST_INTAKE) => return Ok(()),
+                result = self.session.await_next_read(began) => return result,
                 () = self.wire.receive_early() => self.session.input_arrived_early(),
             }
             self.read_ahead(first);

@@ -123,6 +123,11 @@ impl Client {
         self.receive(readies)
     }
 
+    /// The packet that asks for its statement to be cancelled.
+    pub fn cancel_request(&self) -> Frame {
+        [&16u32.to_be_bytes(), &80877102u32.to_be_bytes(), &self.key[..]].concat()
+    }
+
     /// Stops sending, and waits for the server to do the same.
     pub fn hang_up(mut self) {
         // The server may have hung up first.

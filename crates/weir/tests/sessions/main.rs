@@ -4,6 +4,7 @@ mod client;
 mod crowding;
 mod guarantees;
 mod malformed;
+mod pipelines;
 mod progress;
 mod sharing;
 mod transcripts;

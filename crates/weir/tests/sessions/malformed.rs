@@ -81,7 +81,7 @@ fn a_long_statement_is_stopped_by_a_cancel_or_a_timeout() {
         "SET; ERROR 57014; ready I"
     );
 
-    let request = [&16u32.to_be_bytes(), &80877102u32.to_be_bytes(), &client.key[..]].concat();
+    let request = client.cancel_request();
     std::thread::scope(|scope| {
         let victim = scope.spawn(|| client.ask(endless));
         // A request that comes before the statement is rightly forgotten.

@@ -9,7 +9,7 @@ use std::task::Poll;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
-use weir_types::{Position, ReaderId, Value};
+use weir_types::{Error, Position, ReaderId, Value};
 use weir_views::{Answer, Paging, ReadError, Views};
 
 use super::Session;
@@ -94,12 +94,15 @@ impl Session {
         self.ahead.queue.len()
     }
 
-    /// Drives those until the next, whose turn came at `since`, is done. Safe to cancel.
-    pub async fn await_next_read(&mut self, since: Instant) {
+    /// Drives those until the next, whose turn came at `since`, is done, or is stopped as any
+    /// statement would be. Safe to cancel.
+    pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
         if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
-            self.ahead.wait_for_next().await;
+            self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
+            self.guard.run(self.ahead.wait_for_next().map(Ok)).await?;
             self.worker.traffic().reads.record(since.elapsed());
         }
+        Ok(())
     }
 
     /// Like [`input_arrived`](Self::input_arrived), for input behind reads that have been started.
