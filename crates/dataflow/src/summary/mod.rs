@@ -130,9 +130,9 @@ impl Summary {
         }
     }
 
-    /// Starts to fill the slices that the graph's next entries will touch, by their changes or their times.
-    /// If those
-    /// would take more than `room` bytes, it forgets everything instead, and must be scanned again.
+    /// Starts to fill the slices that the graph's next entries will touch, by their changes or their
+    /// times. If those would take more than `room` bytes, it forgets everything instead, and must be
+    /// scanned again.
     pub fn prepare<'a>(
         &mut self,
         entries: impl IntoIterator<Item = (&'a Changes, &'a Catalog, i64)>,

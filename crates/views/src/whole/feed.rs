@@ -299,8 +299,6 @@ impl Keeper {
         let (run, room) = (Arc::new(run), self.footprint.room_for_work());
         if run.is_touched {
             self.untold_since = Some(run.step.position);
-        }
-        if run.is_touched {
             let run = run.clone();
             self.work(run.changes.len(), move |shares| shares.prepare(&run, room)).await?;
             self.get_ready().await?;
