@@ -28,7 +28,7 @@ use weir_plan::Flow;
 use weir_store::{Scratch, Shards};
 use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
 
-pub use crate::paging::Paging;
+pub use crate::paging::{Paging, Portion};
 pub use crate::usage::{Condition, Meter, Sampler, Usage};
 pub use crate::whole::Build;
 use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, whole::Whole};
@@ -63,6 +63,8 @@ pub enum ReadError {
     TooLarge,
     /// The reader is no longer in the catalog. Bind the statement again.
     Gone,
+    /// The answer is more than the read's [`Portion`] has room for. Ask again with no limit.
+    Bulky,
     /// The view has more misses than can be filled.
     Shed,
     /// There is no answer to be had for now.
@@ -77,7 +79,7 @@ impl ReadError {
     /// What to tell the client, unless the answer may be computed from a snapshot instead.
     pub fn refusal(self) -> Option<Error> {
         match self {
-            Self::Lagging | Self::TooLarge | Self::Gone => None,
+            Self::Lagging | Self::TooLarge | Self::Gone | Self::Bulky => None,
             Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
             Self::Unavailable(error) => Some(error),
         }
@@ -132,13 +134,12 @@ impl Views {
         Some(answer)
     }
 
-    /// The rows of `keys`, one key after another, all at one position. Rows that `paging` has no use
-    /// for may be left out.
+    /// The rows of `keys`, one key after another, all at one position, or at least their `portion`.
     pub async fn read(
         &self,
         reader: ReaderId,
         keys: Vec<Key>,
-        paging: Option<Paging>,
+        portion: Portion,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let head = self.context.stream.head();
@@ -149,8 +150,8 @@ impl Views {
                 since: Position(0),
                 upto: floor.max(head.position),
             }),
-            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, paging, floor).await,
-            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, paging, floor).await,
+            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, portion, floor).await,
+            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, portion, floor).await,
         }
     }
 

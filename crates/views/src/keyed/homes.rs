@@ -14,7 +14,7 @@ use weir_net::{Address, Promptness, Request};
 use weir_types::{Key, Position, ReaderId};
 
 use super::held::Outcome;
-use crate::{ReadError, context::Context, paging::Paging};
+use crate::{Portion, ReadError, context::Context};
 
 /// A home that owes an answer, and has given none to any read for this long, is silent.
 const SILENCE: Duration = Duration::from_millis(25);
@@ -30,7 +30,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Forward {
     pub reader: ReaderId,
     pub key: Key,
-    pub paging: Option<Paging>,
+    pub portion: Portion,
     pub floor: Position,
 }
 
@@ -106,7 +106,9 @@ impl Homes {
         async move {
             let reply = endpoint.call(&address, forward, TIMEOUT).await;
             stopwatch.stop(reply.is_ok());
-            reply.ok().filter(|outcome| matches!(outcome, Ok(_) | Err(ReadError::Shed)))
+            reply.ok().filter(|outcome| {
+                matches!(outcome, Ok(_) | Err(ReadError::Shed | ReadError::Bulky))
+            })
         }
     }
 }

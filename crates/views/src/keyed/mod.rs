@@ -20,8 +20,7 @@ use weir_types::{Key, Position, ReaderId};
 
 use self::homes::{Forward, Homes};
 use self::{gate::Gate, heat::Heat, lane::Lane};
-use crate::paging::{Paging, trim};
-use crate::{Answer, ReadError, combine, context::Context, whole::Whole};
+use crate::{Answer, Portion, ReadError, combine, context::Context, whole::Whole};
 
 /// With more keys than this, their homes are unlikely to agree on a position.
 const MAX_SCATTERED_KEYS: usize = 128;
@@ -47,9 +46,9 @@ impl Keyed {
             ((0..context.config.lanes).map(start).collect(), Homes::new(context.clone()));
         let keyed = Arc::new(Self { context, gate, lanes, homes, heat: Heat::default() });
         let home = keyed.clone();
-        keyed.context.endpoint.serve(move |Forward { reader, key, paging, floor }| {
+        keyed.context.endpoint.serve(move |Forward { reader, key, portion, floor }| {
             let lane = home.lane(&key).clone();
-            async move { Ok(trim(lane.read(reader, vec![key], floor).await?, 1, paging)) }
+            async move { portion.of(lane.read(reader, vec![key], floor).await?, 1) }
         });
         let warmed = keyed.clone();
         keyed.context.endpoint.serve(move |request| {
@@ -90,16 +89,16 @@ impl Keyed {
         &self,
         reader: ReaderId,
         mut keys: Vec<Key>,
-        paging: Option<Paging>,
+        portion: Portion,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         if keys.len() == 1 {
-            return self.read_one(reader, keys.remove(0), paging, floor).await;
+            return self.read_one(reader, keys.remove(0), portion, floor).await;
         }
         // Most keys change rarely, so answers from wherever they are held usually share a position.
         if keys.len() <= MAX_SCATTERED_KEYS {
             let reads =
-                keys.iter().map(|key| self.read_one(reader, key.clone(), paging.clone(), floor));
+                keys.iter().map(|key| self.read_one(reader, key.clone(), portion.clone(), floor));
             if let Some(answer) = combine(try_join_all(reads).await?) {
                 return Ok(answer);
             }
@@ -112,14 +111,14 @@ impl Keyed {
         &self,
         reader: ReaderId,
         key: Key,
-        paging: Option<Paging>,
+        portion: Portion,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let lane = self.lane(&key);
         // An answer that ended before this worker's position would be overtaken by its own.
         let forward = || {
             let floor = floor.max(self.gate.position());
-            Forward { reader, key: key.clone(), paging: paging.clone(), floor }
+            Forward { reader, key: key.clone(), portion: portion.clone(), floor }
         };
         let home = self
             .homes

@@ -25,7 +25,7 @@ use super::report::{FeedId, Recital};
 use super::shelf::{Page, Shelf};
 use super::{exchange::Exchange, merged::Merged, stored::Unread};
 use crate::upqueries::{Replies, Upqueries};
-use crate::{Answer, Paging, ReadError, context::Context, paging::trim};
+use crate::{Answer, Portion, ReadError, context::Context};
 
 const RECITAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many pages of feeds it asks for at once.
@@ -42,8 +42,8 @@ const HEAVY_BYTES: usize = 256 << 10;
 pub struct ReadMerged {
     pub reader: ReaderId,
     pub keys: Vec<Key>,
-    pub paging: Option<Paging>,
-    /// A page that has all the rows that `paging` has a use for.
+    pub portion: Portion,
+    /// A page that has all the rows that `portion` has a use for.
     pub page: Option<Page>,
     pub floor: Position,
 }
@@ -89,7 +89,7 @@ impl Merger {
     }
 
     pub async fn read(&self, request: ReadMerged) -> Option<Result<Answer, ReadError>> {
-        let ReadMerged { keys, paging, page, floor, .. } = request;
+        let ReadMerged { keys, portion, page, floor, .. } = request;
         let mut position = self.position.subscribe();
         timeout(READ_PATIENCE, position.wait_for(|&at| at >= Some(floor))).await.ok()?.ok()?;
         let page = page.filter(|page| self.shelf.order(self.reader, page));
@@ -101,11 +101,11 @@ impl Merger {
         let read = move || {
             let answer = match &page {
                 Some(page) => merged.read_page(page).map_err(Unread::Disk),
-                None => merged.read(&keys, paging.as_ref()),
+                None => merged.read(&keys, portion.paging.as_ref()),
             };
             drop(merged);
             match answer {
-                Ok(answer) => Some(Ok(trim(answer?, keys.len(), paging))),
+                Ok(answer) => Some(portion.of(answer?, keys.len())),
                 Err(Unread::TooLarge) => Some(Err(ReadError::TooLarge)),
                 Err(Unread::Disk(error)) => failed.set(error).ok().and(None),
             }

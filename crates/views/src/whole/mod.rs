@@ -49,7 +49,7 @@ use weir_types::{Key, Position, ReaderId};
 pub use self::build::Build;
 use self::shelf::{MAX_ROWS, Page, Shelf};
 use self::{merger::ReadMerged, report::Source, roles::Roles};
-use crate::{Answer, Condition, Paging, ReadError, context::Context};
+use crate::{Answer, Condition, Paging, Portion, ReadError, context::Context};
 
 /// How many workers merge each view.
 const COPIES: usize = 2;
@@ -135,13 +135,13 @@ impl Whole {
         &self,
         reader: ReaderId,
         keys: Vec<Key>,
-        paging: Option<Paging>,
+        portion: Portion,
         floor: Position,
     ) -> Result<Answer, ReadError> {
         let arrived = Instant::now();
-        let page = paging.as_ref().filter(|_| keys == [Key::EMPTY]);
+        let page = portion.paging.as_ref().filter(|_| keys == [Key::EMPTY]);
         let page = page.and_then(|paging| self.first_page(reader, paging));
-        let request = ReadMerged { reader, keys, paging, page, floor };
+        let request = ReadMerged { reader, keys, portion, page, floor };
         let page = request.page.as_ref();
         while self.exists(reader) {
             if self.shelf.is_oversized(reader) {

@@ -104,3 +104,28 @@ fn a_read_that_waits_in_a_window_is_stopped_by_a_timeout_or_a_cancel() {
         format!("{}; ready I", joined((0..200).map(row)))
     );
 }
+
+#[test]
+fn a_window_of_large_answers_stays_within_the_workers_memory() {
+    const READS: usize = 250;
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { voters: 1, workers: 3, memory: "256MiB".into(), ..options };
+    let cluster = Cluster::start(options).unwrap();
+    let mut client = Client::connect(cluster.workers[0].sql());
+    client.must("CREATE TABLE texts (id int PRIMARY KEY, body text)");
+    client.must("INSERT INTO texts SELECT n, repeat('x', 2000) FROM generate_series(1, 2000) AS n");
+    client.must(
+        "CREATE MATERIALIZED VIEW halves WITH (key = 'half') AS \
+         SELECT id % 2 AS half, id, body FROM texts",
+    );
+    let count = parse("read", "SELECT count(body) FROM halves WHERE half = $1");
+    assert_eq!(client.exchange(&[count, sync()], 1), "1; ready I");
+
+    let reads = Vec::from_iter((0..READS).map(|n| [read(n % 2), sync()].concat()));
+    let replies = (0..READS).map(|_| format!("{}; ready I", row(1000)));
+    assert_eq!(client.exchange(&reads, READS), joined(replies));
+    for worker in &cluster.workers {
+        let peak = worker.peak_resident_bytes().unwrap();
+        assert!(peak < 256 << 20, "{} took {} MiB", worker.name(), peak >> 20);
+    }
+}

@@ -4,13 +4,14 @@
 //! same reader, keys and page, and only if it is true at or after the floor that holds when its turn comes.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use weir_types::{Error, Position, ReaderId, Value};
-use weir_views::{Answer, Paging, ReadError, Views};
+use weir_views::{Answer, Portion, ReadError, Views};
 
 use super::Session;
 use super::read::Wanted;
@@ -19,6 +20,8 @@ use crate::statement::Prepared;
 
 /// How many keys one connection may have started ahead.
 const MAX_KEYS_AHEAD: usize = 256;
+/// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
+const MAX_ANSWER_BYTES: usize = 128 << 10;
 
 /// The reads that have been started, in the order of their turns.
 #[derive(Default)]
@@ -30,7 +33,7 @@ pub(super) struct ReadsAhead {
 struct Started {
     reader: ReaderId,
     keys: KeyList,
-    paging: Option<Paging>,
+    portion: Portion,
     state: State,
 }
 
@@ -40,7 +43,7 @@ impl Started {
             |paging| read.page.as_ref().is_some_and(|page| page.is_within(paging, params));
         self.reader == read.reader
             && self.keys == *keys
-            && self.paging.as_ref().is_none_or(has_page)
+            && self.portion.paging.as_ref().is_none_or(has_page)
     }
 }
 
@@ -54,16 +57,26 @@ impl State {
         views: &Views,
         reader: ReaderId,
         keys: &KeyList,
-        paging: &Option<Paging>,
+        portion: &Portion,
         floor: Position,
     ) -> State {
         if let [key] = keys.as_slice()
             && let Some(answer) = views.try_read(reader, key, floor)
         {
-            return State::Done(Ok(answer));
+            return State::done(Ok(answer), portion);
         }
-        let (views, keys, paging) = (views.clone(), keys.to_vec(), paging.clone());
-        State::Waiting(async move { views.read(reader, keys, paging, floor).await }.boxed())
+        let (views, keys, portion) = (views.clone(), keys.to_vec(), portion.clone());
+        State::Waiting(async move { views.read(reader, keys, portion, floor).await }.boxed())
+    }
+
+    /// Keeps a result, unless it has too many rows of its own. Those that a view holds cost nothing.
+    fn done(result: Result<Answer, ReadError>, portion: &Portion) -> State {
+        State::Done(result.and_then(|answer| match &answer.rows {
+            Ok(rows) if Arc::strong_count(rows) == 1 && !portion.has_room_for(rows) => {
+                Err(ReadError::Bulky)
+            }
+            _ => Ok(answer),
+        }))
     }
 
     fn is_behind(&self, floor: Position) -> bool {
@@ -83,9 +96,9 @@ impl Session {
             return false;
         }
         self.ahead.keys += keys.len();
-        let paging = read.paging(params);
-        let state = State::start(self.worker.views(), read.reader, &keys, &paging, floor);
-        self.ahead.queue.push_back(Started { reader: read.reader, keys, paging, state });
+        let portion = Portion { paging: read.paging(params), max_bytes: Some(MAX_ANSWER_BYTES) };
+        let state = State::start(self.worker.views(), read.reader, &keys, &portion, floor);
+        self.ahead.queue.push_back(Started { reader: read.reader, keys, portion, state });
         true
     }
 
@@ -137,7 +150,7 @@ impl ReadsAhead {
         self.pop()?.ok()
     }
 
-    /// Waits for the answer to this read, if it is next.
+    /// Waits for the answer to this read, if it is next and its answer is not too large to be kept.
     pub(super) async fn take(
         &mut self,
         views: &Views,
@@ -154,11 +167,11 @@ impl ReadsAhead {
         // An earlier read has raised the floor. All that it has overtaken are asked again together.
         if self.queue[0].state.is_behind(floor) {
             for read in self.queue.iter_mut().filter(|read| read.state.is_behind(floor)) {
-                read.state = State::start(views, read.reader, &read.keys, &read.paging, floor);
+                read.state = State::start(views, read.reader, &read.keys, &read.portion, floor);
             }
             self.wait_for_next().await;
         }
-        self.pop()
+        self.pop().filter(|result| !matches!(result, Err(ReadError::Bulky)))
     }
 
     /// Drives every read until the next is done.
@@ -168,7 +181,7 @@ impl ReadsAhead {
                 if let State::Waiting(answer) = &mut read.state
                     && let Poll::Ready(answer) = answer.poll_unpin(context)
                 {
-                    read.state = State::Done(answer);
+                    read.state = State::done(answer, &read.portion);
                 }
             }
             if matches!(self.queue[0].state, State::Done(_)) {

@@ -15,7 +15,7 @@ use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Error, Position, Result, Row, SqlState, Value};
-use weir_views::{Answer, ReadError};
+use weir_views::{Answer, Portion, ReadError};
 
 use super::{Company, Session};
 use crate::access::{KeyList, ViewRead};
@@ -226,7 +226,10 @@ impl Session {
             None if keys.is_empty() => {
                 Ok(Answer { rows: Ok([].into()), since: floor, upto: floor })
             }
-            None => views.read(read.reader, keys.to_vec(), read.paging(params), floor).await,
+            None => {
+                let portion = Portion { paging: read.paging(params), max_bytes: None };
+                views.read(read.reader, keys.to_vec(), portion, floor).await
+            }
         };
         match result {
             Ok(answer) => Ok(Ok(answer)),
