@@ -141,16 +141,3 @@ impl Weigh for Prefix {
         self.rows.capacity() * size_of::<Row>() + BLOCK_OVERHEAD + self.rows_weight
     }
 }
-
-#[test]
-fn the_copies_of_a_row_cost_no_more_than_the_prefix_holds() {
-    let row = |n| Row::from_iter([weir_types::Value::Int(n)]);
-    let first = First { order: Vec::new(), limit: 2, spare: 1 };
-    let (mut prefix, mut out) = (first.load(vec![row(1), row(9)]), Delta::default());
-    first.update(&mut prefix, vec![(row(1), -1), (row(5), 10_000)], &mut out);
-    assert!(out.rows.len() < 20, "{} changes were made", out.rows.len());
-    assert_eq!(first.rows(&prefix), [(row(5), 1), (row(5), 1)]);
-
-    first.update(&mut prefix, vec![(row(5), -10_000)], &mut out);
-    assert!(first.is_short(&prefix), "the last row was dropped, and is not guessed");
-}

@@ -3,9 +3,9 @@
 
 use std::time::Instant;
 
-use weir_dataflow::{OutputId, Stats};
+use weir_dataflow::{Leaders, OutputId, Stats};
 use weir_plan::Target;
-use weir_types::{Change, PackedRow, Position};
+use weir_types::{Change, PackedRow, Position, Row, Value};
 
 use crate::site::{STORY_VOTES, Site, key, row};
 
@@ -128,4 +128,18 @@ fn times() {
         });
     }
     timed("an eviction", &mut || site.graph.evict_to(0));
+}
+
+#[test]
+fn the_copies_of_a_row_cost_no_more_than_a_prefix_holds() {
+    const COPIES: i64 = 1 << 40;
+    let row = |n| Row::from_iter([Value::Int(n)]);
+    let mut leaders = Leaders::new(Vec::new(), 2, 1);
+    assert!(leaders.update(vec![(row(1), 1), (row(9), 1)]));
+    assert!(leaders.update(vec![(row(1), -1), (row(5), COPIES)]));
+    assert_eq!(leaders.rows(), [row(5), row(5)]);
+    assert!(
+        !leaders.update(vec![(row(5), -COPIES)]),
+        "the last row was dropped, and is not guessed"
+    );
 }

@@ -14,6 +14,7 @@ use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, TableId, Type, 
 
 use crate::world::Node;
 
+/// How many a small cluster has.
 pub const SHARDS: u16 = 32;
 pub const IDS: i64 = 1500;
 const TABLE: TableId = TableId(20_000);
@@ -27,6 +28,7 @@ pub struct Contents {
     /// The indexes that are ready, each with its one column.
     pub indexes: Vec<(IndexId, usize)>,
     columns: Vec<Column>,
+    shard_count: u16,
 }
 
 impl Contents {
@@ -40,7 +42,7 @@ impl Contents {
             let key = Key::of([value(row, column)]);
             match &lookup.target {
                 Target::Key(wanted) => key == *wanted,
-                Target::Shard(shard) => key.shard(SHARDS) == *shard,
+                Target::Shard(shard) => key.shard(self.shard_count) == *shard,
             }
         };
         let padded = |row| (0..self.columns.len()).map(|column| value(row, column)).collect();
@@ -77,7 +79,9 @@ impl Writer {
     pub async fn run(node: Node, model: Rc<RefCell<Model>>, seed: u64) {
         let position = node.stream.latest().await.unwrap();
         let random = StdRng::seed_from_u64(seed);
-        let mut writer = Self { node, model, random, contents: Contents::default(), position };
+        let shard_count = node.stream.wait_for(position).await.state.placement.shard_count();
+        let contents = Contents { shard_count, ..Contents::default() };
+        let mut writer = Self { node, model, random, contents, position };
         writer.create_table().await;
         writer.write(3000).await;
         for round in 0.. {
