@@ -133,7 +133,7 @@ impl Upqueries {
     /// Answers a batch from this worker's store, and dispatches those that it cannot answer at once.
     fn answer_here(&mut self, priority: Priority) -> Option<Replies> {
         let queue = if priority == Priority::Cold { &mut self.cold } else { &mut self.urgent };
-        let (mut asked, mut found, mut large) = (vec![], vec![], vec![]);
+        let (mut asked, mut found, mut large) = (vec![], vec![], None);
         let (mut others, mut rows) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for upquery in std::iter::from_fn(|| queue.pop_front()).take(BATCH) {
             let at = misplaced(upquery.at).unwrap_or(upquery.at);
@@ -144,7 +144,7 @@ impl Upqueries {
                     found.push(reply);
                 }
                 Err(Deferred::Large(first)) => {
-                    large.push((upquery, *first));
+                    large = Some((upquery, *first));
                     break;
                 }
                 Err(Deferred::NotAtHand) => others.entry(upquery.at).or_default().push(upquery),
@@ -153,7 +153,7 @@ impl Upqueries {
                 break;
             }
         }
-        for (upquery, first) in large {
+        if let Some((upquery, first)) = large {
             self.spawn(vec![upquery], Some(first), priority);
         }
         others.into_values().for_each(|batch| self.spawn(batch, None, priority));

@@ -11,9 +11,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use weir_store::{Bag, Counted, EngineError, Scratch};
-use weir_types::{HashMap, Position, ShardId};
+use weir_types::{Position, ShardId};
 
-use super::report::{Event, FeedId, Reporter, Span, after, shard_of};
+use super::report::{Event, FeedId, Marks, Reporter, Span, after, shard_of};
 
 /// How many of a feed's spans are remembered while another feed lags.
 const MAX_SPANS: usize = 4096;
@@ -42,8 +42,6 @@ struct Feed {
     /// In order, and empty until it has started. The changes of the first are among those owed.
     spans: VecDeque<(Span, Vec<Counted>)>,
 }
-
-type Marks = HashMap<Reporter, Position>;
 
 impl Feed {
     /// The greatest position, at most `limit`, at which the feed is known to be exact.

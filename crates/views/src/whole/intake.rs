@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use weir_net::Address;
-use weir_types::{HashMap, Position, ReaderId};
+use weir_types::ReaderId;
 
 use super::footprint::note_bytes;
-use super::report::{FeedId, Note, Report, Reporter, Resend, Source};
+use super::report::{FeedId, Marks, Note, Report, Reporter, Resend, Source};
 use crate::context::Context;
 
 /// Reports kept for one worker while an earlier one is awaited.
@@ -24,9 +24,6 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 /// A mailbox holds so many of the largest notes.
 const QUEUED_NOTES: usize = 8;
-
-/// How far each worker's open feeds are exact.
-pub type Marks = Arc<HashMap<Reporter, Position>>;
 
 pub enum Mail {
     /// A feed's encoded events, after so many others.
@@ -51,7 +48,7 @@ pub struct Intake {
 #[derive(Default)]
 struct Sorting {
     senders: BTreeMap<Reporter, Sender>,
-    marks: Marks,
+    marks: Arc<Marks>,
     boxes: BTreeMap<(Source, ReaderId), Pigeonhole>,
     swept: Option<Instant>,
 }
@@ -202,7 +199,7 @@ impl Mailbox {
     }
 
     /// The mail so far, and the marks that hold once it has been read.
-    pub fn collect(&self) -> (Vec<Mail>, Marks) {
+    pub fn collect(&self) -> (Vec<Mail>, Arc<Marks>) {
         let mut sorting = self.intake.sorting.lock();
         let marks = sorting.marks.clone();
         match sorting.boxes.get_mut(&self.name).filter(|hole| self.is(hole)) {

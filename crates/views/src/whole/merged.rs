@@ -12,9 +12,10 @@ use weir_plan::{Changes, Cut, Operator, Reader};
 use weir_store::{Counted, EngineError, Scratch};
 use weir_types::{Key, Position, Result, Row};
 
+use super::exchange::Exchange;
+use super::report::{Marks, read_line};
 use super::shelf::{MAX_ROWS, Page};
 use super::stored::{Stored, Unread, storable};
-use super::{exchange::Exchange, intake::Marks, report::read_line};
 use crate::{Answer, Paging, combine, context::Context};
 
 /// A graph takes about this many times the memory that a bag does for the same rows.

@@ -20,8 +20,8 @@ use weir_types::{Key, Position, ReaderId, SqlState};
 use super::feed::{End, HEAVY_ROWS, PATIENCE};
 use super::footprint::{Footprint, Oversized, note_bytes};
 use super::inlets::{Inlets, Question};
-use super::intake::{Mail, Mailbox, Marks};
-use super::report::{FeedId, Recital};
+use super::intake::{Mail, Mailbox};
+use super::report::{FeedId, Marks, Recital};
 use super::shelf::{Page, Shelf};
 use super::{exchange::Exchange, merged::Merged, stored::Unread};
 use crate::upqueries::{Replies, Upqueries};
@@ -179,7 +179,7 @@ impl Editor {
         }
     }
 
-    async fn read_mail(&mut self) -> Result<Marks, End> {
+    async fn read_mail(&mut self) -> Result<Arc<Marks>, End> {
         let (mail, marks) = self.mailbox.collect();
         if !mail.is_empty() {
             let heavy = mail.iter().map(Mail::bytes).sum::<usize>() > HEAVY_BYTES;
@@ -211,7 +211,7 @@ impl Editor {
         }
     }
 
-    async fn advance(&mut self, position: Position, marks: Marks) -> Result<(), End> {
+    async fn advance(&mut self, position: Position, marks: Arc<Marks>) -> Result<(), End> {
         let (step, changes, changed_at) = self.follow_tables(position).await?;
         self.position = Some(position);
         let (may_wait, owed) = {

@@ -15,11 +15,14 @@ use weir_dataflow::Delta;
 use weir_net::{Address, Request};
 use weir_plan::Operator;
 use weir_store::Counted;
-use weir_types::{Position, Result, Row, ShardId};
+use weir_types::{HashMap, Position, Result, Row, ShardId};
 
 /// Names one life of a worker. Drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Reporter(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// How far each worker's open feeds are exact.
+pub type Marks = HashMap<Reporter, Position>;
 
 /// Names a feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
