@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
+use weir_exec::RowStream;
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::Catalog;
@@ -172,7 +173,7 @@ impl Session {
             let binding = self.rebind(statement, &step.state.catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            let mut is_lagging = false;
+            let mut detour = None;
             if let Some(read) = &binding.view_read
                 && let Some(keys) = read.keys.list(&context)?
             {
@@ -185,18 +186,13 @@ impl Session {
                         }
                         continue;
                     }
-                    Err(why) => is_lagging = why == ReadError::Lagging,
+                    Err(why) => detour = Some(why),
                 }
             }
             self.floor = self.floor.max(step.position);
             self.worker.metrics().one_off_reads.inc();
             let rows = self.workspace(step, Purpose::Reading).query(&binding, &context)?;
-            // A view that is merely behind will soon answer what its tables are too large to.
-            let excuse = move |error: Error| match error.code {
-                SqlState::OUT_OF_MEMORY if is_lagging => crowded(),
-                _ => error,
-            };
-            return Ok(Rows::streamed(rows.map_err(excuse).boxed()));
+            return Ok(Rows::streamed(excused(rows, detour)));
         }
     }
 
@@ -262,4 +258,26 @@ impl Session {
         workspace.transaction.draw_for(&self.last_values);
         workspace
     }
+}
+
+/// `rows`, which are computed from tables, perhaps because a view failed with `detour`. One that is
+/// merely behind will soon answer what its tables are too large to.
+fn excused(rows: RowStream, detour: Option<ReadError>) -> RowStream {
+    let excuse = move |error: Error| match (error.code, &detour) {
+        (SqlState::OUT_OF_MEMORY, Some(ReadError::Lagging)) => crowded(),
+        _ => error,
+    };
+    rows.map_err(excuse).boxed()
+}
+
+#[tokio::test]
+async fn a_read_too_large_to_compute_is_told_to_retry_only_if_its_view_lags() {
+    let code = async |detour| {
+        let too_large = weir_types::Budget::new(1).charge(2).map(|_| Vec::new());
+        let mut rows = excused(futures::stream::iter([too_large]).boxed(), detour);
+        rows.try_next().await.unwrap_err().code
+    };
+    assert_eq!(code(Some(ReadError::Lagging)).await, SqlState::CANNOT_CONNECT_NOW);
+    assert_eq!(code(Some(ReadError::TooLarge)).await, SqlState::OUT_OF_MEMORY);
+    assert_eq!(code(None).await, SqlState::OUT_OF_MEMORY);
 }
