@@ -173,9 +173,13 @@ fn change_while_returning(world: &mut World) -> Result<String> {
     execute(world, 0, &define(0))?;
     let (straggler, edition) = (Name::Worker(3), Rc::new(Cell::new(0)));
     let (links, mut reads) = (links_of(world, straggler), Vec::new());
-    for _ in 0..6 {
+    for round in 0..12 {
+        // From here on it is not merely down, but no member.
+        if round == 6 {
+            execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1s'")?;
+        }
         links.iter().for_each(|&link| world.network.cut(link));
-        world.run_for(3000);
+        world.run_for(4000);
         // Its first proofs then come well before its entries.
         world.network.congest(straggler, 200);
         links.iter().for_each(|&link| world.network.mend(link));

@@ -118,8 +118,9 @@ impl Shared {
         self.note_head()
     }
 
+    /// Nor is news waited for on behalf of a worker that has yet to join, or has been given up.
     fn is_down_in(&self, ClusterState { placement, .. }: &ClusterState) -> bool {
-        placement.worker_at(self.endpoint.address()).is_some_and(|me| !placement.is_up(me))
+        placement.worker_at(self.endpoint.address()).is_none_or(|me| !placement.is_up(me))
     }
 
     pub(super) fn note_head(&self) -> Arc<Step> {
