@@ -52,4 +52,9 @@ A schema change, or a `setval`, returns once every worker has it or the stalenes
 Skipping workers that the leader has not heard from would be wrong: a proof can reach a worker before that worker's report reaches the leader.
 So the rule is the worker's own. One that knows itself marked down uses no proof older than the read. One that does not know it, a whole bound
 after the mark was committed, has no fresh proof that it could reach. Either way nobody need wait for it. The leader counts that bound from the
-last change of the placement, so schema changes are still slow while shards move. This was argued; the simulator's `change-while-down` scene times it.
+last change of the placement, so schema changes are still slow while shards move. The simulator's `change-while-down` scene times it.
+
+That was only argued at first, and it was wrong: "that it could reach" was never checked. A worker that returns has a fresh proof before the entries
+that say it is down, so a read took that proof, waited for those entries, and was answered in a schema that had been replaced. The scene `change-while-returning`
+showed it in 17 of 30 seeds. Now a worker looks at its mark only once its head has reached the proof. One more seed in 40 then showed the same of a worker that
+had been given up, so being no member counts as being down.
