@@ -3,7 +3,7 @@
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for one
 //! index form a *convoy*: a page is kept until they have all had their part of it, and the first
 //! of them wait for the last, unless that is down or has stopped. Whoever is left behind gets scans of
-//! its own. So a convoy only saves work, and nothing is lost with one.
+//! its own, and is not waited for again. So a convoy only saves work, and nothing is lost with one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -40,6 +40,9 @@ pub struct Convoys {
     address: Address,
     stream: Stream,
     convoys: Mutex<BTreeMap<(IndexId, ShardId), InUse>>,
+    /// Those who were left behind. They have finished, or are at other shards, and would otherwise
+    /// cost each later convoy its patience too.
+    stragglers: Mutex<BTreeSet<(IndexId, WorkerId)>>,
     room: Arc<Semaphore>,
 }
 
@@ -89,15 +92,16 @@ impl Convoy {
         });
     }
 
-    fn leave_stragglers(&mut self, placement: &Placement) {
-        let Some(oldest) = self.pages.front() else { return };
+    fn leave_stragglers(&mut self, placement: &Placement) -> Vec<WorkerId> {
+        let Some(oldest) = self.pages.front() else { return Vec::new() };
         let is_stuck = self.advanced.elapsed() > patience(placement);
         let is_left = |w: &WorkerId| !placement.is_up(*w) || is_stuck && oldest.awaited.contains(w);
-        self.members.retain(|worker| !is_left(worker));
+        let left = self.members.extract_if(.., is_left).collect();
         self.pages.retain_mut(|page| {
             page.awaited.retain(|worker| self.members.contains(worker));
             !page.awaited.is_empty()
         });
+        left
     }
 }
 
@@ -108,6 +112,7 @@ impl Convoys {
             address,
             stream,
             convoys: Mutex::default(),
+            stragglers: Mutex::default(),
             room: Arc::new(Semaphore::new(MAX_PAGES)),
         }
     }
@@ -139,7 +144,8 @@ impl Convoys {
             let Some(_room) = self.room.clone().try_acquire_owned().ok().filter(|_| !is_full)
             else {
                 if Instant::now() >= deadline {
-                    convoy.leave_stragglers(&self.stream.head().state.placement);
+                    let left = convoy.leave_stragglers(&self.stream.head().state.placement);
+                    self.stragglers.lock().extend(left.iter().map(|&worker| (pull.index, worker)));
                     shared.changed.notify_waiters();
                     return Err(Declined::Overloaded);
                 }
@@ -169,6 +175,7 @@ impl Convoys {
         self.convoys
             .lock()
             .retain(|(index, _), (_, used)| used.elapsed() < idle && state.is_backfilling(*index));
+        self.stragglers.lock().retain(|(index, _)| state.is_backfilling(*index));
     }
 
     /// The convoy for a pull. There is none once the log calls the index complete, since only a few
@@ -181,7 +188,11 @@ impl Convoys {
         let new = || {
             let placement = &state.placement;
             let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));
-            let members = holders.filter(|&worker| placement.is_up(worker)).collect();
+            let stragglers = self.stragglers.lock();
+            let keeps_up = |&worker: &WorkerId| {
+                placement.is_up(worker) && !stragglers.contains(&(pull.index, worker))
+            };
+            let members = holders.filter(keeps_up).collect();
             let (frontier, advanced) = (Some(Bytes::new()), Instant::now());
             let convoy = Convoy { members, frontier, pages: VecDeque::new(), advanced };
             (Arc::new(Shared { convoy: convoy.into(), changed: Notify::new() }), Instant::now())
