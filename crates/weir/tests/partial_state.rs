@@ -83,22 +83,28 @@ fn a_miss_asks_one_shard_and_a_vote_on_a_held_story_reads_no_other_votes() {
     let (cluster, mut client) = start(Options { workers: 5, ..options() });
     add_story(&mut client, 1, "popular", 5000);
     (2..20).for_each(|id| add_story(&mut client, id, "other", 10));
-    let counts = || ["weir_upqueries_total", LOOKUPS, ROWS_READ].map(|name| total(&cluster, name));
-    let since = |before: [u64; 3]| {
+    let names = ["weir_upqueries_total", LOOKUPS, ROWS_READ, "weir_store_hedges_total"];
+    let counts = || names.map(|name| total(&cluster, name));
+    let since = |before: [u64; 4]| {
         let now = counts();
-        [0, 1, 2].map(|metric| now[metric] - before[metric])
+        [0, 1, 2, 3].map(|metric| now[metric] - before[metric])
     };
 
     let before = counts();
     assert_eq!(read(&mut client, 1).1, 5000);
     // One upquery for the story and one for its votes, after a try without cells that read the
-    // story and gave up at the 65th vote. A lookup goes to one shard.
-    assert_eq!(since(before), [2, 3, 1 + 65 + 5000]);
+    // story and gave up at the 65th vote. A lookup goes to one shard, and to a second replica only
+    // if the first is slow.
+    let [upqueries, lookups, rows_read, hedges] = since(before);
+    assert_eq!(upqueries, 2);
+    assert!((3..=3 + 2 * hedges).contains(&lookups), "{lookups} lookups, {hedges} hedges");
+    let once = 1 + 65 + 5000;
+    assert!((once..=once * (1 + hedges)).contains(&rows_read), "{rows_read} rows, {hedges} hedges");
 
     let before = counts();
     client.batch_execute("INSERT INTO votes VALUES (5000, 1)").unwrap();
     assert_eq!(read(&mut client, 1).1, 5001);
-    let [upqueries, _, rows_read] = since(before);
+    let [upqueries, _, rows_read, _] = since(before);
     assert_eq!((upqueries, rows_read), (0, 0));
 }
 
