@@ -33,6 +33,9 @@ pub use crate::usage::{Condition, Meter, Sampler, Usage};
 pub use crate::whole::Build;
 use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, whole::Whole};
 
+/// The threads' own copies of hot answers may take one part in this many of what the keys may.
+const COPIES_SHARE: usize = 16;
+
 /// How much of a worker the views may use.
 #[derive(Clone)]
 pub struct Config {
@@ -112,10 +115,11 @@ impl Views {
         let metrics = Arc::new(Metrics::register(&host));
         let context = Context { host, endpoint, stream, shards, metrics, config };
         let whole = Whole::start(context.clone());
+        let copies = context.config.pool.budget(context.config.view_memory / COPIES_SHARE);
         Views {
             keyed: Keyed::start(context.clone(), whole.clone()),
             whole,
-            copies: Arc::default(),
+            copies: Arc::new(Copies::new(copies, context.config.lanes)),
             context,
         }
     }
