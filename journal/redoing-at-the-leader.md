@@ -28,8 +28,12 @@ arithmetic, or if the transaction searched the table in any other way. Those wai
 | lines | 3,126; 3,644; 3,419 | 0 |
 | redone at the leader | 22,225; 24,978; 23,363 | 0 |
 
-**Cost.** Such a statement carries its expressions, and the leader keeps up to 8 MiB of rows. A foreign key's check of a
-hot parent row still conflicts with its updates.
+**Cost.** Such a statement carries its expressions, and the leader keeps up to 8 MiB of rows.
+
+**References to a hot row.** A foreign key's check used to read the parent's whole row, so inserting a child lost to every update
+of the parent, and a transaction that did both could not be redone. It now reads only the key's *presence*, which conflicts with
+nothing but a row giving that key up. That costs the leader one more token for each unique key that is deleted or changed. It was
+settled by argument and tests, and not timed.
 
 ## Two other waits of a write
 

@@ -44,6 +44,11 @@ impl Reads {
         }
     }
 
+    /// A key that a foreign key's check found, and needs only to stay.
+    pub fn presence(&mut self, index: IndexId, key: &Key) {
+        self.reads.insert(Read::Presence(index, key.clone()), 1);
+    }
+
     pub fn list(&self) -> Vec<Read> {
         self.reads.keys().cloned().collect()
     }
@@ -73,7 +78,7 @@ impl Reads {
         // The tables in which some read may have met a row without naming it.
         let searched = BTreeSet::from_iter(self.reads.keys().filter_map(|read| match read {
             Read::Table(table) => Some(*table),
-            Read::Schema(_) => None,
+            Read::Schema(_) | Read::Presence(..) => None,
             Read::Key(index, key) => {
                 let index = catalog.index(*index)?;
                 let names_a_row = catalog.table(index.table)?.primary == index.id

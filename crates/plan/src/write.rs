@@ -129,4 +129,6 @@ pub enum Read {
     Table(TableId),
     /// A table's definition.
     Schema(TableId),
+    /// That some row has this whole key of a unique index, whatever else is in the row.
+    Presence(IndexId, Key),
 }

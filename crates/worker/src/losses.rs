@@ -56,7 +56,7 @@ impl Losses {
             || submission.reads.iter().any(|read| match read {
                 Read::Table(_) => true,
                 Read::Key(_, key) => key.is_empty(),
-                Read::Schema(_) => false,
+                Read::Schema(_) | Read::Presence(..) => false,
             });
         let (due, longest) = match retry {
             Retry::Ours if run > Precedence::MAX_TERM => (0, Duration::MAX),

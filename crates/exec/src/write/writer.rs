@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use weir_expr::Context;
-use weir_plan::{Index, Lookup, Plan, Selection, Table, Target};
-use weir_types::{HashMap, IndexId, Key, Lease, Result, Row, Value};
+use weir_plan::{Found, Index, Lookup, Plan, Selection, Table, Target};
+use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value};
 
 use crate::overlay::fit;
 use crate::planner::Planner;
@@ -73,12 +73,22 @@ fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
     (!has_null && !other.is_some_and(same)).then(|| row.key(columns))
 }
 
+/// What a key is fetched for.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Row,
+    /// A reference needs only that some row has the key, so updates of that row do not conflict with it.
+    Presence,
+}
+
 pub(super) struct Writer<'a> {
     pub transaction: &'a mut Transaction,
     pub context: &'a Context<'a>,
     pub lease: Lease,
     /// The snapshot's rows for the keys fetched so far.
     fetched: HashMap<(IndexId, Key), Vec<Row>>,
+    /// Those of them that were only needed for their presence.
+    referents: HashSet<(IndexId, Key)>,
     /// Where to go back to, until the statement has succeeded.
     start: Option<Savepoint>,
 }
@@ -94,7 +104,8 @@ impl Drop for Writer<'_> {
 impl<'a> Writer<'a> {
     pub fn new(transaction: &'a mut Transaction, context: &'a Context<'a>) -> Writer<'a> {
         let (lease, start) = (transaction.scope.shared.budget.lease(), transaction.savepoint());
-        Writer { transaction, context, lease, fetched: HashMap::default(), start: Some(start) }
+        let (fetched, referents) = Default::default();
+        Writer { transaction, context, lease, fetched, referents, start: Some(start) }
     }
 
     pub fn keep(mut self, written: Written) -> Written {
@@ -174,27 +185,36 @@ impl<'a> Writer<'a> {
         let catalog = self.transaction.scope.catalog.clone();
         let mut wanted = Vec::new();
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
-            wanted.extend(edits.iter().filter_map(|edit| Some((&**index, edit.enters(index)?))));
+            let taken = |edit: &Edit| Some((&**index, edit.enters(index)?, Need::Row));
+            wanted.extend(edits.iter().filter_map(taken));
         }
         for key in &table.foreign_keys {
             let index = &**catalog.index(key.references).expect("a foreign key has a referent");
-            wanted.extend(edits.iter().filter_map(|edit| Some((index, edit.gains(&key.columns)?))));
+            let referent = |edit: &Edit| Some((index, edit.gains(&key.columns)?, Need::Presence));
+            wanted.extend(edits.iter().filter_map(referent));
         }
         self.fetch(wanted).await
     }
 
-    pub async fn fetch(&mut self, wanted: Vec<(&Index, Key)>) -> Result<()> {
+    async fn fetch(&mut self, wanted: Vec<(&Index, Key, Need)>) -> Result<()> {
         let shared = self.transaction.scope.shared.clone();
         let (mut lookups, mut unbuilt) = (Vec::new(), Vec::new());
-        for (at, (index, key)) in wanted.into_iter().enumerate() {
-            let Entry::Vacant(entry) = self.fetched.entry((index.id, key.clone())) else {
-                continue;
-            };
-            entry.insert(Vec::new());
-            self.lease.grow(4 * size_of::<(IndexId, Key, Vec<Row>)>())?;
-            if shared.stored.index(index.id).is_some() {
+        for (at, (index, key, need)) in wanted.into_iter().enumerate() {
+            let name = (index.id, key.clone());
+            if need == Need::Row && self.referents.remove(&name) {
                 shared.reads.lock().key(index, &key);
-                lookups.push((index.id, key));
+            }
+            let Entry::Vacant(entry) = self.fetched.entry(name) else { continue };
+            entry.insert(Vec::new());
+            self.lease.grow(5 * size_of::<(IndexId, Key, Vec<Row>)>())?;
+            if let Some(stored) = shared.stored.index(index.id) {
+                match need {
+                    Need::Presence if stored.unique => {
+                        self.referents.insert((index.id, key.clone()));
+                    }
+                    _ => shared.reads.lock().key(index, &key),
+                }
+                lookups.push((index, key));
             } else if shared.stored.table(index.table).is_some() && !unbuilt.contains(&index) {
                 unbuilt.push(index);
             }
@@ -202,17 +222,21 @@ impl<'a> Writer<'a> {
         }
         for batch in lookups.chunks(BATCH_ROWS) {
             let whole = Arc::new(Selection::default());
-            let lookup = |(index, key): &(IndexId, Key)| Lookup {
-                index: *index,
+            let lookup = |(index, key): &(&Index, Key)| Lookup {
+                index: index.id,
                 target: Target::Key(key.clone()),
                 selection: whole.clone(),
             };
             let answers = shared.snapshot.lookup(batch.iter().map(lookup).collect()).await?;
-            for (key, found) in
-                batch.iter().zip(answers).filter(|(_, found)| !found.rows.is_empty())
-            {
-                self.lease.hold(&found.rows)?;
-                self.fetched.insert(key.clone(), found.rows);
+            for ((index, key), Found { rows, .. }) in batch.iter().zip(answers) {
+                let name = (index.id, key.clone());
+                match self.referents.contains(&name) {
+                    true if rows.is_empty() => shared.reads.lock().key(index, key),
+                    true => shared.reads.lock().presence(index.id, key),
+                    false => {}
+                }
+                self.lease.hold(&rows)?;
+                self.fetched.insert(name, rows);
             }
         }
         for index in unbuilt {

@@ -1,7 +1,7 @@
 //! A transaction's reads are what the log checks, so they must meet every change that matters.
 
 use weir_plan::{Catalog, Read};
-use weir_types::Change;
+use weir_types::{Change, PackedRow};
 
 use crate::database::Database;
 
@@ -37,6 +37,12 @@ fn meets(reads: &[Read], changes: &[Change], catalog: &Catalog) -> bool {
     itertools::iproduct!(reads, changes).any(|(read, change)| match read {
         Read::Table(table) => *table == change.table,
         Read::Schema(_) => false,
+        Read::Presence(index, key) => {
+            let index = catalog.index(*index).unwrap();
+            let has =
+                |row: &Option<PackedRow>| row.iter().any(|row| row.key(&index.columns) == *key);
+            index.table == change.table && has(&change.before) && !has(&change.after)
+        }
         Read::Key(index, key) => {
             let index = catalog.index(*index).unwrap();
             let mut rows = change.before.iter().chain(&change.after);
@@ -69,6 +75,30 @@ fn a_statement_that_the_log_accepts_would_have_done_the_same_later() {
         }
     }
     assert!(accepted > 100, "only {accepted} pairs were independent");
+}
+
+#[test]
+fn a_reference_depends_on_its_parents_key_and_not_on_the_rest_of_that_row() {
+    let database = Database::after(&format!(
+        "{SCHEMA};
+        CREATE TABLE node (id int PRIMARY KEY, up int REFERENCES node, n int);
+        INSERT INTO node VALUES (1, NULL, 0)"
+    ));
+    let (child, bump) =
+        ("INSERT INTO child VALUES (2, 2, 0)", "UPDATE node SET n = 5 WHERE id = 1");
+    let upsert =
+        "INSERT INTO node VALUES (2, 1), (1, NULL) ON CONFLICT (id) DO UPDATE SET n = node.n + 1";
+    for (ours, theirs, conflicts) in [
+        (child, "UPDATE parent SET n = n + 1, code = 'z' WHERE id = 2", false),
+        (child, "UPDATE parent SET id = 9 WHERE id = 2", true),
+        (child, "DELETE FROM parent WHERE id = 2", true),
+        ("INSERT INTO node VALUES (2, 1)", bump, false),
+        (upsert, bump, true),
+    ] {
+        let (reads, rival) = (attempt(&database, ours).1, attempt(&database, theirs).2);
+        let met = meets(&reads, &rival, database.snapshot.catalog());
+        assert_eq!(met, conflicts, "{ours} after {theirs}");
+    }
 }
 
 #[test]

@@ -196,14 +196,16 @@ impl Batch<'_> {
             let (table, written) = match read {
                 Read::Schema(table) => (Some(*table), None),
                 Read::Table(table) => (Some(*table), any_row(*table)),
-                Read::Key(index, key) => match catalog.index(*index).map(|index| index.table) {
-                    None => (None, missing()),
-                    Some(table) if key.is_empty() => (Some(table), any_row(table)),
-                    Some(table) => {
-                        let token = Token::new(*index, key.as_bytes());
-                        (Some(table), spans().find_map(|span| span.written(table, token)))
+                Read::Key(index, key) | Read::Presence(index, key) => {
+                    match catalog.index(*index).map(|index| index.table) {
+                        None => (None, missing()),
+                        Some(table) if key.is_empty() => (Some(table), any_row(table)),
+                        Some(table) => {
+                            let token = Token::of_read(read, *index, key);
+                            (Some(table), spans().find_map(|span| span.written(table, token)))
+                        }
                     }
-                },
+                }
             };
             tables.extend(table);
             last = last.max(written);

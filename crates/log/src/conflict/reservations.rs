@@ -50,11 +50,11 @@ impl Reservations {
             match read {
                 Read::Schema(_) => {}
                 Read::Table(table) => drop(tables.insert(*table)),
-                Read::Key(index, key) => match catalog.index(*index) {
+                Read::Key(index, key) | Read::Presence(index, key) => match catalog.index(*index) {
                     Some(index) if key.is_empty() || is_long || asker.reads.len() > MAX_KEYS => {
                         tables.insert(index.table);
                     }
-                    Some(index) => keys.push((index.table, Token::new(index.id, key.as_bytes()))),
+                    Some(index) => keys.push((index.table, Token::of_read(read, index.id, key))),
                     None => {}
                 },
             }

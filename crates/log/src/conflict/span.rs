@@ -2,11 +2,12 @@
 //!
 //! A change writes a token for each leading-column prefix of each index of its table, for the row
 //! before and the row after. A keyed read is one such token, so it meets exactly the changes that
-//! would have altered its result, inserts included. A span may shed its tokens to save memory, and
-//! then any write to a table meets every read of it.
+//! would have altered its result, inserts included. A row that gives up its key in a unique index writes
+//! one more, which is all that a read of the key's presence meets. A span may shed its tokens to save
+//! memory, and then any write to a table meets every read of it.
 
 use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
-use weir_plan::{Catalog, Index, Table};
+use weir_plan::{Catalog, Index, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -18,7 +19,24 @@ pub struct Token([u64; 2]);
 
 impl Token {
     pub fn new(index: IndexId, prefix: &[u8]) -> Self {
-        let hash = xxh3_128_with_seed(prefix, u64::from(index.0));
+        Self::hash(prefix, u64::from(index.0))
+    }
+
+    /// Stands for a row's giving up `key`.
+    fn of_loss(index: IndexId, key: &[u8]) -> Self {
+        Self::hash(key, !u64::from(index.0))
+    }
+
+    /// The token that `read`, which is of `key` in `index`, depends on.
+    pub fn of_read(read: &Read, index: IndexId, key: &Key) -> Self {
+        match read {
+            Read::Presence(..) => Self::of_loss(index, key.as_bytes()),
+            _ => Self::new(index, key.as_bytes()),
+        }
+    }
+
+    fn hash(bytes: &[u8], seed: u64) -> Self {
+        let hash = xxh3_128_with_seed(bytes, seed);
         Self([hash as u64, (hash >> 64) as u64])
     }
 }
@@ -63,14 +81,22 @@ impl Span {
             let table = catalog.table(run[0].table).expect("accepted changes have a table");
             let indexes = catalog.indexes_of(table.id);
             self.tables.insert(table.id, self.last);
-            for row in run.iter().flat_map(|change| change.before.iter().chain(&change.after)) {
+            for change in run {
                 self.tokens.take_if(|tokens| tokens.len() > max_tokens);
                 let Some(tokens) = &mut self.tokens else { break };
                 for index in indexes {
-                    let (key, mut end) = (key_of(row, table, index), 0);
-                    for column in key.columns() {
-                        end += column.len();
-                        tokens.insert(Token::new(index.id, &key.as_bytes()[..end]), self.last);
+                    let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, index));
+                    let after = key(&change.after);
+                    let lost = key(&change.before).filter(|key| Some(key) != after.as_ref());
+                    if let Some(key) = lost.as_ref().filter(|_| index.unique) {
+                        tokens.insert(Token::of_loss(index.id, key.as_bytes()), self.last);
+                    }
+                    for key in lost.iter().chain(&after) {
+                        let mut end = 0;
+                        for column in key.columns() {
+                            end += column.len();
+                            tokens.insert(Token::new(index.id, &key.as_bytes()[..end]), self.last);
+                        }
                     }
                 }
             }

@@ -65,6 +65,10 @@ fn key(index: IndexId, values: &[i64]) -> Read {
     Read::Key(index, Key::of(values.iter().copied().map(Value::Int)))
 }
 
+fn presence(values: [i64; 2]) -> Read {
+    Read::Presence(PRIMARY, Key::of(values.map(Value::Int)))
+}
+
 struct Log {
     checker: Checker,
     history: History,
@@ -185,6 +189,8 @@ fn a_read_conflicts_exactly_with_the_changes_that_alter_it() {
         (key(BY_STORY, &[1]), false),
         (Read::Table(OTHER), false),
         (Read::Schema(VOTES), false),
+        (presence([1, 2]), true),
+        (presence([1, 4]), false),
     ] {
         let mut log = Log::new(PLENTY);
         let early = log.begin(vec![read.clone()], vec![]);
@@ -197,6 +203,17 @@ fn a_read_conflicts_exactly_with_the_changes_that_alter_it() {
         );
         assert!(log.submit(&late).is_ok(), "{read:?}");
     }
+}
+
+#[test]
+fn a_keys_presence_outlasts_updates_of_its_row_but_not_a_delete() {
+    let mut log = Log::new(PLENTY);
+    let [first, second] = [(); 2].map(|()| log.begin(vec![presence([1, 2])], vec![]));
+    let (old, new) = (Some(row([1, 2, 0])), Some(row([1, 2, 7])));
+    log.write(vec![Change { table: VOTES, before: old, after: new.clone() }]);
+    assert!(log.submit(&first).is_ok());
+    let at = log.write(vec![Change { table: VOTES, before: new, after: None }]);
+    assert_eq!(log.submit(&second), Err(Refusal::Conflict { at }));
 }
 
 #[test]
