@@ -88,6 +88,11 @@ impl Shards {
         }))
     }
 
+    /// How far this worker's own store has followed the stream.
+    pub fn applied(&self) -> Position {
+        self.0.local.history.applied()
+    }
+
     /// This worker's part in filling new indexes.
     pub fn backfills(&self) -> &Backfills {
         &self.0.backfills

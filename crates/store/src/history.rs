@@ -106,6 +106,10 @@ impl History {
         self.versions.read().at(position).cloned()
     }
 
+    pub fn applied(&self) -> Position {
+        self.versions.read().applied
+    }
+
     /// The last position, and the store there.
     pub fn latest(&self) -> (Position, Arc<Version>) {
         let versions = self.versions.read();

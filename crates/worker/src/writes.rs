@@ -1,8 +1,8 @@
 //! Write statements that are transactions of their own.
 //!
-//! A statement runs on this worker's latest snapshot, however stale, and goes to the log with what
-//! it read. It is run again until the log finds those reads current. Only then is its result
-//! reported, even if that is an error or no rows.
+//! A statement runs on a snapshot that the stores have already, however stale, and goes to the log with
+//! what it read. It is run again, on the newest, until the log finds those reads current. Only then is
+//! its result reported, even if that is an error or no rows.
 //!
 //! Writers of one row would nearly all lose that race. Simple updates are redone by the leader; the
 //! others take turns. The first claims
@@ -13,11 +13,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::Submission;
-use weir_log::Refusal;
+use weir_log::{Refusal, Step};
 use weir_plan::Catalog;
 use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
@@ -46,6 +47,17 @@ const SHARD_PATIENCE: Duration = Duration::from_secs(10);
 const SHARD_PAUSE: Duration = Duration::from_millis(20);
 /// The longest pause between turns, which a slow round trip would otherwise stretch without bound.
 const MAX_PAUSE: Duration = Duration::from_millis(50);
+/// A store that is further behind the stream than this says nothing of where the others are.
+const MAX_STORE_LAG_MICROS: i64 = 30_000;
+
+/// Which snapshot to run on.
+#[derive(Clone, Copy)]
+pub(crate) enum Recency {
+    /// The stream's head, which the stores may take some milliseconds yet to reach.
+    Newest,
+    /// Where this worker's store is, unless that is before this position.
+    Stored(Position),
+}
 
 /// A write statement, with all that it takes to run it again.
 pub(crate) struct Job {
@@ -142,14 +154,16 @@ impl Attempt {
 
 impl Worker {
     /// Runs a job to its end. The future must not be dropped, since others may wait in its line.
-    pub(crate) async fn write(&self, mut job: Job) -> Verdict {
+    pub(crate) async fn write(&self, mut job: Job, mut recency: Recency) -> Verdict {
         let mut losses = Losses::default();
         loop {
             let started = Instant::now();
-            let attempt = match self.attempt(&[&job]).await {
-                Ok(attempt) => attempt,
-                Err(error) => return Verdict::failed(error),
-            };
+            let attempt =
+                match self.attempt(&[&job], std::mem::replace(&mut recency, Recency::Newest)).await
+                {
+                    Ok(attempt) => attempt,
+                    Err(error) => return Verdict::failed(error),
+                };
             let will_be_redone =
                 !attempt.submission.amendments.is_empty() && losses.count() < LOSSES_BEFORE_A_LINE;
             let rows = if will_be_redone { Vec::new() } else { attempt.rows() };
@@ -185,10 +199,14 @@ impl Worker {
     }
 
     /// Tries once to run jobs in order and commit them together. Returns verdicts for the first
-    /// few, or for none. The others have had no effect.
-    pub(crate) async fn write_together(&self, jobs: &[Job]) -> Vec<Verdict> {
+    /// few, or for none; or `None` after a conflict. The others have had no effect.
+    pub(crate) async fn write_together(
+        &self,
+        jobs: &[Job],
+        recency: Recency,
+    ) -> Option<Vec<Verdict>> {
         let jobs: Vec<&Job> = jobs.iter().collect();
-        let Ok(attempt) = self.attempt(&jobs).await else { return Vec::new() };
+        let Ok(attempt) = self.attempt(&jobs, recency).await else { return Some(Vec::new()) };
         // A job must not overtake one that is to be run again, nor fail for another's size.
         let must_wait = |(job, result): (&&Job, &Option<Result<Outcome>>)| match result {
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => true,
@@ -196,14 +214,14 @@ impl Worker {
             result => result.is_none(),
         };
         if jobs.iter().zip(&attempt.results).any(must_wait) {
-            return Vec::new();
+            return Some(Vec::new());
         }
         let too_large = |verdict: &Verdict| {
             matches!(verdict, Verdict::Settled { result: Err(error), .. }
                 if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED)
         };
-        let verdicts = self.settle(attempt, &mut Losses::default()).await;
-        verdicts.filter(|all| !all.iter().all(too_large)).unwrap_or_default()
+        let verdicts = self.settle(attempt, &mut Losses::default()).await?;
+        Some(if verdicts.iter().all(too_large) { Vec::new() } else { verdicts })
     }
 
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
@@ -226,7 +244,7 @@ impl Worker {
                 return;
             }
             let jobs: Vec<&Job> = line.iter().take(MAX_COMBINED).map(|(job, _)| job).collect();
-            let attempt = self.attempt(&jobs).await;
+            let attempt = self.attempt(&jobs, Recency::Newest).await;
             let submitted = Instant::now();
             let verdicts = match attempt {
                 Ok(attempt) => self.settle(attempt, &mut losses).await,
@@ -250,10 +268,10 @@ impl Worker {
     }
 
     /// Runs the first job, and as many more as there is time for.
-    async fn attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
+    async fn attempt(&self, jobs: &[&Job], recency: Recency) -> Result<Attempt> {
         let started = Instant::now();
         loop {
-            match self.try_attempt(jobs).await {
+            match self.try_attempt(jobs, self.step_to_write_on(recency)).await {
                 Err(_) if started.elapsed() < SHARD_PATIENCE && self.is_fresh() => {
                     sleep(self.jitter(SHARD_PAUSE)).await;
                 }
@@ -262,8 +280,21 @@ impl Worker {
         }
     }
 
-    async fn try_attempt(&self, jobs: &[&Job]) -> Result<Attempt> {
-        let (started, step) = (Instant::now(), self.stream().head());
+    fn step_to_write_on(&self, recency: Recency) -> Arc<Step> {
+        let head = self.stream().head();
+        let Recency::Stored(floor) = recency else { return head };
+        let earlier = || {
+            let position = self.shards().applied().max(floor);
+            let before = position.0.checked_sub(1).filter(|_| position < head.position)?;
+            let step = self.stream().after(Position(before)).now_or_never()?.ok()?.swap_remove(0);
+            let is_recent = head.entry.time - step.entry.time < MAX_STORE_LAG_MICROS;
+            (is_recent && Arc::ptr_eq(&step.state, &head.state)).then_some(step)
+        };
+        earlier().unwrap_or(head)
+    }
+
+    async fn try_attempt(&self, jobs: &[&Job], step: Arc<Step>) -> Result<Attempt> {
+        let started = Instant::now();
         let catalog = step.state.catalog.clone();
         let is_spread = step.state.placement.workers.len() > step.state.placement.replication();
         let mut workspace = Workspace::within(jobs[0].room.clone(), self, step, Purpose::Writing);

@@ -98,8 +98,7 @@ pub struct Session {
     /// Reads that are not yet in the worker's counter, which every thread shares.
     uncounted_reads: u64,
     sampler: Sampler,
-    /// How many writes are to go alone before pipelined ones are tried together again.
-    writes_apart: u32,
+    batching: write::Batching,
     /// Those of its latest transactions, which are taken for runs of one.
     losses: Losses,
     last_values: LastValues,
@@ -130,7 +129,7 @@ impl Session {
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
             sampler: Sampler::default(),
-            writes_apart: 0,
+            batching: write::Batching::default(),
             losses: Losses::default(),
             last_values: LastValues::default(),
             guard: Guard::default(),

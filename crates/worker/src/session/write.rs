@@ -6,16 +6,43 @@
 use std::sync::Arc;
 
 use weir_sql::Statement;
-use weir_types::{Result, SqlState};
+use weir_types::{Position, Result, SqlState};
 
 use super::{Input, Session};
 use crate::outcome::Outcome;
 use crate::statement::{Binding, Prepared};
-use crate::writes::{Job, Verdict};
+use crate::writes::{Job, Recency, Verdict};
 
-/// After writes have failed to commit together, this many go alone. They may be of hot rows, and
-/// only a write that is alone can wait in a row's line.
-const WRITES_APART: u32 = 16;
+/// The most writes that go alone after others have failed to commit together.
+const MAX_WRITES_APART: u32 = 16;
+/// After a conflict, so many batches wait until they can see the session's own last writes.
+const WARY_BATCHES: u32 = 16;
+
+/// What a session has learned about committing its pipelined writes together.
+///
+/// Writes that keep losing may be of hot rows, and only one that is alone can wait in a row's line. But
+/// each of those takes a round trip while all the rest wait, so they grow many only by degrees.
+#[derive(Default)]
+pub(super) struct Batching {
+    /// How many writes are still to go alone.
+    apart: u32,
+    /// How many did after the last failure. Each success halves it.
+    penalty: u32,
+    /// How many batches are still to be wary.
+    wary: u32,
+}
+
+impl Batching {
+    fn note(&mut self, has_failed: bool) {
+        if has_failed {
+            self.penalty = (self.penalty * 2).clamp(1, MAX_WRITES_APART);
+            self.apart = self.penalty;
+        } else {
+            self.penalty /= 2;
+            self.wary = self.wary.saturating_sub(1);
+        }
+    }
+}
 
 impl Session {
     pub(super) async fn write_alone(
@@ -23,7 +50,7 @@ impl Session {
         statement: &Prepared,
         input: &Input,
     ) -> Result<Outcome> {
-        self.writes_apart = self.writes_apart.saturating_sub(1);
+        self.batching.apart = self.batching.apart.saturating_sub(1);
         let mut turn = self.room.turn_to_write();
         loop {
             match self.run_write(statement, input).await {
@@ -40,7 +67,7 @@ impl Session {
             let binding = self.current_binding(statement).await?;
             let catalog = binding.catalog.clone();
             let job = self.job(binding, input.clone());
-            let verdict = self.worker.write(job).await;
+            let verdict = self.worker.write(job, Recency::Stored(self.floor)).await;
             match self.conclude(verdict) {
                 Some(Err(error)) if self.worker.migrations().casts_doubt_on(&error, &catalog) => {
                     let head = self.worker.stream().head();
@@ -59,7 +86,7 @@ impl Session {
         matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
             && binding.suits(&binding.catalog, self.zone())
             && self.transaction.is_none()
-            && self.writes_apart == 0
+            && self.batching.apart == 0
             && !self.is_read_only()
     }
 
@@ -74,12 +101,18 @@ impl Session {
             self.job(statement.binding.lock().clone(), input)
         };
         let jobs: Vec<Job> = writes.into_iter().map(job).collect();
-        // They would be sure to conflict with the session's own last writes of the same rows.
-        self.worker.catch_up(self.floor).await;
-        let verdicts = self.worker.write_together(&jobs).await;
-        if verdicts.is_empty() {
-            self.writes_apart = WRITES_APART;
+        let mut verdicts = None;
+        if self.batching.wary == 0 {
+            verdicts = self.worker.write_together(&jobs, Recency::Stored(Position(0))).await;
+            self.batching.wary = if verdicts.is_none() { WARY_BATCHES } else { 0 };
         }
+        if verdicts.is_none() {
+            // They may be of the same rows as the session's own last writes.
+            self.worker.catch_up(self.floor).await;
+            verdicts = self.worker.write_together(&jobs, Recency::Newest).await;
+        }
+        let verdicts = verdicts.unwrap_or_default();
+        self.batching.note(verdicts.is_empty());
         verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
     }
 
@@ -94,4 +127,17 @@ impl Session {
         self.floor = self.floor.max(at);
         Some(result)
     }
+}
+
+#[test]
+fn few_writes_go_alone_unless_batches_keep_failing() {
+    let mut batching = Batching::default();
+    let mut apart_after = |outcomes: &[bool]| {
+        outcomes.iter().for_each(|&has_failed| batching.note(has_failed));
+        batching.apart
+    };
+    assert_eq!([apart_after(&[true]), apart_after(&[false, true])], [1, 1]);
+    assert_eq!(apart_after(&[true; 6]), MAX_WRITES_APART);
+    assert_eq!(apart_after(&[false, true]), MAX_WRITES_APART);
+    assert_eq!(apart_after(&[false, false, false, false, false, true]), 1);
 }
