@@ -3,13 +3,16 @@
 //! Reading a key that has just changed, or just been filled, raises a session's floor to its lane's
 //! position. Were the lanes ahead, that session's next read of a whole view would wait for the
 //! exchange, and its pipeline with it. So they run a little behind, all at one position. The gate
-//! opens regardless for a read whose floor lies beyond it, and when a whole view is slow.
+//! opens regardless for a read whose floor lies beyond it. A view that is more than [`Tempo::delay`]
+//! behind is not waited for at all, until it has caught up, and the lanes keep to the others.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 use weir_log::{Gap, Step, Stream};
 use weir_types::Position;
 
@@ -35,33 +38,28 @@ impl Gate {
     }
 
     async fn follow(self: Arc<Self>, whole: Arc<Whole>) {
-        // A view that has yet to reach this has been waited for in vain, and is not again meanwhile.
-        let mut overdue = Position(0);
+        let mut arrivals = Arrivals::after(self.position());
         loop {
-            let from = self.position();
+            let (from, delay) =
+                (self.position(), Tempo::of(&self.stream.head().state.placement).delay);
             whole.keep_pace(from);
-            let head = self.stream.wait_for(from.next()).await;
-            let delay = Tempo::of(&head.state.placement).delay;
-            let head = head.position;
-            self.open(tokio::select! {
+            arrivals.forget(delay);
+            let next_overdue = arrivals.first_after(from).map(|arrived| arrived + delay);
+            tokio::select! {
                 biased;
-                level = whole.pass(overdue, from) => level.unwrap_or(head).min(self.stream.head().position),
-                () = self.bulk_after(from) => self.stream.head().position,
-                () = sleep(delay) => {
-                    overdue = head;
-                    head
+                level = whole.pass(arrivals.overdue, from), if from < arrivals.last => {
+                    self.open(level.map_or(arrivals.last, |level| level.min(arrivals.last)));
                 }
-            });
-        }
-    }
-
-    async fn bulk_after(&self, mut position: Position) {
-        let mut changes = 0;
-        while changes < self.bulk {
-            let Ok(steps) = self.stream.after(position).await else { return };
-            for step in steps {
-                changes += step.entry.changes.len();
-                position = step.position;
+                steps = self.stream.after(arrivals.last) => match steps {
+                    Ok(steps) => {
+                        steps.iter().for_each(|s| arrivals.note(s.position, s.entry.changes.len()));
+                        if arrivals.changes_after(from) >= self.bulk {
+                            self.open(arrivals.last);
+                        }
+                    }
+                    Err(gap) => arrivals = Arrivals::after(gap.restart.position),
+                },
+                () = sleep_until(next_overdue.unwrap_or_else(Instant::now)), if next_overdue.is_some() => {}
             }
         }
     }
@@ -88,4 +86,58 @@ impl Gate {
         steps.retain(|step| step.position <= open_to);
         Ok(steps)
     }
+}
+
+/// When the latest entries came.
+struct Arrivals {
+    /// The last entry that came too long ago. A view that has yet to reach it is lagging.
+    overdue: Position,
+    last: Position,
+    /// Those in between, each with its number of changes.
+    recent: VecDeque<(Position, Instant, usize)>,
+}
+
+impl Arrivals {
+    fn after(position: Position) -> Self {
+        Self { overdue: position, last: position, recent: VecDeque::new() }
+    }
+
+    fn note(&mut self, position: Position, changes: usize) {
+        self.last = position;
+        self.recent.push_back((position, Instant::now(), changes));
+    }
+
+    /// Takes those that came `delay` ago to be overdue.
+    fn forget(&mut self, delay: Duration) {
+        let now = Instant::now();
+        while let Some((position, ..)) = self.recent.pop_front_if(|(_, at, _)| *at + delay <= now) {
+            self.overdue = position;
+        }
+    }
+
+    fn beyond(&self, position: Position) -> impl Iterator<Item = &(Position, Instant, usize)> {
+        self.recent.range(self.recent.partition_point(|&(other, ..)| other <= position)..)
+    }
+
+    fn first_after(&self, position: Position) -> Option<Instant> {
+        self.beyond(position).next().map(|&(_, arrived, _)| arrived)
+    }
+
+    fn changes_after(&self, position: Position) -> usize {
+        self.beyond(position).map(|(.., changes)| changes).sum()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_stays_too_far_behind_is_never_waited_for_again() {
+    let (mut arrivals, tick) = (Arrivals::after(Position(0)), Duration::from_millis(10));
+    for head in 1..100 {
+        arrivals.note(Position(head), 3);
+        tokio::time::advance(tick).await;
+        arrivals.forget(10 * tick);
+        let counts = |lag| Position(head.saturating_sub(lag)) >= arrivals.overdue;
+        assert_eq!((counts(5), counts(12)), (true, head < 10), "at {head}");
+    }
+    assert_eq!(arrivals.changes_after(Position(95)), 12);
+    assert_eq!(arrivals.first_after(Position(98)), Some(Instant::now() - tick));
 }
