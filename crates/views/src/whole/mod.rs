@@ -86,7 +86,7 @@ pub struct Tempo {
 impl Tempo {
     pub fn of(placement: &Placement) -> Tempo {
         let (stride, patience_ms, delay_ms) = match placement.up_workers().len() {
-            count if count <= FANOUT => (1, 2, 25),
+            count if count <= FANOUT => (1, 2, 100),
             ..=32 => (2, 3, 200),
             _ => (4, 6, 250),
         };
