@@ -45,6 +45,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes.
 - [hits-on-many-cores](hits-on-many-cores.md): copies for each thread, a runtime for each core, and ten thousand connections.
 - [redoing-at-the-leader](redoing-at-the-leader.md): a simple update of a hot row is redone, not refused.
+- [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
