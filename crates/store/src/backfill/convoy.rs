@@ -144,9 +144,6 @@ impl Convoys {
             let Some(_room) = self.room.clone().try_acquire_owned().ok().filter(|_| !is_full)
             else {
                 if Instant::now() >= deadline {
-                    let left = convoy.leave_stragglers(&self.stream.head().state.placement);
-                    self.stragglers.lock().extend(left.iter().map(|&worker| (pull.index, worker)));
-                    shared.changed.notify_waiters();
                     return Err(Declined::Overloaded);
                 }
                 let changed = shared.changed.notified();
@@ -168,14 +165,21 @@ impl Convoys {
         self.alone(pull).await
     }
 
-    /// Forgets the convoys that are over.
+    /// Forgets the convoys that are over, and has the others leave their stragglers. One that
+    /// nobody is waiting on must too, since its pages take room from the rest.
     pub fn expire(&self) {
         let state = &self.stream.head().state;
         let idle = IDLE + patience(&state.placement);
-        self.convoys
-            .lock()
+        let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
+        convoys
             .retain(|(index, _), (_, used)| used.elapsed() < idle && state.is_backfilling(*index));
-        self.stragglers.lock().retain(|(index, _)| state.is_backfilling(*index));
+        stragglers.retain(|(index, _)| state.is_backfilling(*index));
+        for (&(index, _), (shared, _)) in convoys.iter() {
+            let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
+            let left = convoy.leave_stragglers(&state.placement);
+            stragglers.extend(left.into_iter().map(|worker| (index, worker)));
+            shared.changed.notify_waiters();
+        }
     }
 
     /// The convoy for a pull. There is none once the log calls the index complete, since only a few
