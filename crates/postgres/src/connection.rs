@@ -40,6 +40,8 @@ pub(crate) struct Connection {
     skipping: bool,
     /// Whether the client has ever sent one read before it had the answer to another.
     pub pipelines: bool,
+    /// How many reads were ahead when the input was last searched for more.
+    pub last_ahead: usize,
 }
 
 /// A statement to run, with all that shapes its reply.
@@ -69,6 +71,7 @@ impl Connection {
             written_ahead: VecDeque::new(),
             skipping: false,
             pipelines: false,
+            last_ahead: 0,
         };
         if let Err(error) = connection.converse(&worker, key, sessions).await {
             connection.wire.output.fatal(&error);
@@ -95,11 +98,14 @@ impl Connection {
         self.ready();
         loop {
             if !self.skipping
-                && let Some(mut hit) = self.take_hit()
+                && let Some(hit) = self.take_hit()
             {
                 let request =
                     Request { statement: &hit.statement, params: &[], formats: &hit.formats };
-                self.send_rows(request, &mut hit.rows, None).await?;
+                match hit.rows {
+                    Ok(mut rows) => _ = self.send_rows(request, &mut rows, None).await?,
+                    Err(refusal) => self.fail(b'E', refusal),
+                }
                 if hit.is_last {
                     self.ready();
                 }

@@ -3,9 +3,11 @@
 //! A driver sends a read as several messages, and most of its cost would be in keeping a portal between
 //! them. Here they are recognised together, in the shapes that drivers use. Nothing is consumed or sent
 //! unless the answer is at hand, so all else, errors included, is left to be handled message by message.
+//! The one exception is a read that has been shed: to be of any use, refusing must be as cheap as a hit.
 
 use std::sync::Arc;
 
+use weir_types::Result;
 use weir_worker::{Company, Prepared, Rows};
 
 use crate::backend::Signal;
@@ -23,7 +25,7 @@ const SYNC: &[u8] = b"S\0\0\0\x04";
 pub(crate) struct Hit {
     pub statement: Arc<Prepared>,
     pub formats: Formats,
-    pub rows: Rows,
+    pub rows: Result<Rows>,
     /// Whether it ends its batch.
     pub is_last: bool,
 }
@@ -78,7 +80,10 @@ impl Connection {
         };
         statement.columns()?;
         let params = decode_params(&bind, &statement, self.session.zone()).ok()?;
-        let rows = self.session.try_execute(&statement, &params, Company::Alone)?;
+        let rows = match self.session.try_execute(&statement, &params, Company::Alone) {
+            Some(rows) => Ok(rows),
+            None => Err(self.session.try_refuse(&statement, &params)?),
+        };
 
         let (output, formats) = (&mut self.wire.output, bind.result_formats);
         if parse.is_some() {
@@ -105,6 +110,6 @@ impl Connection {
         self.session.close_statement("");
         self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
         self.wire.consume(query.len());
-        Some(Hit { statement, formats: Formats::TEXT, rows, is_last: true })
+        Some(Hit { statement, formats: Formats::TEXT, rows: Ok(rows), is_last: true })
     }
 }

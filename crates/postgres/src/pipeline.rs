@@ -26,7 +26,10 @@ impl Connection {
         // Reads before a batch's first write stand alone, so that a pipeline of them costs no more
         // under one Sync than under many.
         if request.statement.is_query() {
-            self.read_ahead(request);
+            // A search goes over all that have started, so one for each read would be quadratic.
+            if self.session.reads_ahead() <= self.last_ahead / 2 {
+                self.read_ahead(request);
+            }
             if self.session.reads_ahead() > 0 {
                 Box::pin(self.keep_reading_ahead(request)).await?;
             }
@@ -117,6 +120,11 @@ impl Connection {
     /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This
     /// is only a guess at what will be asked; anything amiss is reported when its turn comes.
     fn read_ahead(&mut self, first: Request) {
+        self.start_reads(first);
+        self.last_ahead = self.session.reads_ahead();
+    }
+
+    fn start_reads(&mut self, first: Request) {
         if self.session.reads_ahead() == 0 {
             let is_bind = |message: Message| matches!(message, Message::Bind(_));
             self.pipelines |= frontend::arrived(&self.wire.input).any(is_bind);

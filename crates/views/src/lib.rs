@@ -97,7 +97,7 @@ fn refusal(why: &str) -> Error {
 /// The views of one worker. Clones share everything.
 #[derive(Clone)]
 pub struct Views {
-    context: Context,
+    context: Arc<Context>,
     keyed: Arc<Keyed>,
     whole: Arc<Whole>,
     copies: Arc<Copies>,
@@ -120,7 +120,7 @@ impl Views {
             keyed: Keyed::start(context.clone(), whole.clone()),
             whole,
             copies: Arc::new(Copies::new(copies, context.config.lanes)),
-            context,
+            context: Arc::new(context),
         }
     }
 
@@ -155,7 +155,10 @@ impl Views {
                 upto: floor.max(head.position),
             }),
             Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, portion, floor).await,
-            Some(Flow::Whole { .. }) => self.whole.read(reader, keys, portion, floor).await,
+            // Boxed, or every read of a keyed view would carry its size.
+            Some(Flow::Whole { .. }) => {
+                Box::pin(self.whole.read(reader, keys, portion, floor)).await
+            }
         }
     }
 

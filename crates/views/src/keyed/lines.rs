@@ -1,4 +1,5 @@
-//! Storm control: each view's misses wait in a line of their own.
+//! Storm control where keys are filled: each view's misses wait in a line of their own. The gateway's
+//! door guards the threads; these guard the store, and a home that many gateways fall on.
 //!
 //! A view has only so many fills in progress. While it stays under that it is *established*, and its
 //! misses start at once. Beyond it the view is *cold*: its misses wait their turn, holding no state,

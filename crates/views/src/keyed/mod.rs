@@ -4,6 +4,7 @@
 //! key's home, so that the workers' memory is pooled, and holds the key too only if it is hot there. A
 //! home is only a convenience: when it is silent or gone, the gateway fills the key itself.
 
+mod door;
 mod gate;
 mod heat;
 mod held;
@@ -19,7 +20,7 @@ use futures::future::try_join_all;
 use weir_types::{Key, Position, ReaderId};
 
 use self::homes::{Forward, Homes};
-use self::{gate::Gate, heat::Heat, lane::Lane};
+use self::{door::Door, gate::Gate, heat::Heat, lane::Lane};
 use crate::{Answer, Portion, ReadError, combine, context::Context, whole::Whole};
 
 /// With more keys than this, their homes are unlikely to agree on a position.
@@ -30,6 +31,7 @@ const BULK_DIVISOR: usize = 2048;
 
 pub struct Keyed {
     context: Context,
+    door: Arc<Door>,
     gate: Arc<Gate>,
     lanes: Vec<Arc<Lane>>,
     homes: Homes,
@@ -44,7 +46,8 @@ impl Keyed {
         let start = |_| Lane::start(context.clone(), gate.clone(), budget_bytes);
         let (lanes, homes) =
             ((0..context.config.lanes).map(start).collect(), Homes::new(context.clone()));
-        let keyed = Arc::new(Self { context, gate, lanes, homes, heat: Heat::default() });
+        let door = Door::start(context.config.lanes);
+        let keyed = Arc::new(Self { context, door, gate, lanes, homes, heat: Heat::default() });
         let home = keyed.clone();
         keyed.context.endpoint.serve(move |Forward { reader, key, portion, floor }| {
             let lane = home.lane(&key).clone();
@@ -92,6 +95,8 @@ impl Keyed {
         portion: Portion,
         floor: Position,
     ) -> Result<Answer, ReadError> {
+        let passage = self.door.pass(reader, keys.len()).await;
+        passage.inspect_err(|_| _ = self.context.metrics.shed.inc())?;
         if keys.len() == 1 {
             return self.read_one(reader, keys.remove(0), portion, floor).await;
         }

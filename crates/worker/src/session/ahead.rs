@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt};
+use futures::{future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::Instant;
 use weir_types::{Error, Position, ReaderId, Value};
 use weir_views::{Answer, Portion, ReadError, Views};
@@ -28,6 +28,12 @@ const MAX_ANSWER_BYTES: usize = 128 << 10;
 pub(super) struct ReadsAhead {
     queue: VecDeque<Started>,
     keys: usize,
+    /// How many have left the queue, and so the number of its first.
+    served: usize,
+    /// Those that are waiting, with their numbers. An answer wakes its own read, not the whole window.
+    running: FuturesUnordered<BoxFuture<'static, (usize, Result<Answer, ReadError>)>>,
+    /// Whether the last to have its turn was shed.
+    has_refused: bool,
 }
 
 struct Started {
@@ -48,27 +54,11 @@ impl Started {
 }
 
 enum State {
-    Waiting(BoxFuture<'static, Result<Answer, ReadError>>),
+    Waiting,
     Done(Result<Answer, ReadError>),
 }
 
 impl State {
-    fn start(
-        views: &Views,
-        reader: ReaderId,
-        keys: &KeyList,
-        portion: &Portion,
-        floor: Position,
-    ) -> State {
-        if let [key] = keys.as_slice()
-            && let Some(answer) = views.try_read(reader, key, floor)
-        {
-            return State::done(Ok(answer), portion);
-        }
-        let (views, keys, portion) = (views.clone(), keys.to_vec(), portion.clone());
-        State::Waiting(async move { views.read(reader, keys, portion, floor).await }.boxed())
-    }
-
     /// Keeps a result, unless it has too many rows of its own. Those that a view holds cost nothing.
     fn done(result: Result<Answer, ReadError>, portion: &Portion) -> State {
         State::Done(result.and_then(|answer| match &answer.rows {
@@ -97,9 +87,21 @@ impl Session {
         }
         self.ahead.keys += keys.len();
         let portion = Portion { paging: read.paging(params), max_bytes: Some(MAX_ANSWER_BYTES) };
-        let state = State::start(self.worker.views(), read.reader, &keys, &portion, floor);
-        self.ahead.queue.push_back(Started { reader: read.reader, keys, portion, state });
+        let (ahead, state) = (&mut self.ahead, State::Waiting);
+        ahead.queue.push_back(Started { reader: read.reader, keys, portion, state });
+        ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
         true
+    }
+
+    /// The error for a read, if it is next and was shed. It costs about what a hit does.
+    pub fn try_refuse(&mut self, statement: &Prepared, params: &[Value]) -> Option<Error> {
+        matches!(self.ahead.queue.front()?.state, State::Done(Err(ReadError::Shed)))
+            .then_some(())?;
+        let binding = statement.binding.lock();
+        let Wanted { read, keys, .. } = self.wanted(&binding, params)?;
+        self.ahead.queue[0].is_for(read, &keys, params).then_some(())?;
+        self.uncounted_reads += 1;
+        self.ahead.pop()?.err()?.refusal()
     }
 
     /// How many reads that were started ahead are still to be run.
@@ -110,7 +112,7 @@ impl Session {
     /// Drives those until the next, whose turn came at `since`, is done, or is stopped as any
     /// statement would be. Safe to cancel.
     pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
-        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
+        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting, .. })) {
             self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
             self.guard.run(self.ahead.wait_for_next().map(Ok)).await?;
             self.worker.traffic().reads.record(since.elapsed());
@@ -133,6 +135,17 @@ impl ReadsAhead {
     pub(super) fn clear(&mut self) {
         self.queue.clear();
         self.keys = 0;
+        if !self.running.is_empty() {
+            self.running.clear();
+        }
+    }
+
+    /// A statement has failed. If it was only shed the reads behind it go on: under overload most are,
+    /// and each would otherwise have the whole window start again.
+    pub(super) fn after_error(&mut self) {
+        if !std::mem::take(&mut self.has_refused) {
+            self.clear();
+        }
     }
 
     /// The answer to this read, if it is next and has come.
@@ -166,36 +179,73 @@ impl ReadsAhead {
         self.wait_for_next().await;
         // An earlier read has raised the floor. All that it has overtaken are asked again together.
         if self.queue[0].state.is_behind(floor) {
-            for read in self.queue.iter_mut().filter(|read| read.state.is_behind(floor)) {
-                read.state = State::start(views, read.reader, &read.keys, &read.portion, floor);
+            for index in 0..self.queue.len() {
+                if self.queue[index].state.is_behind(floor) {
+                    self.start(index, views, floor);
+                }
             }
             self.wait_for_next().await;
         }
         self.pop().filter(|result| !matches!(result, Err(ReadError::Bulky)))
     }
 
+    /// Starts the read at `index` of the queue, which is not running.
+    fn start(&mut self, index: usize, views: &Views, floor: Position) {
+        let Started { reader, keys, portion, state } = &mut self.queue[index];
+        if let [key] = keys.as_slice()
+            && let Some(answer) = views.try_read(*reader, key, floor)
+        {
+            *state = State::done(Ok(answer), portion);
+            return;
+        }
+        *state = State::Waiting;
+        let (views, reader, keys, portion) =
+            (views.clone(), *reader, keys.to_vec(), portion.clone());
+        let number = self.served + index;
+        let read = async move { (number, views.read(reader, keys, portion, floor).await) };
+        self.running.push(read.boxed());
+    }
+
     /// Drives every read until the next is done.
     async fn wait_for_next(&mut self) {
         std::future::poll_fn(|context| {
-            for read in &mut self.queue {
-                if let State::Waiting(answer) = &mut read.state
-                    && let Poll::Ready(answer) = answer.poll_unpin(context)
-                {
-                    read.state = State::done(answer, &read.portion);
-                }
+            while let Poll::Ready(Some((number, result))) = self.running.poll_next_unpin(context) {
+                let read = &mut self.queue[number - self.served];
+                read.state = State::done(result, &read.portion);
             }
-            if matches!(self.queue[0].state, State::Done(_)) {
-                Poll::Ready(())
-            } else {
-                Poll::Pending
+            match self.queue[0].state {
+                State::Done(_) => Poll::Ready(()),
+                State::Waiting => Poll::Pending,
             }
         })
         .await;
     }
 
+    /// Takes the next read, which is done.
     fn pop(&mut self) -> Option<Result<Answer, ReadError>> {
         let Started { keys, state, .. } = self.queue.pop_front()?;
         self.keys -= keys.len();
+        self.served += 1;
+        self.has_refused = matches!(state, State::Done(Err(ReadError::Shed)));
         if let State::Done(answer) = state { Some(answer) } else { None }
     }
+}
+
+#[test]
+fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
+    let mut ahead = ReadsAhead::default();
+    for error in [ReadError::Shed, ReadError::Shed, ReadError::Gone] {
+        let (portion, state) = (Portion { paging: None, max_bytes: None }, State::Done(Err(error)));
+        ahead.queue.push_back(Started {
+            reader: ReaderId(1),
+            keys: KeyList::new(),
+            portion,
+            state,
+        });
+    }
+    ahead.pop();
+    ahead.after_error();
+    assert_eq!(ahead.queue.len(), 2);
+    ahead.after_error();
+    assert!(ahead.is_empty());
 }

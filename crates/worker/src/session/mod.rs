@@ -259,7 +259,7 @@ impl Session {
             error.code = SqlState::CANNOT_CONNECT_NOW;
         }
         self.worker.metrics().count_error(&error);
-        self.ahead.clear();
+        self.ahead.after_error();
         match &mut self.transaction {
             Some(transaction) if transaction.explicit => transaction.failed = true,
             _ => self.roll_back(),
