@@ -25,6 +25,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it.
 - [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim.
 - [cheap-misses](cheap-misses.md): a first fill needs no cells and seldom a message, and no large one holds the others up.
+- [shedding-at-the-door](shedding-at-the-door.md): why refusing reads multiplied the load, and where a storm now waits.
 - [keys-that-do-not-trace](keys-that-do-not-trace.md): keeping a view partial when its key does not reach every table.
 - [which-views-share](which-views-share.md): how sibling views come to hold their state once, and what that saves.
 - [first-rows](first-rows.md): the first rows of a join, without holding the join.

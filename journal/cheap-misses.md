@@ -47,3 +47,4 @@ Commit `4dbca6b` and its sequel rationed a long line by how long the thread's ot
 Side by side with the above, fills fell to 30% of their peak and the others were no better off, so `4545d59` took it back. The likely reason,
 not confirmed by a profile, is that reading, forwarding and refusing a read costs much of what filling it does, and none of that waits
 in a line. The next thing to try is to refuse at the gateway, and to read less from the connections that are being refused.
+[The cause turned out to be another.](shedding-at-the-door.md)
