@@ -41,3 +41,22 @@ would take keyed answers at past positions, which lanes do not keep.
 
 Two other things were tried together, once, on a machine too noisy to show a gain: four tasks for connections on each thread in place of 64,
 and feeds that do not yield between their steps. Neither was kept.
+
+## At 50,000 a second, and the interval between entries
+
+A 32-core machine, `af22787` against the changes above with the timers still in, one run each. Its host was short of cores: the last
+column is how long they waited for it during a run of about 43 s. Every run reached the rate, and no answer was wrong or stale.
+
+| Eight workers | Write p99, ms | Read p50; p99, ms | Closed loop, writes/s | Waited, s |
+|---|---|---|---|---|
+| before, 28 cores | 1,368 | 3,604; 5,145 | 48,040 | 162 |
+| after, interval by load (1 to 6 ms) | 185 | 6.3; 371 | 40,222 | 131 |
+| after, 1 ms | 346 | 3,523; 4,817 | 34,557 | 211 |
+| after, 3 ms | 336 | 1,860; 2,785 | 26,680 | 235 |
+| after, 10 ms | 130 | 5.7; 33 | 47,716 | 125 |
+| after, interval by load, 20 cores | 713 | 7,012; 9,306 | 32,192 | 165 |
+
+Latency follows the waiting about as closely as it does the interval, so **this does not settle the interval**, and the rule is
+unchanged. The first and the longest can be compared: 10 ms took 20.3 cores against 22.2, and made a commit 21.5 ms against 17.2.
+The closed loop may have become slower: 5 to 8% of its batches now lose, and what share lost before was not measured there. In the
+two runs that kept up, the front page's merger was 31 ms behind the leader on average, and 53 and 62 at p99.
