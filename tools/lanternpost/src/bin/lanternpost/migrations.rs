@@ -16,6 +16,9 @@ use crate::rig::Rig;
 const CALM_S: f64 = 10.0;
 /// What follows a change counts too, since that is when a cold view would be felt.
 const AFTERMATH_S: f64 = 3.0;
+/// What is left of the load after each step down, and how many of those there may be.
+const EASING: f64 = 0.7;
+const MOST_EASINGS: usize = 6;
 const ROWS_PER_STORY: u64 = 100;
 /// The pause between two writes to the archive.
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -40,6 +43,10 @@ pub struct Migrations {
     /// How long a change is watched under load. The load then stops, and the change goes on.
     #[arg(long, default_value_t = 120.0)]
     watch_s: f64,
+    /// Lowers the load from 70% of the peak until, with no change running, read p99 is within this.
+    /// That asks less of Weir, so every step is reported.
+    #[arg(long)]
+    calm_ms: Option<f64>,
     #[command(flatten)]
     rig: Rig,
 }
@@ -48,8 +55,7 @@ impl Migrations {
     pub fn run(mut self) -> Result<()> {
         let cluster = self.rig.start_weir()?;
         let target = Target::weir(&cluster);
-        let mut lines = vec![self.load_archive(&target)?];
-        let mut load = self.rig.load(target.clone())?;
+        let (mut load, mut lines) = (self.rig.load(target.clone())?, Vec::new());
         let outcome = self.measure(&target, &mut load, &mut lines);
         let verified =
             outcome.and_then(|()| verify_archive(&target)).and_then(|()| self.rig.verify(&load));
@@ -59,14 +65,15 @@ impl Migrations {
 
     fn measure(&mut self, target: &Target, load: &mut Load, lines: &mut Vec<String>) -> Result<()> {
         let (rows, workers, cores) = (self.rows, self.rig.workers, self.rig.core_count());
+        let trial = self.sustained_trial(load, lines)?;
         lines.push(format!("{rows} rows, {workers} workers, {cores} cores"));
+        lines.push(self.load_archive(target)?);
         for (what, sql) in [("index", INDEX), ("whole view", WHOLE_VIEW)] {
             lines.push(format!("idle, {what}: {} [100000]", self.speed(timed(target, sql)?)));
             println!("{}", lines[lines.len() - 1]);
         }
         timed(target, "DROP MATERIALIZED VIEW archive_topics; DROP INDEX archive_by_story")?;
 
-        let trial = self.rig.busy_trial(load)?;
         lines.push(self.rig.describe(&trial));
         let trial =
             Trial { seconds: (CALM_S + self.watch_s + 2.0 * AFTERMATH_S) as usize, ..trial };
@@ -82,6 +89,23 @@ impl Migrations {
             load.settle()?;
         }
         Ok(())
+    }
+
+    /// The load under which the changes are made.
+    fn sustained_trial(&mut self, load: &mut Load, lines: &mut Vec<String>) -> Result<Trial> {
+        let mut trial = self.rig.busy_trial(load)?;
+        let Some(calm_ms) = self.calm_ms else { return Ok(trial) };
+        for _ in 0..MOST_EASINGS {
+            let calm = self.rig.run(load, Trial { seconds: CALM_S as usize, ..trial })?.total();
+            let (rate, reads, writes) = (trial.rate.unwrap_or_default(), calm.reads, calm.writes);
+            let (read_ms, write_ms) = (reads.p99_ms(), writes.p99_ms());
+            lines.push(format!("{rate} reads/s, no change: p99 {read_ms:.1}, {write_ms:.1} ms"));
+            if read_ms <= calm_ms {
+                break;
+            }
+            trial.rate = Some((rate * EASING).ceil());
+        }
+        Ok(trial)
     }
 
     /// How long the statement took, and what the clients felt.
