@@ -22,7 +22,7 @@ enum Step {
     Declared,
     /// Rows are being moved.
     Midway,
-    /// It is being checked, built or warmed.
+    /// It is being checked, built or warmed. A load has sent all its rows, and those are being checked.
     Backfilled,
     /// One worker has heard of its end, and the client has not.
     Ended,
@@ -123,6 +123,7 @@ fn await_step(world: &mut World, step: Step) -> Result<Step> {
     let latency = world.shape.max_latency;
     let sending = world.random.random_range(2 * latency..10 * latency);
     let sent_at = world.now() + sending;
+    let mut closing_at = None;
     world.until(1, |world| {
         let state = newest(world);
         let reached = match state.migrations.values().next() {
@@ -132,7 +133,12 @@ fn await_step(world: &mut World, step: Step) -> Result<Step> {
                 let age = world.now() - *declared_at.get_or_insert(world.now());
                 // A load has no backfill, and stages its rows instead.
                 let is_staging = running.backfills.is_empty() && running.migration.holder.is_some();
+                // Its check is several round trips, any of which may be the one that is cut short.
+                let is_checking = running.loaded.closing
+                    && world.now() - *closing_at.get_or_insert(world.now()) + 2 * latency
+                        >= sending;
                 match age {
+                    _ if is_checking => Step::Backfilled,
                     0 => Step::Declared,
                     _ if running.is_backfilled() && !is_staging => Step::Backfilled,
                     1..MIDWAY_AFTER => Step::Declared,
