@@ -100,6 +100,21 @@ fn join_all(
     }))
 }
 
+/// Operators whose rows add up to those of `rows`.
+fn branches(rows: Arc<Operator>) -> Vec<Arc<Operator>> {
+    match &*rows {
+        Operator::Union(inputs) => inputs.iter().cloned().flat_map(branches).collect(),
+        Operator::Map { input, filter, project } => match branches(input.clone()) {
+            only if only.len() == 1 => vec![rows],
+            several => {
+                let map = |input| build::map(input, filter.clone(), project.clone());
+                several.into_iter().map(map).collect()
+            }
+        },
+        _ => vec![rows],
+    }
+}
+
 struct Cutter<'a, 'b> {
     tracer: &'a mut Tracer<'b>,
     partitions: Vec<Arc<Operator>>,
@@ -108,7 +123,7 @@ struct Cutter<'a, 'b> {
 impl Cutter<'_, '_> {
     fn all(&mut self, plan: &Plan) -> Arc<Operator> {
         if let Some(partition) = self.partitioned(plan, false) {
-            return self.exchange(partition);
+            return self.exchange_branches(partition, |rows| rows);
         }
         if let Some(operator) = self.test_distinct_values(plan).or_else(|| self.rank_distinct(plan))
         {
@@ -132,9 +147,9 @@ impl Cutter<'_, '_> {
                 let limit = cut.limit.map(|limit| limit.saturating_add(cut.offset));
                 let first = Cut { offset: 0, limit, numbering: None, ..cut.clone() };
                 let candidates = match self.partitioned(input, true) {
-                    Some(rows) => {
-                        self.exchange(build::top_k(rows, top.partition.clone(), first, catalog))
-                    }
+                    Some(rows) => self.exchange_branches(rows, |rows| {
+                        build::top_k(rows, top.partition.clone(), first.clone(), catalog)
+                    }),
                     None => self.all(input),
                 };
                 build::top_k(candidates, top.partition.clone(), cut, catalog)
@@ -241,10 +256,11 @@ impl Cutter<'_, '_> {
             return Some(self.all(&plan));
         }
         let stages = Stages::of(aggregates)?;
-        let partial = build::aggregate(self.partitioned(input, true)?, group, &stages.partial);
+        let rows = self.partitioned(input, true)?;
+        let partial =
+            self.exchange_branches(rows, |rows| build::aggregate(rows, group, &stages.partial));
         let (merge, finish) = stages.second(group.len());
-        let merged =
-            build::aggregate(self.exchange(partial), &Vec::from_iter(0..group.len()), &merge);
+        let merged = build::aggregate(partial, &Vec::from_iter(0..group.len()), &merge);
         Some(build::project(merged, group.len() + merge.len(), finish))
     }
 
@@ -255,6 +271,20 @@ impl Cutter<'_, '_> {
 
     fn partitioned(&mut self, plan: &Plan, may_index: bool) -> Option<Arc<Operator>> {
         self.tracer.trace(plan, &By::Shard { column: None, may_index })
+    }
+
+    /// The exchange of `rows`, reduced. Each branch of a union is reduced and sent by itself, since a
+    /// partition can be kept without its rows only if one table drives it.
+    fn exchange_branches(
+        &mut self,
+        rows: Arc<Operator>,
+        reduce: impl Fn(Arc<Operator>) -> Arc<Operator>,
+    ) -> Arc<Operator> {
+        let exchanges = branches(rows).into_iter().map(|rows| self.exchange(reduce(rows)));
+        match <[_; 1]>::try_from(Vec::from_iter(exchanges)) {
+            Ok([only]) => only,
+            Err(several) => Arc::new(Operator::Union(several)),
+        }
     }
 
     fn exchange(&mut self, partition: Arc<Operator>) -> Arc<Operator> {
