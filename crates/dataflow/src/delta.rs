@@ -47,7 +47,7 @@ impl Delta {
     }
 
     /// Adds the outcome of computing a row.
-    pub(crate) fn push(&mut self, outcome: Result<Row>, diff: i64) {
+    pub fn push(&mut self, outcome: Result<Row>, diff: i64) {
         match outcome {
             Ok(row) => self.rows.push((row, diff)),
             Err(error) => self.errors.push((error, diff)),

@@ -16,7 +16,12 @@ const SCHEMA: &str = "
     CREATE MATERIALIZED VIEW ranked AS
         SELECT id, dense_rank() OVER (ORDER BY score DESC) AS place FROM items;
     CREATE MATERIALIZED VIEW low AS
-        SELECT id, score FROM items WHERE score < (SELECT avg(score) FROM items)";
+        SELECT id, score FROM items WHERE score < (SELECT avg(score) FROM items);
+    CREATE MATERIALIZED VIEW pairs AS
+        SELECT id / 2 AS pair, sum(score)::bigint AS total, max(score) AS best FROM items GROUP BY 1;
+    CREATE MATERIALIZED VIEW best_pairs AS
+        SELECT id / 2 AS pair, sum(score)::bigint AS total FROM items
+        GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 8 OFFSET 3";
 
 /// Each item's score.
 type Items = BTreeMap<i64, i64>;
@@ -56,6 +61,16 @@ fn check(client: &mut Client, items: &Items, round: i64) {
     let (sum, count) = (items.values().sum::<i64>(), items.len() as i64);
     let low = "SELECT id, score FROM low ORDER BY id";
     assert(low, &mut all().filter(|&(_, score)| score * count < sum));
+
+    let mut pairs = BTreeMap::<i64, Vec<i64>>::new();
+    all().for_each(|(id, score)| pairs.entry(id / 2).or_default().push(score));
+    let mut totals =
+        Vec::from_iter(pairs.iter().map(|(&pair, both)| (pair, both.iter().sum::<i64>())));
+    assert("SELECT pair, total FROM pairs ORDER BY pair", &mut totals.iter().copied());
+    let mut bests = pairs.iter().map(|(&pair, both)| (pair, *both.iter().max().unwrap()));
+    assert("SELECT pair, best FROM pairs ORDER BY pair", &mut bests);
+    totals.sort_by_key(|&(pair, total)| (-total, pair));
+    assert("SELECT * FROM best_pairs ORDER BY 2 DESC, 1", &mut totals.into_iter().skip(3).take(8));
 }
 
 /// Gives the number of rows that were written to the disk.

@@ -221,3 +221,39 @@ fn whole_views_over_several_times_the_memory_are_right_under_writes() {
     assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "the view was not kept");
     site.assert_within_memory("reading a view that does not fit");
 }
+
+#[test]
+fn more_groups_than_fit_in_memory_are_kept_up_to_date() {
+    const GROUPS: i64 = 100_000;
+    const NAME: &str = "repeat(md5((story_id % 100000)::text), 8)";
+    let mut site = Site::start();
+    for first in (0..2 * GROUPS).step_by(5000) {
+        site.run(&format!(
+            "INSERT INTO votes SELECT n, n FROM generate_series({first}, {first} + 4999) n"
+        ));
+    }
+    let groups =
+        format!("SELECT min(story_id) AS id, count(*) AS votes, {NAME} FROM votes GROUP BY 3");
+    site.run(&format!("CREATE MATERIALIZED VIEW tally WITH (key = 'id') AS {groups}"));
+    site.run(&format!("CREATE MATERIALIZED VIEW top AS {groups} ORDER BY 2 DESC, 1 LIMIT 2"));
+    site.run(
+        "CREATE MATERIALIZED VIEW last AS
+         SELECT -story_id AS n FROM votes UNION ALL SELECT -account_id FROM votes ORDER BY 1 LIMIT 1",
+    );
+    let one_off_reads = site.metric("weir_one_off_reads_total");
+    for round in 1..=10 {
+        let story = round * 9001;
+        site.run(&format!(
+            "INSERT INTO votes SELECT -n, {story} FROM generate_series(1, {round}) n"
+        ));
+        site.run(&format!("DELETE FROM votes WHERE account_id = {}", 2 * GROUPS - round));
+        let mut read = |sql: &str| text_rows(&mut site.client, sql);
+        let tally = |id| format!("SELECT votes FROM tally WHERE id = {id}");
+        assert_eq!(read(&tally(story)), [(2 + round).to_string()]);
+        assert_eq!(read(&tally(GROUPS - round)), ["1"]);
+        assert_eq!(read("SELECT id FROM top ORDER BY votes DESC LIMIT 1"), [story.to_string()]);
+        assert_eq!(read("SELECT n FROM last"), [(round + 1 - 2 * GROUPS).to_string()]);
+    }
+    assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "a view was not kept");
+    site.assert_within_memory("keeping many groups");
+}

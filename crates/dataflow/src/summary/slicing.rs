@@ -42,7 +42,29 @@ impl Slicing {
     ///
     /// First rows are kept with `spare` more. When deletes have used those up, a shard is scanned again.
     pub fn of(partition: &Operator, spare: usize) -> Option<Slicing> {
-        let (mut slice, reduction) = split(partition, spare)?;
+        let (slice, reduction) = split(partition, spare)?;
+        Slicing::new(slice, reduction)
+    }
+
+    /// A slicing that holds no groups, if `partition` ends in some that cut across its slices.
+    ///
+    /// It reduces each slice by itself, and so gives other rows than the partition, and more. They
+    /// come to the same in the merge, which has to bring each group together from the shards anyway.
+    pub fn without_groups(partition: &Operator) -> Option<Slicing> {
+        let is_grouped = match partition {
+            Operator::Aggregate { group, .. } | Operator::TopK { partition: group, .. } => {
+                !group.is_empty()
+            }
+            Operator::Leaf(leaf) => {
+                matches!(&leaf.selection.reduce, Reduce::Aggregate { group, .. } if !group.is_empty())
+            }
+            _ => false,
+        };
+        (is_grouped && !matches!(split(partition, 0), Some((_, Reduction::None)))).then_some(())?;
+        Slicing::new(Arc::new(partition.clone()), Reduction::None)
+    }
+
+    fn new(mut slice: Arc<Operator>, reduction: Reduction) -> Option<Slicing> {
         let (driver, column) = key_by_slice(&mut slice)?;
         let (mut leaves, mut windows) = (Vec::new(), Vec::new());
         for operator in slice.operators() {
@@ -75,15 +97,18 @@ impl Slicing {
             operator = input;
         }
         let Operator::Leaf(leaf) = operator else { return None };
-        let (found, mut delta) = (self.found(rows), Delta::default());
-        match leaf.selection.reduce.clone() {
-            Reduce::Aggregate { group, aggregates } => {
-                found.groups.iter().for_each(|found| delta.push(found.finish(&aggregates), 1));
-                assert!(!group.is_empty(), "the groups of a slice have its column");
+        let mut delta = Delta::default();
+        if let Reduce::Aggregate { aggregates, .. } = &leaf.selection.reduce {
+            for slice in rows.chunk_by(|a, b| a[self.column].sql_cmp(&b[self.column]).is_eq()) {
+                let found = self.found(slice);
+                found.groups.iter().for_each(|group| delta.push(group.finish(aggregates), 1));
+                delta.errors.extend(found.errors);
             }
-            _ => delta.rows.extend(found.rows.into_iter().map(|row| (row, 1))),
+        } else {
+            let found = self.found(rows);
+            delta.rows.extend(found.rows.into_iter().map(|row| (row, 1)));
+            delta.errors.extend(found.errors);
         }
-        delta.errors.extend(found.errors);
         for (filter, project) in maps.into_iter().rev() {
             for (row, diff) in std::mem::take(&mut delta.rows) {
                 let outcome = filter_project(filter.as_ref(), Some(project), &row).transpose();

@@ -197,7 +197,7 @@ impl Exchange {
     pub fn pay(
         &mut self,
         marks: &Marks,
-        mut take: impl FnMut(&[Counted]),
+        mut take: impl FnMut(&[Counted]) -> Result<(), EngineError>,
     ) -> Result<(), EngineError> {
         let position = self.position;
         let mut since = vec![None; self.feeds.len()];
@@ -228,7 +228,7 @@ impl Exchange {
             {
                 let feeds_of = |line: &[u8]| &self.shards[usize::from(shard_of(line).0)];
                 page.retain(|(line, _)| chosen(feeds_of(line)) == Some(payer));
-                take(&page);
+                take(&page)?;
                 for (line, diff) in page {
                     for &place in feeds_of(&line).iter().filter(|&&f| f != payer || !pays_all) {
                         let feed = self.feeds[place].as_mut().expect("a shard's feed is known");
@@ -243,10 +243,13 @@ impl Exchange {
     }
 
     /// Gives `take` again the sum of all that has been paid.
-    pub fn repeat(&self, mut take: impl FnMut(&[Counted])) -> Result<(), EngineError> {
+    pub fn repeat(
+        &self,
+        mut take: impl FnMut(&[Counted]) -> Result<(), EngineError>,
+    ) -> Result<(), EngineError> {
         let mut pages = Pages::of(&[]);
         while let Some(page) = pages.next(&self.merged)? {
-            take(&page);
+            take(&page)?;
         }
         Ok(())
     }

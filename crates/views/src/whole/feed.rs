@@ -10,7 +10,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
-use weir_dataflow::{Interest, Scan};
+use weir_dataflow::{Interest, Scan, Slicing};
 use weir_plan::Operator;
 use weir_store::{Bag, Counted, Priority};
 use weir_types::{Position, ReaderId, ShardId, SqlState};
@@ -19,7 +19,11 @@ use super::build::Scanned;
 use super::desk::{Desk, Evicted, Run, Seat};
 use super::footprint::{Footprint, Oversized, note_bytes};
 use super::report::{FeedId, Recital, Source, after};
-use super::{exchange::Pages, shares::Shares, turns::Turn};
+use super::{
+    exchange::Pages,
+    shares::{Grouping, Shares},
+    turns::Turn,
+};
 use crate::context::Context;
 use crate::upqueries::{Replies, Upqueries};
 
@@ -35,6 +39,8 @@ const ROWS_PER_FILL: usize = 16;
 const CACHE_WHILE_BUILDING: usize = 1 << 20;
 /// So many pages make up the most that a feed sends unasked.
 const PAGES_PER_NOTE: usize = 16;
+/// A feed leaves its groups to the merge once it takes one part in this many of the whole views' memory.
+const GROUPS_SHARE: usize = 4;
 
 pub struct Feed {
     context: Context,
@@ -102,12 +108,32 @@ impl Feed {
 
     /// Builds the feed's shards, and keeps them up to date for as long as it can. Its memory is
     /// charged to `reader`.
-    pub async fn run(
+    pub async fn run<Waiting: Future<Output = Turn>>(
+        &self,
+        desk: &Arc<Desk>,
+        reader: ReaderId,
+        partitions: &[Arc<Operator>],
+        turn: impl Fn() -> Waiting,
+    ) -> End {
+        // Partitions that have no groups are kept in the same way by either name.
+        if partitions.iter().all(|partition| Slicing::without_groups(partition).is_none()) {
+            return self.keep(desk, reader, partitions, turn().await, Grouping::InMerge).await;
+        }
+        match self.keep(desk, reader, partitions, turn().await, Grouping::InFeed).await {
+            End::LeftBehind => End::LeftBehind,
+            End::Oversized => {
+                self.keep(desk, reader, partitions, turn().await, Grouping::InMerge).await
+            }
+        }
+    }
+
+    async fn keep(
         &self,
         desk: &Arc<Desk>,
         reader: ReaderId,
         partitions: &[Arc<Operator>],
         turn: Turn,
+        grouping: Grouping,
     ) -> End {
         let (context, mut wanted) = (self.context.clone(), self.shards.subscribe());
         let shards = wanted.borrow_and_update().clone();
@@ -115,7 +141,8 @@ impl Feed {
         let (seat, step) = desk.seat(Source::of(partitions), interest, shards.clone());
         let told = Arc::new(Told { seat, lines: Mutex::new(context.config.scratch.bag()) });
         *self.told.lock() = Some(told.clone());
-        let shares = Shares::new(&context, &step, partitions, Vec::from_iter(shards.clone()));
+        let shares =
+            Shares::new(&context, &step, partitions, Vec::from_iter(shards.clone()), grouping);
         let (scans, count) = (shares.scans() as u64, shards.len() as u64);
         *self.scanned.lock() = Scanned { scans, shards: count, ..Scanned::default() };
         let mut keeper = Keeper {
@@ -132,6 +159,7 @@ impl Feed {
             told,
             context,
             turn,
+            grouping,
         };
         drop(step);
         let Err(end) = keeper.run().await;
@@ -156,6 +184,7 @@ struct Keeper {
     upqueries: Upqueries,
     footprint: Footprint,
     turn: Turn,
+    grouping: Grouping,
 }
 
 impl Keeper {
@@ -247,6 +276,10 @@ impl Keeper {
         // A slice that was scanned is no likelier to be wanted again than any other.
         let room = self.footprint.room_for_cache();
         shares.trim(if self.is_built { room } else { room.min(CACHE_WHILE_BUILDING) });
+        let for_groups = self.context.config.whole_views.limit() / GROUPS_SHARE;
+        if self.grouping == Grouping::InFeed && shares.bytes() > for_groups {
+            return Err(End::Oversized);
+        }
         let Some(lines) = self.told.lines.try_lock() else { return Ok(()) };
         self.footprint.set(shares.bytes() + lines.bytes()).map_err(|Oversized| End::Oversized)
     }

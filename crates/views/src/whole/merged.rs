@@ -13,6 +13,7 @@ use weir_store::{Counted, EngineError, Scratch};
 use weir_types::{Key, Position, Result, Row};
 
 use super::exchange::Exchange;
+use super::pipeline::Pipeline;
 use super::report::{Marks, read_line};
 use super::shelf::{MAX_ROWS, Page};
 use super::stored::{Stored, Unread, storable};
@@ -87,15 +88,20 @@ impl Merged {
     /// Whether it will be stored, if it is owed so much.
     pub fn outgrows_graph(&self, owed_bytes: usize) -> bool {
         let bytes = self.bytes().saturating_add(owed_bytes.saturating_mul(GRAPH_EXPANSION));
+        let room = |all| match Pipeline::bags(all) {
+            0 => self.scratch.allowance() / GRAPH_SHARE,
+            // Each change would read the bags, so a graph is worth more to such a merge.
+            _ => self.scratch.allowance(),
+        };
         bytes > self.scratch.allowance() / GRAPH_SHARE
-            && storable(&self.reader, &self.merge).is_some()
+            && storable(&self.reader, &self.merge).is_some_and(|all| bytes > room(all))
     }
 
     /// Takes what `exchange` has to pay, as part of the next move.
     pub fn collect(&mut self, exchange: &mut Exchange, marks: &Marks) -> Result<(), EngineError> {
         if !self.is_stored() && self.outgrows_graph(exchange.owed_bytes()) {
             let all = storable(&self.reader, &self.merge).expect("it can be stored").clone();
-            let stored = self.stored.insert(Stored::new(&self.reader, all, self.scratch.bag()));
+            let stored = self.stored.insert(Stored::new(&self.reader, all, &self.scratch));
             self.pages.drain(..).for_each(|(_, output)| self.graph.remove(output));
             self.graph.remove(self.output);
             exchange.repeat(|lines| stored.take(lines))?;
@@ -104,21 +110,20 @@ impl Merged {
         let position = exchange.position();
         exchange.pay(marks, |lines| match &mut self.stored {
             Some(stored) if !lines.is_empty() => {
-                stored.take(lines);
                 self.unbroken_since = position;
+                stored.take(lines)
             }
-            _ => self.take(lines),
+            _ => {
+                self.take(lines);
+                Ok(())
+            }
         })
     }
 
     fn take(&mut self, lines: &[Counted]) {
         for (line, diff) in lines {
             let (partition, outcome) = read_line(line);
-            let delta = self.paid.entry(partition).or_default();
-            match outcome {
-                Ok(row) => delta.rows.push((row, *diff)),
-                Err(error) => delta.errors.push((error, *diff)),
-            }
+            self.paid.entry(partition).or_default().push(outcome, *diff);
         }
     }
 

@@ -29,6 +29,7 @@ mod inlets;
 mod intake;
 mod merged;
 mod merger;
+mod pipeline;
 mod report;
 mod roles;
 mod shares;

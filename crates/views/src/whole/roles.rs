@@ -182,7 +182,7 @@ impl Roles {
             let seen = shelf.clone();
             let progress =
                 move || Progress { view: seen.reached(reader), log: stream.head().position };
-            let turn = turns.wait(progress).await;
+            let turn = || turns.wait(progress.clone());
             if let End::Oversized = running.run(&desk, reader, &partitions, turn).await {
                 shelf.readers_of(source).into_iter().for_each(|reader| shelf.give_up(reader));
             }

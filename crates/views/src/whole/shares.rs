@@ -23,6 +23,15 @@ pub struct Shares {
     shards: Vec<(ShardId, Key)>,
 }
 
+/// Where the rows of a group are first brought together.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Grouping {
+    /// In each shard, which takes memory for every group.
+    InFeed,
+    /// Only in the merge, which takes a line for every slice.
+    InMerge,
+}
+
 enum Partition {
     Full(OutputId),
     Summary(Box<Summary>),
@@ -80,11 +89,17 @@ impl Shares {
         step: &Step,
         flow: &[Arc<Operator>],
         shards: Vec<ShardId>,
+        grouping: Grouping,
     ) -> Self {
         let mut graph =
             Graph::new(step.position, step.entry.time, step.state.placement.shard_count())
                 .with_fuse(context.config.fuse_bytes);
-        let start = |partition: &Arc<Operator>| match Slicing::of(partition, SPARE_ROWS) {
+        let slicing = |partition: &Operator| {
+            let ungrouped = Slicing::without_groups(partition);
+            let ungrouped = ungrouped.filter(|_| grouping == Grouping::InMerge);
+            ungrouped.or_else(|| Slicing::of(partition, SPARE_ROWS))
+        };
+        let start = |partition: &Arc<Operator>| match slicing(partition) {
             Some(slicing) => {
                 let scratch = &context.config.scratch;
                 let links = Box::new(OnDisk(scratch.pairs(), scratch.bag()));

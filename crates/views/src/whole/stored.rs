@@ -1,20 +1,19 @@
 //! A result that is too large for a graph, kept in a bag that goes to the disk when memory is short.
 //!
-//! It serves a merge that treats each row by itself, which is what most large results have: their work
-//! was done in the partitions. Rows are stored by key, and within a key in the reader's order, so a
+//! It serves any merge that a [`Pipeline`] can run, which is what most large results have: their joins
+//! were done in the partitions. Rows are stored by key, and within a key in the reader's order, so a
 //! read costs the rows of its key, or those of its page if it walks forward.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_dataflow::{Delta, Leaders};
+use weir_dataflow::Leaders;
 use weir_expr::SortKey;
-use weir_plan::{Operator, Reader, filter_project, total_order};
-use weir_store::{Bag, Counted, EngineError};
+use weir_plan::{Operator, Reader, total_order};
+use weir_store::{Bag, Counted, EngineError, Scratch};
 use weir_types::{Error, Key, Result, Row, Value};
 
-use super::report::read_line;
-use super::{exchange::Pages, shelf::Page};
+use super::{exchange::Pages, pipeline::Pipeline, shelf::Page};
 use crate::Paging;
 
 /// How many of a page's rows can go before the result is scanned for more.
@@ -23,6 +22,7 @@ const SPARE_ROWS: usize = 256;
 pub struct Stored {
     /// The merge, below the operator that picks a key's rows.
     all: Arc<Operator>,
+    pipeline: Pipeline,
     key: Vec<usize>,
     order: Vec<SortKey>,
     rows: Bag,
@@ -47,38 +47,40 @@ impl From<EngineError> for Unread {
 /// The rows of all keys of `merge`, if they can be stored.
 pub fn storable<'a>(reader: &Reader, merge: &'a Arc<Operator>) -> Option<&'a Arc<Operator>> {
     let all = if reader.key.is_empty() { merge } else { merge.inputs()[0] };
-    let is_plain = |operator: &Operator| {
-        matches!(operator, Operator::Exchange(_) | Operator::Map { .. } | Operator::Union(_))
-    };
-    all.operators().all(is_plain).then_some(all)
+    Pipeline::can_run(all).then_some(all)
 }
 
 impl Stored {
-    pub fn new(reader: &Reader, all: Arc<Operator>, rows: Bag) -> Stored {
+    pub fn new(reader: &Reader, all: Arc<Operator>, scratch: &Scratch) -> Stored {
+        let (pipeline, rows) = (Pipeline::new(&all, scratch), scratch.bag());
         let (key, order) = (reader.key.clone(), reader.order.clone());
-        Stored { all, key, order, rows, count: 0, errors: BTreeMap::new(), pages: Vec::new() }
+        Stored {
+            all,
+            pipeline,
+            key,
+            order,
+            rows,
+            count: 0,
+            errors: BTreeMap::new(),
+            pages: Vec::new(),
+        }
     }
 
-    pub fn take(&mut self, lines: &[Counted]) {
-        let mut delta = Delta::default();
-        for (line, diff) in lines {
-            let (partition, outcome) = read_line(line);
-            for outcome in evaluate(&self.all, partition, &outcome) {
-                match outcome {
-                    Ok(row) => delta.rows.push((row, *diff)),
-                    Err(error) => *self.errors.entry(error).or_default() += diff,
-                }
-            }
+    pub fn take(&mut self, lines: &[Counted]) -> Result<(), EngineError> {
+        let mut delta = self.pipeline.run(&self.all, lines)?;
+        for (error, diff) in delta.errors.drain(..) {
+            *self.errors.entry(error).or_default() += diff;
         }
         self.errors.retain(|_, count| *count != 0);
         for (row, diff) in &delta.rows {
-            self.rows.add(self.item(row), *diff);
+            self.rows.add(item(row, &self.key, &self.order), *diff);
             self.count += diff;
         }
         if !self.pages.is_empty() {
             delta.consolidate();
             self.pages.retain_mut(|(_, leaders)| leaders.update(delta.rows.clone()));
         }
+        Ok(())
     }
 
     /// Whether it has no more than so many rows.
@@ -87,7 +89,8 @@ impl Stored {
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.bytes() + self.pages.iter().map(|(_, leaders)| leaders.bytes()).sum::<usize>()
+        let pages: usize = self.pages.iter().map(|(_, leaders)| leaders.bytes()).sum();
+        self.rows.bytes() + self.pipeline.bytes() + pages
     }
 
     /// The rows of `keys`, less some that `paging` has no use for, unless they take over `max_bytes`.
@@ -176,21 +179,21 @@ impl Stored {
     pub fn retain_pages(&mut self, pages: &[Page]) {
         self.pages.retain(|(page, _)| pages.contains(page));
     }
+}
 
-    /// A row's key, then its columns as they sort, then the row itself and where that starts.
-    fn item(&self, row: &Row) -> Box<[u8]> {
-        let (mut item, mut used) = (row.key(&self.key).as_bytes().to_vec(), self.key.clone());
-        for term in self.order.iter().copied().chain((0..row.len()).map(SortKey::ascending)) {
-            if !used.contains(&term.column) {
-                used.push(term.column);
-                push_sorted(&mut item, &term, &row[term.column]);
-            }
+/// A row's key, then its columns as they sort, then the row itself and where that starts.
+pub fn item(row: &Row, key: &[usize], order: &[SortKey]) -> Box<[u8]> {
+    let (mut item, mut used) = (row.key(key).as_bytes().to_vec(), key.to_vec());
+    for term in order.iter().copied().chain((0..row.len()).map(SortKey::ascending)) {
+        if !used.contains(&term.column) {
+            used.push(term.column);
+            push_sorted(&mut item, &term, &row[term.column]);
         }
-        let start = u32::try_from(item.len()).expect("a row is bounded");
-        let mut item = postcard::to_extend(row, item).expect("anything can be encoded");
-        item.extend(start.to_le_bytes());
-        item.into()
     }
+    let start = u32::try_from(item.len()).expect("a row is bounded");
+    let mut item = postcard::to_extend(row, item).expect("anything can be encoded");
+    item.extend(start.to_le_bytes());
+    item.into()
 }
 
 /// Appends bytes that sort as `value` does under `term`, and are a prefix of no other value's.
@@ -205,21 +208,8 @@ fn push_sorted(bytes: &mut Vec<u8>, term: &SortKey, value: &Value) {
     }
 }
 
-fn row_of(item: &[u8]) -> Row {
+/// The row that an [`item`] is of.
+pub fn row_of(item: &[u8]) -> Row {
     let (item, start) = item.split_last_chunk().expect("an item ends with its row's start");
     postcard::from_bytes(&item[u32::from_le_bytes(*start) as usize..]).expect("it was encoded here")
-}
-
-/// What `operator` makes of one row of a partition.
-fn evaluate(operator: &Operator, partition: usize, outcome: &Result<Row>) -> Vec<Result<Row>> {
-    let inputs =
-        operator.inputs().into_iter().flat_map(|input| evaluate(input, partition, outcome));
-    match operator {
-        Operator::Exchange(own) => Vec::from_iter((*own == partition).then(|| outcome.clone())),
-        Operator::Map { filter, project, .. } => {
-            let map = |row: Row| filter_project(filter.as_ref(), Some(project), &row);
-            inputs.filter_map(|outcome| outcome.and_then(map).transpose()).collect()
-        }
-        _ => inputs.collect(),
-    }
 }

@@ -109,7 +109,13 @@ fn merged_lines_add_up_to_every_shard_at_one_position() {
                 inlets.recited(recite.0, attempt, Some(recital)).unwrap();
             }
             let Some(position) = inlets.exchange.advance(&marks) else { continue };
-            inlets.exchange.pay(&marks, |lines| add(&mut merged, lines.to_vec())).unwrap();
+            inlets
+                .exchange
+                .pay(&marks, |lines| {
+                    add(&mut merged, lines.to_vec());
+                    Ok(())
+                })
+                .unwrap();
             for shard in (0..SHARDS).map(ShardId) {
                 let own = merged.clone().into_iter().filter(|(line, _)| shard_of(line) == shard);
                 let copies = [0, 1].map(|spelling| contents(shard, position, spelling));
@@ -145,7 +151,12 @@ fn a_row_that_changed_and_changed_back_was_not_steady() {
         }
         let (marks, mut paid) = (Marks::from_iter([(source.id.0, Position(mark))]), 0);
         let position = exchange.advance(&marks).unwrap();
-        exchange.pay(&marks, |lines| paid += lines.len() as u64).unwrap();
+        exchange
+            .pay(&marks, |lines| {
+                paid += lines.len() as u64;
+                Ok(())
+            })
+            .unwrap();
         (exchange.steady_since().0, position.0, paid)
     };
     assert_eq!(advance(3, &[(1, 2, 0)]), (1, 3, ROWS));
