@@ -14,6 +14,8 @@ use weir_types::Headroom;
 const LEAST_MEMORY: u64 = 128 * MIB;
 /// The program itself, its stacks, and what the allocator holds on to.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
+/// What the two engines take to flush and compact, whatever they are given. The store's caches pay.
+const ENGINE_BUFFERS: u64 = 8 * MIB;
 /// What can be allocated between two looks at the resident size, and before caches have shrunk.
 const BURST_BYTES: u64 = 24 * MIB;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,11 +60,12 @@ impl Limits {
         ensure!(total >= LEAST_MEMORY, "--memory must be at least 128MiB");
         let usable = total - FIXED_OVERHEAD;
         let views = self.view_memory.map_or(usable, |size| size.as_u64().min(usable));
+        let store = usable / 4 - ENGINE_BUFFERS;
         Ok(Memory {
             total,
             usable,
-            engine: usable / 16 * 3,
-            rows: usable / 16,
+            engine: store / 4 * 3,
+            rows: store / 4,
             scratch: usable / 32,
             views,
         })
