@@ -22,7 +22,7 @@ use super::report::{FeedId, Recital, Source, after};
 use super::{
     exchange::Pages,
     shares::{Grouping, Shares},
-    turns::Turn,
+    turns::{Turn, Waves},
 };
 use crate::context::Context;
 use crate::upqueries::{Replies, Upqueries};
@@ -159,6 +159,7 @@ impl Feed {
             told,
             context,
             turn,
+            waves: Waves::default(),
             grouping,
         };
         drop(step);
@@ -184,6 +185,7 @@ struct Keeper {
     upqueries: Upqueries,
     footprint: Footprint,
     turn: Turn,
+    waves: Waves,
     grouping: Grouping,
 }
 
@@ -193,6 +195,7 @@ impl Keeper {
         let (mut move_on, mut scan_from) = (Instant::now() + PATIENCE, Position(0));
         loop {
             self.tell().await;
+            let next_wave = self.begin_wave();
             self.tidy()?;
             let (position, is_settled, scan) = {
                 let shares = self.shares.lock();
@@ -214,6 +217,7 @@ impl Keeper {
                 self.turn.worked(began.elapsed(), self.share());
                 continue;
             }
+            let rest_until = rest_until.or(next_wave);
             let is_waiting = !is_settled && Instant::now() < move_on;
             tokio::select! {
                 biased;
@@ -228,6 +232,20 @@ impl Keeper {
                 () = sleep_until(rest_until.unwrap_or(move_on)), if rest_until.is_some() => {}
             }
         }
+    }
+
+    /// Starts on more of the shards that the store scans by itself, if the last ones are done. If it
+    /// must rest first, it says until when.
+    fn begin_wave(&mut self) -> Option<Instant> {
+        (!self.is_built).then_some(())?;
+        let (share, mut shares) = (self.share(), self.shares.lock());
+        (!shares.is_begun() && shares.is_settled()).then_some(())?;
+        self.waves.end().into_iter().for_each(|took| self.turn.worked(took, share));
+        let rest_until = self.turn.rest_until().filter(|_| share < 1.0);
+        if rest_until.is_none() {
+            shares.begin(if share < 1.0 { self.waves.begin() } else { usize::MAX });
+        }
+        rest_until
     }
 
     /// The part of its time that the worker can spare for builds: all of it, unless it has clients or

@@ -21,6 +21,8 @@ pub struct Shares {
     pub graph: Graph,
     partitions: Vec<Partition>,
     shards: Vec<(ShardId, Key)>,
+    /// How many of those the partitions that are held in full have begun to fill.
+    begun: usize,
 }
 
 /// Where the rows of a group are first brought together.
@@ -105,15 +107,28 @@ impl Shares {
                 let links = Box::new(OnDisk(scratch.pairs(), scratch.bag()));
                 Partition::Summary(Box::new(Summary::new(slicing, &shards, links, &mut graph)))
             }
-            None => {
-                let output = graph.add(partition, &[]);
-                shards.iter().for_each(|&shard| graph.watch(output, &Flow::shard_key(shard)));
-                Partition::Full(output)
-            }
+            None => Partition::Full(graph.add(partition, &[])),
         };
         let partitions = flow.iter().map(start).collect();
         let shards = shards.into_iter().map(|shard| (shard, Flow::shard_key(shard))).collect();
-        Self { graph, partitions, shards }
+        Self { graph, partitions, shards, begun: 0 }
+    }
+
+    /// Starts to fill up to `count` more shards of the partitions that are held in full.
+    pub fn begin(&mut self, count: usize) {
+        for (_, key) in self.shards[self.begun..].iter().take(count) {
+            for partition in &self.partitions {
+                if let Partition::Full(output) = partition {
+                    self.graph.watch(*output, key);
+                }
+            }
+            self.begun += 1;
+        }
+    }
+
+    /// Whether nothing is left to [begin](Self::begin).
+    pub fn is_begun(&self) -> bool {
+        self.begun == self.shards.len() || self.summaries().count() == self.partitions.len()
     }
 
     fn summaries(&self) -> impl Iterator<Item = &Summary> {
@@ -139,15 +154,15 @@ impl Shares {
     /// Whether it waits for no reply.
     pub fn is_settled(&self) -> bool {
         self.partitions.iter().all(|partition| match partition {
-            Partition::Full(output) => {
-                self.shards.iter().all(|(_, key)| self.graph.is_complete(*output, key))
-            }
+            Partition::Full(output) => self.shards[..self.begun]
+                .iter()
+                .all(|(_, key)| self.graph.is_complete(*output, key)),
             Partition::Summary(summary) => summary.is_settled(),
         })
     }
 
     pub fn is_scanned(&self) -> bool {
-        self.summaries().all(Summary::is_scanned)
+        self.is_begun() && self.summaries().all(Summary::is_scanned)
     }
 
     /// Whether the graph made too many rows in one step, and has dropped them all.
@@ -216,9 +231,10 @@ impl Shares {
     /// How its lines have changed since the last call. They are exact if it is settled and scanned.
     pub fn take_changes(&mut self) -> Vec<Counted> {
         let mut changes = Vec::new();
-        for (shard, key) in &self.shards {
+        for (place, (shard, key)) in self.shards.iter().enumerate() {
             for (number, partition) in self.partitions.iter_mut().enumerate() {
                 let delta: Delta = match partition {
+                    Partition::Full(_) if place >= self.begun => continue,
                     Partition::Full(output) => self.graph.take_delta(*output, key),
                     Partition::Summary(summary) => summary.take_delta(*shard),
                 };
@@ -229,12 +245,16 @@ impl Shares {
     }
 
     pub fn retire(&mut self, retired: ShardId) {
-        for (shard, key) in self.shards.extract_if(.., |(shard, _)| *shard == retired) {
-            for partition in &mut self.partitions {
-                match partition {
-                    Partition::Full(output) => self.graph.unwatch(*output, &key),
-                    Partition::Summary(summary) => summary.retire(shard, &mut self.graph),
-                }
+        let Some(place) = self.shards.iter().position(|(shard, _)| *shard == retired) else {
+            return;
+        };
+        let ((_, key), is_begun) = (self.shards.remove(place), place < self.begun);
+        self.begun -= usize::from(is_begun);
+        for partition in &mut self.partitions {
+            match partition {
+                Partition::Full(output) if is_begun => self.graph.unwatch(*output, &key),
+                Partition::Full(_) => {}
+                Partition::Summary(summary) => summary.retire(retired, &mut self.graph),
             }
         }
     }

@@ -19,6 +19,9 @@ const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// The longest rest after one piece of work, which may have been mostly waiting.
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
+/// A wave of shards should take from this long to twice as long.
+const WAVE: Duration = Duration::from_millis(40);
+
 #[derive(Clone)]
 pub struct Turns {
     permits: Arc<Semaphore>,
@@ -90,6 +93,33 @@ impl Turn {
     }
 }
 
+/// How many shards a build has the store scan at once. All of a large table's would keep every other
+/// scan waiting for seconds, and a small table's one by one would be mostly rest.
+#[derive(Default)]
+pub struct Waves {
+    doublings: u32,
+    began: Option<Instant>,
+}
+
+impl Waves {
+    /// The number of shards in the next wave.
+    pub fn begin(&mut self) -> usize {
+        self.began = Some(Instant::now());
+        1 << self.doublings
+    }
+
+    /// How long the wave took, if there was one.
+    pub fn end(&mut self) -> Option<Duration> {
+        let took = self.began.take()?.elapsed();
+        if took < WAVE {
+            self.doublings = (self.doublings + 1).min(u16::BITS);
+        } else if took > 2 * WAVE {
+            self.doublings = self.doublings.saturating_sub(1);
+        }
+        Some(took)
+    }
+}
+
 async fn standstill(progress: impl Fn() -> Progress) {
     loop {
         let before = progress();
@@ -135,6 +165,18 @@ mod tests {
             let turn = turn.unwrap();
             assert_eq!((turn.permit.is_none(), turn.is_urgent()), (true, view.is_some()));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn waves_are_as_large_as_is_quick() {
+        let (mut waves, mut sizes) = (Waves::default(), Vec::new());
+        for shard_ms in [12, 12, 12, 12, 100, 100, 100, 100] {
+            let size = waves.begin();
+            sleep(Duration::from_millis(shard_ms * size as u64)).await;
+            waves.end();
+            sizes.push(size);
+        }
+        assert_eq!(sizes, [1, 2, 4, 4, 4, 2, 1, 1]);
     }
 
     #[tokio::test(start_paused = true)]
