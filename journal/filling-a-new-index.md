@@ -63,6 +63,25 @@ A delay now counts as late from 1.6 times the usual p99, not 1.25. That was not 
 cluster could sustain, a backfill then ran at 15% of its idle rate, and at one that it could not, at 4%:
 see [the figures](../docs/migrations.md#measured).
 
+## At 100M rows
+
+One run on a quiet machine, with [these figures](../docs/migrations.md#over-100m-rows). Every 6 s the workers' counters were read, and
+one worker was profiled now and then. It corrected three beliefs.
+
+- **"Builds are paced."** Only summaries were. A partition that the store boils down asked for all its shards at once, so the counters
+  showed 16M rows scanned a second beside a share of 3%, and reads fell from 94,000 a second to 15,000. Such shards are now begun in waves
+  that grow or shrink to take 40 to 80 ms, with the usual rests. A wave is never less than a shard, which at this size takes longer than that.
+- **"The rate holds at size."** It fell from 113,000 rows/s a core at 2M rows to 49,000, with half the time in compaction. That
+  reopens the case for an external sort and ingested files, which was argued away above. It was not built.
+- **"The throttle governs what a backfill costs."** It governs the scan and the write, but the compactions come later, and so do those of a
+  dropped index. They ran for minutes at two fifths of each worker's time. The throttle then took the delays for usual, and raised the
+  share from 4% to 50%. Deleting a dropped index's files outright was considered and left: a file that holds the range's tombstone
+  may go while older rows in its neighbours stay.
+
+An earlier cluster could not sustain 70% of its closed-loop peak. This one did. Misses had [become cheap](cheap-misses.md) in between,
+which is the likely reason, but the old build was not run here to show it. At 70% the workers use about as much processor as at
+the peak, 15 cores, since they do the same work in smaller batches: a depth of 1.2 against 24. So whatever a migration takes shows in the tail.
+
 ## What would have broken at 200 workers
 
 These were found by reading and arithmetic, and the changes have run on 12 workers at most.

@@ -67,9 +67,22 @@ A result starts in a graph, where a page after a cursor is found by bisection in
 large it moves to a bag, sorted by key and then in the reader's order. There a forward page seeks, and a first page
 in any order is kept as a prefix; any other page reads all the rows of its key.
 
-That is only possible if the merge treats each row by itself. One that joins, ranks or groups a great many rows
-is still held in memory, and so are many groups in a partition. If those outgrow the budget, every worker drops
-the view for a minute and each read of it is computed from the tables.
+At first that was only done for a merge that treats each row by itself. A `GROUP BY` with a great many groups outgrew both the
+feeds and the merge, and was computed on each read.
+
+| For many groups (argued; only the last was built) | |
+|---|---|
+| Make an index on the group, so that each is whole in a shard | The compiler cannot know that there will be many. For a few groups it is three needless copies of the table, in a few hot shards. |
+| Keep each feed's groups on its disk | With a thousand shards, few rows of a group share one. It would read the disk for each row, to spare hardly a line. |
+| **Stop grouping in the feed, and group on the merger's disk** | A partial sum is right for any division, so also for slices. Such a feed is one more summary with no reduction. |
+
+A feed that takes a quarter of the whole views' memory starts again in that way. The two copies of a shard need not agree on it,
+because the exchange only ever pays the difference. The merge then runs as a `Pipeline`: a group is one item of a bag, and a top-k
+is a sorted bag whose first rows are read before and after a change. Each branch of a union is now a partition of its own, and so
+a summary. `tests/memory.rs` keeps 100,000 groups with 256-byte names, and the first two of them, on a worker that peaked at 102 MiB.
+
+A merge that joins or numbers a great many rows is still held in memory ([the list](../docs/sql.md)). If it outgrows the budget, every
+worker drops the view for a minute and each read of it is computed from the tables.
 
 A result is kept whole by each of its two mergers. Dividing its keys among the hosts would gain a factor of four at
 most, and leaving it at the feeds would have each read ask every worker. Neither was built.
