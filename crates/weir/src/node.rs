@@ -173,7 +173,7 @@ impl Node {
         let config = Config {
             voters,
             zone: self.zone.clone(),
-            memory_bytes: memory.usable - memory.engine - memory.rows - memory.scratch,
+            memory_bytes: memory.work,
             view_memory_bytes: memory.views,
             row_cache_bytes: memory.rows,
             threads,

@@ -50,6 +50,8 @@ pub struct Memory {
     pub rows: u64,
     /// Of that, the engine for what a worker's views keep on disk.
     pub scratch: u64,
+    /// Of that, all else that a worker does.
+    pub work: u64,
     /// Of that, the most for a worker's held keys.
     pub views: u64,
 }
@@ -67,6 +69,7 @@ impl Limits {
             engine: store / 4 * 3,
             rows: store / 4,
             scratch: usable / 32,
+            work: usable - usable / 4 - usable / 32,
             views,
         })
     }
