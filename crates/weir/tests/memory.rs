@@ -143,6 +143,8 @@ fn bulk_inserts_from_many_clients_stay_within_memory() {
             client.batch_execute(&format!("INSERT INTO stories VALUES {rows}")).unwrap();
         }
     });
+    // Other sessions wrote the rows, and only a strict read is promised their last second.
+    site.run("SET weir.consistency = 'strict'");
     let count = text_rows(&mut site.client, "SELECT count(*) FROM stories");
     assert_eq!(count, [(CLIENTS * STATEMENTS * ROWS).to_string()]);
     site.assert_within_memory("inserting");
