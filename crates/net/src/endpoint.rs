@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, io, time::Duration};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Address, Host, caller::Caller, server::Server};
+use crate::{Address, Host, caller::Caller, decode, server::Server};
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -24,6 +24,30 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 
 pub fn method_id<R: Request>() -> u32 {
     crc32fast::hash(R::METHOD.as_bytes())
+}
+
+/// A [`Request`] without its type, so that all of them can be fuzzed alike.
+#[derive(Clone, Copy)]
+pub struct Method {
+    /// Its [`Request::METHOD`].
+    pub name: &'static str,
+    /// Its number in a frame.
+    pub id: u32,
+    /// Whether some bytes decode as the request.
+    pub is_request: fn(&[u8]) -> bool,
+    /// Whether they decode as the reply.
+    pub is_reply: fn(&[u8]) -> bool,
+}
+
+impl Method {
+    pub(crate) fn of<R: Request>() -> Self {
+        Self {
+            name: R::METHOD,
+            id: method_id::<R>(),
+            is_request: |bytes| decode::<R>(bytes).is_ok(),
+            is_reply: |bytes| decode::<R::Reply>(bytes).is_ok(),
+        }
+    }
 }
 
 /// Why a call has no reply.
@@ -104,6 +128,11 @@ impl Endpoint {
         self.0.server.add(handle);
     }
 
+    /// What it serves.
+    pub fn methods(&self) -> Vec<Method> {
+        self.0.server.methods()
+    }
+
     /// Sends `request` to `peer` and waits for the reply. Dropping the future abandons the call.
     pub async fn call<R: Request>(
         &self,
@@ -116,8 +145,7 @@ impl Endpoint {
         let reply =
             tokio::time::timeout(timeout, caller.call(cluster, request, self.0.host.traffic()));
         let body = reply.await.map_err(|_| CallError::TimedOut)??;
-        postcard::from_bytes(&body)
-            .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
+        decode(&body).map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }
 
     fn caller(&self, peer: &Address, control: bool) -> Arc<Caller> {

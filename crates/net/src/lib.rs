@@ -8,6 +8,7 @@
 
 mod address;
 mod caller;
+mod decode;
 mod endpoint;
 mod frame;
 mod host;
@@ -20,8 +21,9 @@ mod tls;
 mod traffic;
 
 pub use address::Address;
-pub use endpoint::{CallError, Endpoint, Request};
-pub use frame::MAX_FRAME_BYTES;
+pub use decode::decode;
+pub use endpoint::{CallError, Endpoint, Method, Request};
+pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use host::{Host, Listener, Machine, Socket};
 pub use promptness::{Promptness, Stopwatch};
 pub use tls::{Tls, Trust};

@@ -15,9 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{
-    Listener, Request, Socket, Tls, endpoint::method_id, outbox::Outbox, traffic::Traffic,
-};
+use crate::{Listener, Method, Request, Socket, Tls, decode, outbox::Outbox, traffic::Traffic};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -31,7 +29,7 @@ type Handler =
 
 pub struct Server {
     traffic: Traffic,
-    handlers: RwLock<BTreeMap<u32, Handler>>,
+    handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
 }
@@ -59,7 +57,7 @@ impl Server {
         let traffic = Arc::new(self.traffic.clone());
         let handler: Handler = Arc::new(move |call, body| {
             traffic.received(R::METHOD, body.len());
-            let (reply, traffic) = (handle(postcard::from_bytes(body)?), traffic.clone());
+            let (reply, traffic) = (handle(decode(body)?), traffic.clone());
             let answer = move |reply| {
                 let frame = reply_frame(call, &reply);
                 traffic.sent(R::METHOD, frame::body_bytes(&frame));
@@ -67,8 +65,13 @@ impl Server {
             };
             Ok(reply.map(answer).boxed())
         });
-        let earlier = self.handlers.write().insert(method_id::<R>(), handler);
+        let method = Method::of::<R>();
+        let earlier = self.handlers.write().insert(method.id, (method, handler));
         assert!(earlier.is_none(), "{} is served twice", R::METHOD);
+    }
+
+    pub fn methods(&self) -> Vec<Method> {
+        self.handlers.read().values().map(|(method, _)| *method).collect()
     }
 
     pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, tls: Option<Tls>) {
@@ -163,7 +166,7 @@ impl Server {
         if let Some(reason) = mismatch(ours, cluster) {
             return refuse(&reason);
         }
-        let Some(handler) = self.handlers.read().get(&method).cloned() else {
+        let Some((_, handler)) = self.handlers.read().get(&method).cloned() else {
             return refuse("it does not serve that request yet");
         };
         let mut reply = handler(call, body)
