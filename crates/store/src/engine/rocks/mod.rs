@@ -4,6 +4,7 @@
 //! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
 //! because snapshots may still be reading the old one.
 
+mod manifest;
 mod parcel;
 
 use std::collections::VecDeque;
@@ -111,6 +112,7 @@ impl Generation {
         if path.exists() && !path.join("CURRENT").exists() {
             return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
         }
+        manifest::check(&path)?;
         let db = until_there_is_space(|| DB::open(options, &path));
         let db = db.map_err(|error| match error.as_ref() {
             message if message.contains("No such file") => EngineError::Corrupt(message.into()),
