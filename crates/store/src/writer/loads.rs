@@ -17,7 +17,11 @@ use crate::staging::{Inspection, Inspections, Manifest, Packed};
 impl Writer {
     /// Stores a batch of a load's records, and says whether they were all wanted here.
     pub fn stage(&mut self, load: MigrationId, runs: &mut Runs) -> bool {
-        let (mut batch, mut wanted) = (Batch::default(), self.schema.has(keys::staging(load)));
+        // A worker that has joined no cluster yet hears any, and must not trust what they send.
+        if !self.schema.has(keys::staging(load)) {
+            return false;
+        }
+        let (mut batch, mut wanted) = (Batch::default(), true);
         runs.drain(|shard, key, row| {
             wanted &= self.holdings.all().contains_key(&shard);
             batch.push(Write::Put(key, row));
