@@ -85,10 +85,26 @@ impl Contents {
         if check_header(bytes)? {
             self.end.offset = HEADER.len() as u64;
             while let Some((record, length)) = Record::decode(&bytes[self.end.offset as usize..])? {
+                if !self.may_follow(&record) {
+                    return Err(damaged(segment));
+                }
                 self.apply(&record, length);
             }
         }
         Ok(())
+    }
+
+    /// A record that was written to the wrong place has a right checksum, and may not fit there.
+    fn may_follow(&self, record: &Record) -> bool {
+        match record {
+            Record::Entry(entry) => {
+                let (index, last) = (entry.log_id.index, self.slots.back());
+                index < u64::MAX && last.is_none_or(|last| index == last.id.index + 1)
+            }
+            Record::Base(Checkpoint { id, .. }) | Record::Purge(id) => id.index < u64::MAX,
+            Record::Synced(offset) => *offset == self.end.offset.to_le_bytes(),
+            Record::Vote(_) | Record::Truncate(_) => true,
+        }
     }
 
     /// Takes in a record of `length` bytes that is at the end of the disk.
@@ -96,8 +112,7 @@ impl Contents {
         match record {
             Record::Entry(entry) => {
                 let (id, length) = (entry.log_id, length as u32);
-                let last = self.slots.back().map(|slot| slot.id.index);
-                assert!(last.is_none_or(|last| id.index == last + 1), "the log has no holes");
+                assert!(self.may_follow(record), "the log has no holes");
                 self.slots.push_back(Slot { id, place: self.end, length });
                 if let EntryPayload::Normal(proposal) = &entry.payload
                     && let Some(voters) = &proposal.voters
