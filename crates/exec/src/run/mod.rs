@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use weir_expr::{Context, Expr};
 use weir_plan::TableFunction;
 use weir_types::{HashSet, Key, Lease, Result, Row, Value};
@@ -26,6 +26,8 @@ use crate::step::{Binding, Step, Wanted};
 
 /// The rows in a batch that is made here. The store's pages come as they are.
 pub(crate) const BATCH_ROWS: usize = 1024;
+/// A batch is charged for only once it is whole, so one of computed rows ends after this much.
+const BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) type Batches<'a> = BoxStream<'a, Result<Vec<Row>>>;
 
@@ -51,8 +53,8 @@ pub(crate) fn run<'a>(step: &'a Step, scope: &'a Scope, probe: Probe) -> Batches
             run(input, scope, probe).and_then(filter).boxed()
         }
         Step::Project { input, exprs } => {
-            let project = move |rows: Vec<Row>| async move { project(exprs, &rows, scope).await };
-            run(input, scope, probe).and_then(project).boxed()
+            let project = move |rows| project_in_parts(exprs, rows, scope);
+            run(input, scope, probe).map_ok(project).try_flatten().boxed()
         }
         Step::Restrict { input, bindings } => {
             restrict(run(input, scope, probe.clone()), bindings, &probe)
@@ -102,6 +104,27 @@ pub(crate) fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Re
 pub(crate) async fn project(exprs: &[Expr], rows: &[Row], scope: &Scope) -> Result<Vec<Row>> {
     scope.stock(exprs, rows.len()).await?;
     rows.iter().map(|row| evaluate(exprs, row, &scope.context())).collect()
+}
+
+/// Like [`project`], in as many batches as the results need: a short row can make a very long one.
+fn project_in_parts<'a>(
+    exprs: &'a [Expr],
+    rows: Vec<Row>,
+    scope: &'a Scope,
+) -> impl Stream<Item = Result<Vec<Row>>> + 'a {
+    stream::try_unfold(rows.into_iter(), move |mut rest| async move {
+        scope.stock(exprs, rest.len()).await?;
+        let (mut part, mut bytes) = (Vec::with_capacity(rest.len()), 0);
+        while bytes < BATCH_BYTES
+            && let Some(row) = rest.next()
+        {
+            bytes += part.push_mut(evaluate(exprs, &row, &scope.context())?).heap_size();
+        }
+        if rest.len() > 0 {
+            tokio::task::yield_now().await;
+        }
+        Ok((!part.is_empty()).then_some((part, rest)))
+    })
 }
 
 /// Lets other tasks run if `count` rows were enough work to hold them up.
