@@ -54,6 +54,13 @@ fuzz: build
 	@scripts/prerequisites postgres
 	target/release/weir-fuzzer $(ARGS)
 
+# Garbled input for the client protocol, the node protocol, SQL and the disk formats, on four cores.
+MINUTES ?= 30
+.PHONY: fuzz-inputs
+fuzz-inputs:
+	@scripts/prerequisites build
+	scripts/fuzz-inputs $(MINUTES) $(ARGS)
+
 faults: build
 	@scripts/prerequisites network
 	target/release/faults run $(ARGS)

@@ -145,8 +145,8 @@ impl Function {
         BY_NAME.get(name).into_iter().flatten().map(Self)
     }
 
-    #[cfg(test)]
-    pub(crate) fn all() -> impl Iterator<Item = Self> {
+    /// Every built-in function and operator.
+    pub fn all() -> impl Iterator<Item = Self> {
         BY_NAME.values().flatten().map(Self)
     }
 
