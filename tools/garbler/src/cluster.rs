@@ -5,7 +5,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tokio::runtime::{Builder, Runtime, UnhandledPanic};
+use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
 use tokio::time::{advance, sleep, timeout};
 use weir_log::{SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint};
@@ -53,6 +53,7 @@ impl Machines {
     pub fn new() -> Self {
         let mut builder = Builder::new_current_thread();
         builder.enable_time().start_paused(true).unhandled_panic(UnhandledPanic::ShutdownRuntime);
+        builder.rng_seed(RngSeed::from_bytes(&[]));
         let runtime = builder.build().expect("it needs no I/O");
         runtime.spawn(async {
             loop {

@@ -95,3 +95,19 @@ async fn keep_as_views(session: &mut Session, query: &str, key: &str, setup: &[S
         }
     }
 }
+
+/// Seeds that fail at once, for want of a table, would leave the search nothing to start from.
+#[test]
+fn many_seeds_of_each_script_run() {
+    for (nth, Script { setup, statements }) in scripts::all().into_iter().enumerate() {
+        let mut fixture = Fixture::new(Image::after(&setup));
+        let sample: Vec<_> = statements.iter().step_by(3).collect();
+        let runs = |text: &str| {
+            let ask = async |c: &Cluster| c.session(0).await.query(text.as_bytes()).await;
+            fixture.with(ask).is_some()
+        };
+        let good = sample.iter().map(|text| text.as_str()).map(runs).filter(|ran| *ran).count();
+        println!("script {nth}: {good} of {}", sample.len());
+        assert!(good * 4 > sample.len());
+    }
+}
