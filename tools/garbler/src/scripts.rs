@@ -33,8 +33,14 @@ const LOGIC_TESTS: [&str; 15] = [
 ];
 
 pub fn all() -> Vec<Script> {
-    let folders = ["crates/sql/tests/sql/answers", "crates/exec/tests/exec/scripts"].map(folder);
-    [functions(), site()].into_iter().chain(folders).chain(LOGIC_TESTS.map(logic_test)).collect()
+    let of_executor = |name| {
+        let file = path(&format!("crates/exec/tests/exec/scripts/{name}.sql"));
+        self_contained(statements_in(&file))
+    };
+    let mut all = vec![functions(), site(), of_binder()];
+    all.extend(LOGIC_TESTS.map(logic_test));
+    all.extend(["expressions", "foreign_keys", "queries", "schema", "writes"].map(of_executor));
+    all
 }
 
 fn path(relative: &str) -> PathBuf {
@@ -59,9 +65,10 @@ fn statements_under(folder: &str) -> Vec<String> {
     files.iter().filter(|file| file.is_file()).flat_map(|file| statements_in(file)).collect()
 }
 
-fn folder(name: &str) -> Script {
-    let setup = statements_in(&path(name).join("schema.sql"));
-    Script { setup, statements: statements_under(name) }
+fn of_binder() -> Script {
+    let folder = "crates/sql/tests/sql/answers";
+    let setup = statements_in(&path(folder).join("schema.sql"));
+    Script { setup, statements: statements_under(folder) }
 }
 
 pub fn logic_test(name: &str) -> Script {
@@ -71,7 +78,11 @@ pub fn logic_test(name: &str) -> Script {
         let body = record.lines().skip_while(|line| !is_head(line)).skip(1);
         Vec::from_iter(body.take_while(|line| *line != "----")).join("\n")
     };
-    let statements: Vec<_> = text.split("\n\n").map(statement).filter(|s| !s.is_empty()).collect();
+    self_contained(text.split("\n\n").map(statement).filter(|s| !s.is_empty()).collect())
+}
+
+/// Statements among which are those that make their tables.
+fn self_contained(statements: Vec<String>) -> Script {
     let builds = |text: &&String| text.starts_with("CREATE") || text.starts_with("INSERT");
     let setup: Vec<_> = statements.iter().filter(builds).cloned().collect();
     // Under another name, what the setup has made can be made again.

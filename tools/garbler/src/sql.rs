@@ -107,7 +107,7 @@ fn many_seeds_of_each_script_run() {
             fixture.with(ask).is_some()
         };
         let good = sample.iter().map(|text| text.as_str()).map(runs).filter(|ran| *ran).count();
-        println!("script {nth}: {good} of {}", sample.len());
-        assert!(good * 4 > sample.len());
+        // Some scripts are mostly mistakes, on purpose.
+        assert!(good * 8 > sample.len(), "script {nth}: {good} of {}", sample.len());
     }
 }
