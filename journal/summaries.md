@@ -57,6 +57,10 @@ nothing is joined to them they are added up without a graph, and otherwise they 
 - Deleting 64 more of a shard's first rows than arrive, or touching more rows at once than memory has room
   for, scans again. Reads that cannot wait are computed from the tables meanwhile.
 
+That last limit is a cliff. On a worker of 128 MiB, renaming an author of 3,000 stories needed about half of what the pool had free,
+and the test of it began to fail, five times in five, when a little less was. A run of changes is now sure of a sixth of the whole views' memory,
+not an eighth. That only moves the cliff. Taking a partner's slices a batch at a time would remove it, and was not built.
+
 ## Large results
 
 Everything that grows with a result is a *bag* of encoded rows: what a feed has told, what an exchange has merged

@@ -8,6 +8,9 @@ use crate::{context::Context, metrics::Share};
 const BLAMELESS_SHARE: usize = 8;
 /// Each may take one part in this many of what the others leave, for state that it could do without.
 const CACHE_SHARE: usize = 64;
+/// One run of changes may take one part in this many, however full the process is just then. To do
+/// without costs a scan of every shard, during which the view cannot be read.
+const WORK_SHARE: usize = 6;
 
 /// The most that a feed sends unasked, and that each queue on its way holds.
 pub fn note_bytes(context: &Context) -> usize {
@@ -45,6 +48,6 @@ impl Footprint {
 
     /// What it may take for a moment.
     pub fn room_for_work(&self) -> usize {
-        (self.budget.available() / 2).max(self.budget.limit() / BLAMELESS_SHARE)
+        (self.budget.available() / 2).max(self.budget.limit() / WORK_SHARE)
     }
 }
