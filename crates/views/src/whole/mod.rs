@@ -87,9 +87,9 @@ pub struct Tempo {
 impl Tempo {
     pub fn of(placement: &Placement) -> Tempo {
         let (stride, patience_ms, delay_ms) = match placement.up_workers().len() {
-            count if count <= FANOUT => (1, 2, 100),
-            ..=32 => (2, 3, 200),
-            _ => (4, 6, 250),
+            count if count <= FANOUT => (1, 2, 400),
+            ..=32 => (2, 3, 400),
+            _ => (4, 6, 400),
         };
         let [patience, delay] = [patience_ms, delay_ms].map(Duration::from_millis);
         Tempo { stride, patience, delay }
