@@ -2,7 +2,8 @@
 //!
 //! A statement's needs are not known beforehand, so it simply runs. If it is refused memory it lets
 //! go of all that it took, waits in line while four times as much is set aside for it, and runs
-//! again. After a few such tries it has nearly the whole budget, and then it has only itself to blame.
+//! again. After a few such tries it has nearly the whole budget, and then it has only itself to blame,
+//! unless other kinds of work have filled the pool. It gives those some seconds to finish.
 //!
 //! A write waits for as long as that takes. A read gives up in the end with `57P03`. So does a write
 //! that holds memory while it waits, as in a transaction, since two such could wait for each other.
@@ -23,8 +24,9 @@ const GATHERING: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(2);
 /// The longest that it then leaves the line to others, if an idle transaction is in its way.
 const MAX_ABSENCE: Duration = Duration::from_secs(4);
-/// How long the process may take to shrink, after statements have let go.
+/// How long it first leaves the process to shrink, or other work to finish, and how often that doubles.
 const SETTLING: Duration = Duration::from_millis(250);
+const MAX_SETTLINGS: u32 = 6;
 
 /// The memory of all statements, and their line for it. Clones share everything.
 #[derive(Clone)]
@@ -56,7 +58,7 @@ impl Room {
     }
 
     pub fn turn_to_write(&self) -> Turn {
-        Turn { room: self.clone(), is_write: true, reserved: 0, deadline: None, is_last: false }
+        Turn { room: self.clone(), is_write: true, reserved: 0, deadline: None, settlings: 0 }
     }
 
     /// The rows of a query, which `start` runs again for as long as none has been given out.
@@ -100,8 +102,8 @@ pub(crate) struct Turn {
     is_write: bool,
     reserved: usize,
     deadline: Option<Instant>,
-    /// Whether it has failed once already with all that can be reserved.
-    is_last: bool,
+    /// How often it has failed with all that can be reserved.
+    settlings: u32,
 }
 
 impl Turn {
@@ -110,16 +112,17 @@ impl Turn {
         let limit = self.room.budget().limit();
         let most = limit / 8 * 7;
         let Some(Shortfall { needed, .. }) = self.room.shortfall(&error) else { return Err(error) };
-        if needed > limit || self.reserved == most && (needed > most || self.is_last) {
+        let has_settled = self.settlings == MAX_SETTLINGS;
+        if needed > limit || self.reserved == most && (needed > most || has_settled) {
             return Err(error);
         }
-        if self.reserved == most {
-            // The budget had room, so it was the process as a whole that had none.
-            self.is_last = true;
-            sleep(SETTLING).await;
-            return Ok(());
-        }
         let wanted = (4 * needed.max(self.reserved)).clamp(limit / 64, most);
+        if self.reserved == most {
+            // The budget had room, so it was the pool or the process that had none.
+            self.reserved = self.room.account.reserve(0);
+            sleep(SETTLING * (1 << self.settlings)).await;
+            self.settlings += 1;
+        }
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
         if self.is_write && self.room.account.held() == 0 {
             self.queue(needed, wanted).await;
@@ -200,6 +203,19 @@ mod tests {
         let start = move || stream::once(grow_to(mebibytes, budget.clone())).map_ok(|()| vec![]);
         let mut rows = room.stream(move || start().boxed());
         rows.try_next().await.map(drop).map_err(|error| error.code)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_statement_outwaits_other_work_that_fills_the_pool_but_not_for_ever() {
+        let pool = weir_types::Memory::new(64 * MIB);
+        let hall = Hall::new(pool.budget(32 * MIB));
+        let others = pool.budget(64 * MIB).charge(60 * MIB).unwrap();
+        assert_eq!(write(hall.room(), 10).await, Err(SqlState::OUT_OF_MEMORY));
+        let finish = async {
+            sleep(Duration::from_secs(10)).await;
+            drop(others);
+        };
+        assert_eq!(join(write(hall.room(), 10), finish).await.0, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]
