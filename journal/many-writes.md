@@ -33,7 +33,7 @@ Three things turned a full machine into long waits.
   the tree. A first attempt now reads where this worker's store is. It is a few milliseconds staler and so loses a little more often;
   a session whose batch has lost goes back to waiting for the next sixteen.
 - **The gate gave up on whole views after 25 ms,** which a busy cluster often needs, and then ran ahead of all of them. A pipeline then
-  waits a view's whole lag at each read of one. It now waits 100 ms in a small cluster, gives up only on the view that lags, and does
+  waits a view's whole lag at each read of one. It was made to wait 100 ms in a small cluster. It gives up only on the view that lags, and does
   not wait for that again until it is within the delay. Before, a view that lagged for good stalled every lane again and again.
 
 A session that reads a lagging whole view still waits for it, and so does whatever it has pipelined behind that read. Avoiding that
@@ -41,6 +41,20 @@ would take keyed answers at past positions, which lanes do not keep.
 
 Two other things were tried together, once, on a machine too noisy to show a gain: four tasks for connections on each thread in place of 64,
 and feeds that do not yield between their steps. Neither was kept.
+
+## How long the gate waits
+
+With full cores the front page's lag was 93 ms on average and 161 at p99, so a gate that gave up at 100 ms kept falling off that cliff: each
+read of a whole view then cost its pipeline the view's whole lag. Waiting longer slows no read, and only makes keyed views staler. Here are
+`lanternpost rows --rows writes --write-rate 26000 --cores 12 --workers 8`, which is about that cluster's peak, in alternation on a busy machine.
+
+| The gate waits | Read p50, ms | Read p99, ms | Write p99, ms | Reads that failed |
+|---|---|---|---|---|
+| 100 ms | 1,343; 7,340 | 2,474; 10,158 | 469; 959 | 0; 17,464 |
+| 400 ms | 12; 6 | 406; 700 | 301; 250 | 0; 0 |
+
+It now waits 400 ms. (In those runs a read also waited that long before it asked a merger, which was not kept, since it would slow recovery.)
+At 22,000, below the peak, write p99 was 77 and 84 ms against 71 and 444. The cliff has moved and not gone, and the table below is from before this.
 
 ## At 50,000 a second, and the interval between entries
 

@@ -3,7 +3,7 @@
 //! Reading a key that has just changed, or just been filled, raises a session's floor to its lane's
 //! position. Were the lanes ahead, that session's next read of a whole view would wait for the
 //! exchange, and its pipeline with it. So they run a little behind, all at one position. The gate
-//! opens regardless for a read whose floor lies beyond it. A view that is more than [`Tempo::delay`]
+//! opens regardless for a read whose floor lies beyond it. A view that is more than [`PATIENCE`]
 //! behind is not waited for at all, until it has caught up, and the lanes keep to the others.
 
 use std::collections::VecDeque;
@@ -16,7 +16,11 @@ use tokio::time::{Instant, sleep_until};
 use weir_log::{Gap, Step, Stream};
 use weir_types::Position;
 
-use crate::whole::{Tempo, Whole};
+use crate::whole::Whole;
+
+/// Waiting makes keyed views staler and no read slower, so this is well above the lag of a busy
+/// cluster's whole views, and well within the usual bound on staleness.
+const PATIENCE: Duration = Duration::from_millis(400);
 
 pub struct Gate {
     stream: Stream,
@@ -40,11 +44,10 @@ impl Gate {
     async fn follow(self: Arc<Self>, whole: Arc<Whole>) {
         let mut arrivals = Arrivals::after(self.position());
         loop {
-            let (from, delay) =
-                (self.position(), Tempo::of(&self.stream.head().state.placement).delay);
+            let from = self.position();
             whole.keep_pace(from);
-            arrivals.forget(delay);
-            let next_overdue = arrivals.first_after(from).map(|arrived| arrived + delay);
+            arrivals.forget(PATIENCE);
+            let next_overdue = arrivals.first_after(from).map(|arrived| arrived + PATIENCE);
             tokio::select! {
                 biased;
                 level = whole.pass(arrivals.overdue, from), if from < arrivals.last => {

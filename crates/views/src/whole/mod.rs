@@ -81,15 +81,15 @@ pub struct Tempo {
     /// How long each stage waits for the last of its parts, to send them all together.
     patience: Duration,
     /// How long after an entry a view that is keeping up has its edition there, at most.
-    pub delay: Duration,
+    delay: Duration,
 }
 
 impl Tempo {
     pub fn of(placement: &Placement) -> Tempo {
         let (stride, patience_ms, delay_ms) = match placement.up_workers().len() {
-            count if count <= FANOUT => (1, 2, 400),
-            ..=32 => (2, 3, 400),
-            _ => (4, 6, 400),
+            count if count <= FANOUT => (1, 2, 100),
+            ..=32 => (2, 3, 200),
+            _ => (4, 6, 250),
         };
         let [patience, delay] = [patience_ms, delay_ms].map(Duration::from_millis);
         Tempo { stride, patience, delay }
