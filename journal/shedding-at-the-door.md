@@ -21,8 +21,8 @@ start for more to begin, and each answer polled every read that was waiting.
 
 - **A refusal keeps the window,** and is sent by the path that hits take. The input is searched when half of the window has gone, and an
   answer wakes only its own read.
-- **The door** (`door.rs`). Before any forward or fill, each view may start 16 reads a thread in one round of the runtime, and all views
-  256. The rest wait in their view's line. That moves the queue from the runtime, where everything waits in it, to where it has an owner
+- **The door** (`door.rs`). Before any forward or fill, each view may start 16 reads a thread in one round of the runtime, or one for
+  each 400 µs of a long round, and all views 256. The rest wait in their view's line. That moves the queue from the runtime, where everything waits in it, to where it has an owner
   and an age. Rounds are quick when the others are idle, so no share has to be chosen.
 - **The signal is that age.** A view is refused only once its line is 50 ms old *and* over 768 reads wait, which three pipelines cannot
   bring about however slow the machine is. Its line is then kept to 5 ms until 200 ms pass with no refusal.
@@ -42,6 +42,14 @@ Side by side on that busy machine, at 15,000 reads/s. "After" is the door and th
 
 An earlier run of the door, not side by side, kept 63%, and was overloaded even in its calm. At twice the peak of the usual mix, one run
 each: 43% of the peak was served before, and the cluster was never normal again; after, 114%, and normal in 1.9 s.
+
+**At full size the isolation is still short of its goal** ([figures](../docs/performance.md#storms-and-overload)). The others' p99 goes from
+about 5 ms to between 41 and 71, even in a step with no refusal. The likely reason, not confirmed, is that the ration grows with a long
+round, so that a popular view is not starved: that grants any view 2,500 reads a second a thread, or 40,000 in that cluster, which is most
+of what the storm got. The door cannot tell a forward that will hit from one that will fill. If it could, only fills would need a ration,
+and a smaller one. Neither that nor other values of the ration were tried.
+
+Under general overload the door refuses almost nothing. Most reads are hits, so the clients' own windows fill before the lines are long.
 
 ## Argued, not built
 
