@@ -70,8 +70,15 @@ impl Held {
     /// Every keyed view as of `step`, with no key held.
     pub fn new(step: &Step, fuse_bytes: usize) -> Self {
         let shard_count = step.state.placement.shard_count();
-        let mut held = Self {
-            graph: Graph::new(step.position, step.entry.time, shard_count).with_fuse(fuse_bytes),
+        let graph = Graph::new(step.position, step.entry.time, shard_count);
+        let mut held = Self::around(graph, shard_count, fuse_bytes);
+        held.adopt(&step.state.catalog);
+        held
+    }
+
+    fn around(graph: Graph, shard_count: u16, fuse_bytes: usize) -> Self {
+        Self {
+            graph: graph.with_fuse(fuse_bytes),
             shard_count,
             fuse_bytes,
             catalog: Arc::default(),
@@ -82,9 +89,7 @@ impl Held {
             lines: Lines::default(),
             computing: HashMap::default(),
             computed: Vec::new(),
-        };
-        held.adopt(&step.state.catalog);
-        held
+        }
     }
 
     pub fn advance(&mut self, step: &Step) {
@@ -163,7 +168,7 @@ impl Held {
         self.recover();
         let output = *self.outputs.get(&reader).ok_or(ReadError::Gone)?;
         let needs = match self.answer(output, keys, 0) {
-            Ok(answer) => return Ok(Begun::Hit(answer)),
+            Ok(outcome) => return outcome.map(Begun::Hit),
             Err(_) if self.waiters.len() >= MAX_WAITERS => return Err(ReadError::Shed),
             Err(needs) => needs,
         };
@@ -213,18 +218,19 @@ impl Held {
 
     /// Starts the misses in line whose turn has come. Says whether there were any.
     pub fn admit(&mut self, computations: &mut Vec<Computation>) -> bool {
+        self.recover();
         let mut any = false;
         while let Some(miss) = self.lines.next() {
             any = true;
             match self.answer(miss.output, &miss.keys, 0) {
-                Ok(answer) => drop(miss.reply.send(Ok(answer))),
+                Ok(outcome) => drop(miss.reply.send(outcome)),
                 Err(_) if miss.reply.is_closed() => {}
                 Err(needs) => {
                     let part = self.part(&miss);
                     computations.extend(self.start(miss, part, needs).map(|boxed| *boxed));
-                    self.recover();
                 }
             }
+            self.recover();
         }
         any
     }
@@ -285,14 +291,19 @@ impl Held {
     }
 
     /// The rows of `keys`, or the first of them that is not complete, looking round from `from`.
-    fn answer(&mut self, output: OutputId, keys: &[Key], from: usize) -> Result<Answer, usize> {
+    fn answer(&mut self, output: OutputId, keys: &[Key], from: usize) -> Result<Outcome, usize> {
         let mut slots = (from..keys.len()).chain(0..from);
         if let Some(needs) = slots.find(|&slot| !self.graph.is_complete(output, &keys[slot])) {
             return Err(needs);
         }
         let answers =
             keys.iter().map(|key| self.graph.read(output, key).expect("the key is complete"));
-        Ok(combine(answers.collect()).expect("a graph has one position"))
+        let answers = answers.collect();
+        // Reading a hot key starts a fill. If that overflows, all later keys have the graph's error.
+        if self.graph.has_overflowed() {
+            return Ok(Err(ReadError::TooLarge));
+        }
+        Ok(Ok(combine(answers).expect("a graph has one position")))
     }
 
     fn block(&mut self, id: u64, waiter: Waiter) {
@@ -310,11 +321,12 @@ impl Held {
             for id in self.blocked.remove(&completed).unwrap_or_default() {
                 let waiter = self.waiters.remove(&id).expect("only waiters are blocked");
                 match self.answer(waiter.output, &waiter.keys, waiter.needs) {
-                    Ok(answer) => self.finish(waiter, Ok(answer)),
+                    Ok(outcome) => self.finish(waiter, outcome),
                     Err(needs) => self.block(id, Waiter { needs, ..waiter }),
                 }
             }
         }
+        self.recover();
     }
 
     /// How long the oldest read has waited, if any is waiting.
@@ -350,4 +362,32 @@ impl Held {
         self.lines.finish(waiter.output, waiter.part);
         let _ = waiter.reply.send(outcome);
     }
+}
+
+#[test]
+fn a_read_that_overflows_the_graph_is_left_to_a_snapshot() {
+    use weir_dataflow::{AtHand, Progress};
+    use weir_plan::Operator;
+    use weir_types::{Position, Row, Value};
+
+    // It makes a row wider, which is too much for this fuse.
+    let input = Arc::new(Operator::Constant(vec![Row::from_iter([Value::Int(1)])]));
+    let project = vec![weir_expr::Expr::Column(0); 16];
+    let mut graph = Graph::new(Position(0), 0, 1);
+    let output = graph.add(&Arc::new(Operator::Map { input, filter: None, project }), &[]);
+    let mut computation = graph.computation(output, &Key::EMPTY).unwrap();
+    assert!(matches!(computation.run(|_| AtHand::Absent), Progress::Done));
+    graph.conclude(computation);
+    let mut held = Held::around(graph, 1, 0);
+    held.outputs.insert(ReaderId(1), output);
+
+    // The key grows hot, and is then given cells.
+    for _ in 0..1000 {
+        match held.begin(ReaderId(1), &[Key::EMPTY, Key::EMPTY, Key::EMPTY]) {
+            Ok(Begun::Hit(answer)) => assert_eq!(answer.rows.unwrap().len(), 3),
+            Ok(Begun::Miss(..)) => panic!("the key is held"),
+            Err(error) => return assert_eq!(error, ReadError::TooLarge),
+        }
+    }
+    panic!("the graph never overflowed");
 }
