@@ -30,8 +30,8 @@ struct View {
     flow: Flow,
     /// What is run for it, which depends on the other views.
     shared: Flow,
-    /// The outputs' keys move to a new root only by and by, so their failures may be an old flow's.
-    was_rerouted: bool,
+    /// The outputs' keys move to a new root only by and by, so they may fail as one of these does.
+    formerly_shared: Vec<Flow>,
     expected: BTreeMap<Position, Vec<Row>>,
     running: Running,
 }
@@ -119,16 +119,18 @@ impl View {
             format!("key {key:?} on {:?} of\n{plan}{flow}", view.key)
         };
         let Ok(rows) = &answer.rows else {
-            if self.was_rerouted {
-                return;
-            }
             // Which failures a key sees depends on its flow, but never on its history.
-            let mut graph = store.graph();
-            let mut fresh = Running::start(&self.shared, &self.order, &mut graph, store);
-            fresh.read(key, &mut graph, store);
-            store.serve(&mut graph);
-            let fresh = fresh.read(key, &mut graph, store).unwrap();
-            return assert_eq!(answer.rows, fresh.rows, "{}", describe(self));
+            let afresh = |flow: &Flow| {
+                let mut graph = store.graph();
+                let mut fresh = Running::start(flow, &self.order, &mut graph, store);
+                fresh.read(key, &mut graph, store);
+                store.serve(&mut graph);
+                fresh.read(key, &mut graph, store).unwrap().rows
+            };
+            if !self.formerly_shared.iter().any(|flow| afresh(flow) == answer.rows) {
+                assert_eq!(answer.rows, afresh(&self.shared), "{}", describe(self));
+            }
+            return;
         };
         for position in [answer.since, answer.upto] {
             let mut expected = self.expected(position, store).to_vec();
@@ -216,7 +218,7 @@ impl Run<'_> {
             order,
             flow,
             shared,
-            was_rerouted: false,
+            formerly_shared: Vec::new(),
             expected,
             running,
         });
@@ -235,9 +237,11 @@ impl Run<'_> {
             self.graph.reroute(output, &root);
             let shared = Flow::Keyed(root);
             if view.shared != shared {
-                view.was_rerouted |= !self.graph.held_keys(output).is_empty();
                 self.coverage.reroutings += 1;
-                view.shared = shared;
+                let former = std::mem::replace(&mut view.shared, shared);
+                if !self.graph.held_keys(output).is_empty() {
+                    view.formerly_shared.push(former);
+                }
             }
         }
     }
