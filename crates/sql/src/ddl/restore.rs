@@ -19,7 +19,8 @@ use weir_types::{Error, Result, SequenceId, SqlState, Type};
 use super::editor::Editor;
 use crate::ast::{self, bail};
 
-/// To be raised whenever the encoding of anything in an [`Image`] changes.
+/// To be raised whenever the encoding of anything in an [`Image`] changes. A test restores an image
+/// that is checked in, and fails if that no longer means what it did.
 const FORMAT: u32 = 1;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
