@@ -68,10 +68,7 @@ impl Editor {
                 self.add_constraints(table.id, vec![declared])?;
             }
             AtDropConstraint => self.drop_constraint(table, command)?,
-            other => {
-                let words = other.as_str_name().trim_start_matches("AT_");
-                return Err(Error::unsupported(format!("the ALTER TABLE action {words}")));
-            }
+            other => return Err(Error::unsupported(spelling(other))),
         }
         Ok(())
     }
@@ -130,7 +127,12 @@ impl Editor {
         let to = column_type(name)?;
         let same_precision = bind::time_precision(name) == table.columns[number].precision;
         refuse(!same_precision, "changing the precision of a column of times")?;
-        refuse(!widens(from, &to), &format!("changing a column from {from} to {to}"))?;
+        if !widens(from, &to) {
+            return Err(Error::unsupported(format!("changing a column from {from} to {to}"))
+                .with_hint(
+                    "Every row would be rewritten. Add a column, fill it, and drop this one.",
+                ));
+        }
         let views = views_on_column(&self.catalog, table.id, number);
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
@@ -223,6 +225,49 @@ pub(super) fn renamed(object: Object, name: String) -> Edit {
         Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
     }
+}
+
+/// How an action that is refused is written in SQL.
+fn spelling(action: AlterTableType) -> String {
+    use AlterTableType::*;
+    let words = match action {
+        AtValidateConstraint => "VALIDATE CONSTRAINT",
+        AtAlterConstraint => "ALTER CONSTRAINT",
+        AtAddIdentity => "ADD GENERATED AS IDENTITY",
+        AtSetIdentity => "SET GENERATED or RESTART",
+        AtDropIdentity => "DROP IDENTITY",
+        AtSetExpression => "SET EXPRESSION",
+        AtDropExpression => "DROP EXPRESSION",
+        AtSetStatistics => "SET STATISTICS",
+        AtSetStorage => "SET STORAGE",
+        AtSetCompression => "SET COMPRESSION",
+        AtSetOptions | AtSetRelOptions => "SET (...)",
+        AtResetOptions | AtResetRelOptions => "RESET (...)",
+        AtGenericOptions | AtAlterColumnGenericOptions => "OPTIONS (...)",
+        AtChangeOwner => "OWNER TO",
+        AtClusterOn => "CLUSTER ON",
+        AtDropCluster => "SET WITHOUT CLUSTER",
+        AtDropOids => "SET WITHOUT OIDS",
+        AtSetLogged => "SET LOGGED",
+        AtSetUnLogged => "SET UNLOGGED",
+        AtSetAccessMethod => "SET ACCESS METHOD",
+        AtSetTableSpace => "SET TABLESPACE",
+        AtEnableTrig | AtEnableAlwaysTrig | AtEnableReplicaTrig | AtEnableTrigAll
+        | AtEnableTrigUser => "ENABLE TRIGGER",
+        AtDisableTrig | AtDisableTrigAll | AtDisableTrigUser => "DISABLE TRIGGER",
+        AtEnableRule | AtEnableAlwaysRule | AtEnableReplicaRule => "ENABLE RULE",
+        AtDisableRule => "DISABLE RULE",
+        AtEnableRowSecurity | AtDisableRowSecurity | AtForceRowSecurity | AtNoForceRowSecurity => {
+            "ROW LEVEL SECURITY"
+        }
+        AtAddInherit | AtDropInherit => "INHERIT",
+        AtAddOf | AtDropOf => "OF",
+        AtReplicaIdentity => "REPLICA IDENTITY",
+        AtAttachPartition => "ATTACH PARTITION",
+        AtDetachPartition | AtDetachPartitionFinalize => "DETACH PARTITION",
+        _ => return "this form of ALTER TABLE".to_owned(),
+    };
+    format!("ALTER TABLE ... {words}")
 }
 
 /// Whether every value of `from` is, as it is stored, the same value of `to`.

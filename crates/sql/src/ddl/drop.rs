@@ -213,7 +213,10 @@ pub(super) fn kind_named(kind: ObjectType) -> Result<&'static str> {
         ObjectType::ObjectView => Ok("view"),
         ObjectType::ObjectMatview => Ok("materialized view"),
         ObjectType::ObjectSequence => Ok("sequence"),
-        other => Err(Error::unsupported(format!("changing an {}", other.as_str_name()))),
+        other => {
+            let words = other.as_str_name().trim_start_matches("OBJECT_").replace('_', " ");
+            Err(Error::unsupported(format!("ALTER {words}")))
+        }
     }
 }
 

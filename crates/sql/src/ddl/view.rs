@@ -180,9 +180,14 @@ impl Editor {
             }
             name_columns(&mut new.query, &names)?;
         }
+        let earlier = self.notices.len();
         for reader in &old.readers {
             let reader = self.carry_over(reader, old, &new)?;
             new.readers.push(reader);
+        }
+        // The statement is about something beneath the view, and does not name it.
+        for notice in &mut self.notices[earlier..] {
+            notice.message = format!("materialized view {}: {}", new.name, notice.message);
         }
         self.put(new);
         Ok(())
