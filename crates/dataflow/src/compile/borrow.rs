@@ -14,6 +14,8 @@ use super::build;
 
 /// Beyond this, comparing a partition with every other could take long.
 const MAX_OPERATORS: usize = 64;
+/// Each map is tried both against one of the other's and without it, which doubles the work below.
+const MAX_NESTED_MAPS: usize = 10;
 
 /// The flow with these `partitions` and this `merge`, or one like it that is fed as another view is.
 pub(super) fn flow(
@@ -59,6 +61,7 @@ fn stand_in(wanted: &Arc<Operator>, have: &Arc<Operator>, index: usize) -> Optio
         return Some(exchange);
     }
     let (wanted, have) = (unfold(wanted), unfold(have));
+    (nested_maps(&wanted) <= MAX_NESTED_MAPS).then_some(())?;
     if let Some(derived) = Derived::of(&wanted, &have) {
         return Some(derived.over(exchange));
     }
@@ -70,6 +73,12 @@ fn stand_in(wanted: &Arc<Operator>, have: &Arc<Operator>, index: usize) -> Optio
     let longer = Operator::TopK { input, partition: partition.clone(), cut: longer };
     let input = Derived::of(&longer, &have)?.over(exchange);
     Some(Arc::new(Operator::TopK { input, partition: partition.clone(), cut: cut.clone() }))
+}
+
+/// The most maps on any path from `operator` to a leaf.
+fn nested_maps(operator: &Operator) -> usize {
+    let below = operator.inputs().into_iter().map(|input| nested_maps(input)).max();
+    below.unwrap_or(0) + usize::from(matches!(operator, Operator::Map { .. }))
 }
 
 /// The same rows, with no reduction folded into a leaf and no shortcut taken.
