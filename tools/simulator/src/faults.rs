@@ -511,7 +511,8 @@ impl Nemesis {
 
     /// Whether some workers may lose their data now. If so, they are taken to.
     fn may_lose(&mut self, world: &World, workers: &[Name]) -> bool {
-        let Some(placement) = world.placement() else { return false };
+        // A worker that has only just started knows of no shard, and so would allow anything.
+        let Some(placement) = world.placement().filter(|p| p.is_placed()) else { return false };
         let doomed: Vec<_> =
             workers.iter().filter_map(|name| placement.worker_at(&name.address())).collect();
         let survivable = placement.shards().all(|(_, replicas)| {
