@@ -74,10 +74,10 @@ impl Limits {
         })
     }
 
-    /// The threads for each of `nodes` that share this machine.
-    pub fn threads(&self, nodes: usize) -> usize {
+    /// The threads for each node, where `workers` share this machine. Voters are mostly idle, and take no share.
+    pub fn threads(&self, workers: usize) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        self.threads.map_or((cores / nodes).clamp(1, 8), NonZeroUsize::get)
+        self.threads.map_or((cores / workers).clamp(1, 8), NonZeroUsize::get)
     }
 }
 

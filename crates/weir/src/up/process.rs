@@ -38,7 +38,6 @@ impl Process {
     ) -> Result<Self> {
         let (dir, log) = (folder.join(&member.name), folder.join(&format!("{}.log", member.name)));
         let voters: Vec<_> = layout.voters().iter().map(ToString::to_string).collect();
-        let nodes = usize::from(layout.workers + layout.log_nodes);
         let mut command = vec![std::env::current_exe()?.display().to_string(), "node".to_owned()];
         let mut flag = |name: &str, value: String| command.extend([name.to_owned(), value]);
         flag("--dir", dir.to_str().context("--dir is not valid UTF-8")?.to_owned());
@@ -46,7 +45,7 @@ impl Process {
         flag("--sql", member.sql.to_string());
         flag("--http", member.http.to_string());
         flag("--log", voters.join(","));
-        flag("--threads", limits.threads(nodes).to_string());
+        flag("--threads", limits.threads(layout.workers.into()).to_string());
         flag("--memory", limits.memory.map_or(GIB, |size| size.as_u64()).to_string());
         if let Some(size) = limits.view_memory {
             flag("--view-memory", size.as_u64().to_string());
