@@ -43,4 +43,18 @@ The stack is bounded by looking at its address as each byte is read, since count
 
 ## The last run
 
-The first search, of four to seven minutes for each, found the first three above.
+Thirty minutes each, side by side, on a machine with a load of about 200 on 32 cores. The corpora came from about ten minutes of earlier searches.
+The code was that of 646f532 before it was rebased over other work, with the five fixes above.
+
+| Target | Inputs | Edges reached | Peak memory | Failures |
+|---|---|---|---|---|
+| client | 236,099 | 54,151 | 99 MB | none |
+| node | 5,716,610 | 35,200 | 125 MB | none |
+| sql | 290,253 | 99,765 | 147 MB | none |
+| disk | 2,234,443 | 36,593 | 98 MB | none |
+
+No input took a second. The program has 583,282 edges, which count each copy of generic code, so these are no share of the source.
+The client's and SQL's coverage was still growing at the end. The script for the executor's tests then lacked most of its tables, which a test of
+the seeds showed; that was mended, and at 0a0f134 each target ran for 90 seconds more (SQL from its new seeds), also without a failure.
+
+Not searched: TLS, HTTP, the schema's image inside a backup, the folder's own small files, and SQL on more than one worker.
