@@ -96,7 +96,7 @@ impl MemorySnapshot {
         }
         self.shared.rows_read.fetch_add(entries.len().min(limit), Ordering::Relaxed);
         let mut collector = lookup.selection.collector();
-        entries.values().take(limit).for_each(|row| collector.push(row));
+        entries.values().take(limit).for_each(|row| _ = collector.push(row));
         let resume = entries.keys().nth(limit).map(|key| Bytes::copy_from_slice(key.as_bytes()));
         Page { found: collector.finish(), resume }
     }

@@ -3,9 +3,12 @@
 use std::borrow::Cow;
 
 use smallvec::SmallVec;
-use weir_types::{Error, Result, SequenceId, SqlState, Value};
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
 use crate::{Comparison, Expr};
+
+/// What a row may take, together with the operands that are held while it is computed.
+const MAX_HELD_BYTES: usize = 128 << 20;
 
 /// Where volatile expressions get what a row cannot give them.
 pub trait Effects: Send + Sync {
@@ -44,9 +47,45 @@ impl<'a> Context<'a> {
     }
 }
 
+/// The row that `exprs` compute from `input`.
+pub fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Result<Row> {
+    let (mut room, mut failure) = (Room::FULL, None);
+    // Collecting from an iterator of known length allocates once, which `Result<Row>` would not.
+    let values = exprs.iter().map(|expr| {
+        if failure.is_some() {
+            return Value::Null;
+        }
+        let value = expr.eval_in(input, context, room).and_then(|value| room.hold(value));
+        value.unwrap_or_else(|error| {
+            failure.get_or_insert(error);
+            Value::Null
+        })
+    });
+    let row = values.collect();
+    failure.map_or(Ok(row), Err)
+}
+
+/// The bytes that may still be held. Each value is limited, but a short query can ask for many at once.
+#[derive(Clone, Copy)]
+struct Room(usize);
+
+impl Room {
+    const FULL: Room = Room(MAX_HELD_BYTES);
+
+    fn hold(&mut self, value: Value) -> Result<Value> {
+        self.0 = self.0.checked_sub(value.heap_size()).ok_or_else(too_much)?;
+        Ok(value)
+    }
+}
+
 impl Expr {
     /// The value for this row.
     pub fn eval(&self, row: &[Value], context: &Context) -> Result<Value> {
+        self.eval_in(row, context, Room::FULL)
+    }
+
+    fn eval_in(&self, row: &[Value], context: &Context, mut room: Room) -> Result<Value> {
+        let eval = move |expr: &Expr| expr.eval_in(row, context, room);
         Ok(match self {
             Self::Column(column) => row[*column].clone(),
             Self::Literal(value) => value.clone(),
@@ -57,43 +96,50 @@ impl Expr {
             Self::NextValue(sequence) => context.effects()?.next_value(*sequence)?.into(),
             Self::Fail(error) => return Err(error.clone()),
             Self::Compare(comparison, a, b) => {
-                compare(*comparison, &*a.operand(row, context)?, &*b.operand(row, context)?).into()
+                let a = a.held(row, context, &mut room)?;
+                compare(*comparison, &a, &*b.held(row, context, &mut room)?).into()
             }
             Self::NotDistinct(a, b) => {
-                a.operand(row, context)?.sql_cmp(&*b.operand(row, context)?).is_eq().into()
+                let a = a.held(row, context, &mut room)?;
+                a.sql_cmp(&*b.held(row, context, &mut room)?).is_eq().into()
             }
             Self::Any(comparison, value, array) => {
-                let (value, array) = (value.operand(row, context)?, array.operand(row, context)?);
+                let value = value.held(row, context, &mut room)?;
+                let array = array.held(row, context, &mut room)?;
                 let Some(elements) = array.as_array() else { return Ok(Value::Null) };
                 decide(true, elements.iter().map(|e| Ok(compare(*comparison, &value, e).into())))?
             }
-            Self::IsNull(operand) => Value::is_null(&*operand.operand(row, context)?).into(),
-            Self::Not(operand) => match operand.eval(row, context)? {
+            Self::IsNull(operand) => {
+                Value::is_null(&*operand.held(row, context, &mut room)?).into()
+            }
+            Self::Not(operand) => match eval(operand)? {
                 Value::Bool(bool) => Value::Bool(!bool),
                 _ => Value::Null,
             },
-            Self::And(all) => decide(false, all.iter().map(|e| e.eval(row, context)))?,
-            Self::Or(all) => decide(true, all.iter().map(|e| e.eval(row, context)))?,
+            Self::And(all) => decide(false, all.iter().map(eval))?,
+            Self::Or(all) => decide(true, all.iter().map(eval))?,
             Self::Case { branches, otherwise } => {
                 for (when, then) in branches {
-                    if when.holds(row, context)? {
-                        return then.eval(row, context);
+                    if eval(when)?.is_true() {
+                        return eval(then);
                     }
                 }
-                otherwise.eval(row, context)?
+                eval(otherwise)?
             }
             Self::Coalesce(all) => {
-                let mut values = all.iter().map(|e| e.eval(row, context));
+                let mut values = all.iter().map(eval);
                 values.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
             }
             Self::Array(all) => {
-                Value::Array(all.iter().map(|e| e.eval(row, context)).collect::<Result<_>>()?)
+                let element =
+                    |expr: &Expr| expr.eval_in(row, context, room).and_then(|v| room.hold(v));
+                Value::Array(all.iter().map(element).collect::<Result<_>>()?)
             }
-            Self::Cast(cast, operand) => cast.apply(operand.eval(row, context)?)?,
+            Self::Cast(cast, operand) => cast.apply(eval(operand)?)?,
             Self::Call(function, args) => {
                 let mut values = SmallVec::<[Value; 3]>::new();
                 for arg in args {
-                    values.push(arg.eval(row, context)?);
+                    values.push(arg.held(row, context, &mut room)?.into_owned());
                 }
                 function.call(&values, context)?
             }
@@ -111,12 +157,31 @@ impl Expr {
         row: &'a [Value],
         context: &Context,
     ) -> Result<Cow<'a, Value>> {
+        self.held(row, context, &mut { Room::FULL })
+    }
+
+    /// The same, taking `room` for a value that had to be computed.
+    fn held<'a>(
+        &'a self,
+        row: &'a [Value],
+        context: &Context,
+        room: &mut Room,
+    ) -> Result<Cow<'a, Value>> {
         match self {
             Self::Column(column) => Ok(Cow::Borrowed(&row[*column])),
             Self::Literal(value) => Ok(Cow::Borrowed(value)),
-            _ => self.eval(row, context).map(Cow::Owned),
+            Self::Param(_) => self.eval_in(row, context, *room).map(Cow::Owned),
+            _ => {
+                self.eval_in(row, context, *room).and_then(|value| room.hold(value)).map(Cow::Owned)
+            }
         }
     }
+}
+
+fn too_much() -> Error {
+    let message = format!("a row may be at most {} MiB", MAX_HELD_BYTES >> 20);
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_detail("That includes the operands that are held while it is computed.")
 }
 
 fn compare(comparison: Comparison, a: &Value, b: &Value) -> Option<bool> {

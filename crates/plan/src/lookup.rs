@@ -203,16 +203,7 @@ pub fn filter_project(
         return Ok(None);
     }
     let Some(exprs) = exprs else { return Ok(Some(row.into())) };
-    // Collecting from an iterator of known length allocates once, which `Result<Row>` would not.
-    let mut failure = None;
-    let values = exprs.iter().map(|expr| {
-        expr.eval(row, &context).unwrap_or_else(|error| {
-            failure.get_or_insert(error);
-            Value::Null
-        })
-    });
-    let projected = values.collect();
-    failure.map_or(Ok(Some(projected)), Err)
+    weir_expr::evaluate(exprs, row, &context).map(Some)
 }
 
 impl Selection {
@@ -255,12 +246,18 @@ pub struct Collector<'a> {
 
 impl Collector<'_> {
     /// Takes in a row of the table, with a value for every column that the table now has.
-    pub fn push(&mut self, row: &[Value]) {
+    /// Says how many bytes it made of it, which can be far more than it was given.
+    pub fn push(&mut self, row: &[Value]) -> usize {
         let row = match self.selection.select(row) {
             Ok(Some(row)) => row,
-            Ok(None) => return,
-            Err(error) => return self.fail(error, 1),
+            Ok(None) => return 0,
+            Err(error) => {
+                let was_too_large = error.code == weir_types::SqlState::PROGRAM_LIMIT_EXCEEDED;
+                self.fail(error, 1);
+                return if was_too_large { u32::MAX as usize } else { 0 };
+            }
         };
+        let bytes = row.heap_size();
         match &self.selection.reduce {
             Reduce::Rows => self.found.rows.push(row),
             Reduce::First { limit, .. } => {
@@ -281,6 +278,7 @@ impl Collector<'_> {
                 }
             }
         }
+        bytes
     }
 
     /// How many rows and groups are held, for deciding when a page is full.

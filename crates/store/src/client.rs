@@ -138,7 +138,7 @@ impl Shards {
         match self.0.local.bundle_inline((at, &version), priority, name) {
             Some(Known::Few(bundle)) if let Ok(found) = version.select(lookup, name, &bundle) => {
                 self.0.shards_asked.inc();
-                Glance::Found(found)
+                found.map_or(Glance::Many, Glance::Found)
             }
             Some(Known::Many) => Glance::Many,
             _ => Glance::NotAtHand,

@@ -18,6 +18,8 @@ use crate::range::Range;
 
 /// Finding where to start costs about as much as stepping over this many rows.
 const SEEK_ROWS: usize = 16;
+/// A row that has grown by more than this was computed, and counts for what it has become.
+const UNPACKING_BYTES: usize = 2 << 10;
 
 /// Part of the answer to a lookup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -139,16 +141,26 @@ impl Version {
         Ok(if are_few { Known::Few(bundler.finish()) } else { Known::Many })
     }
 
-    /// The answer to a lookup, given the bundle of that `name`, which has its rows.
-    pub fn select(&self, lookup: &Lookup, name: Name, bundle: &[u8]) -> Result<Found, ReadError> {
+    /// The answer to a lookup, given the bundle of that `name`, which has its rows. There is none if
+    /// it would be so large that it must come in pages.
+    pub fn select(
+        &self,
+        lookup: &Lookup,
+        name: Name,
+        bundle: &[u8],
+    ) -> Result<Option<Found>, ReadError> {
+        const MAX_BYTES: usize = 512 << 10;
         let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
         let Target::Key(key) = &lookup.target else { unreachable!("only a key has a name") };
-        let (mut collector, mut values) = (lookup.selection.collector(), Vec::new());
+        let (mut collector, mut values, mut made) = (lookup.selection.collector(), Vec::new(), 0);
         for row in bundles::rows(bundle, &key.as_bytes()[name.first_column.len()..]) {
             layout.unpack(row, &mut values);
-            collector.push(&values);
+            made += collector.push(&values);
+            if made > MAX_BYTES {
+                return Ok(None);
+            }
         }
-        Ok(collector.finish())
+        Ok(Some(collector.finish()))
     }
 
     pub fn page(
@@ -189,9 +201,10 @@ impl Version {
             room -= 1;
             let held = collector.held();
             layout.unpack(row, &mut values);
-            collector.push(&values);
+            let made = collector.push(&values);
             range.iter_mut().for_each(|range| range.reach(&values, collector.held()));
-            budget.charge_row(if collector.held() > held { row.len() } else { 0 });
+            let kept = if collector.held() > held { row.len() } else { 0 };
+            budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });
             ControlFlow::Continue(())
         };
         if !is_whole_key {

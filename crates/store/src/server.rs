@@ -265,7 +265,7 @@ impl Server {
         let Known::Few(bundle) = known else { return Ok(None) };
         budget.charge_bundle(&bundle);
         let found = version.select(lookup, name, &bundle)?;
-        Ok(Some(Page { found, resume: None, bundle: Some(bundle) }))
+        Ok(found.map(|found| Page { found, resume: None, bundle: Some(bundle) }))
     }
 
     fn decline(&self, error: ReadError) -> Declined {

@@ -159,3 +159,40 @@ fn a_result_larger_than_memory_streams() {
     assert_eq!(client.query_raw(sql, [0; 0]).unwrap().count().unwrap(), 40_000);
     assert_serving(&mut cluster);
 }
+
+#[test]
+fn a_short_query_that_asks_for_gigabytes_is_refused_or_streamed() {
+    let (mut cluster, mut client) = start();
+    let schema = "CREATE TABLE u (k int, n int, PRIMARY KEY (k, n));
+                  INSERT INTO u SELECT 0, n FROM generate_series(1, 60) n;
+                  CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT k, n FROM u";
+    client.batch_execute(schema).unwrap();
+    let huge = |i| format!("repeat('x', 50000000 + {i} + n)");
+    let (many, one) = (list(60, ", ", huge), huge(0));
+    let dense = |item: &str| format!("repeat('{item}', 25000000 + n)");
+    for query in [
+        format!("SELECT {many} FROM u"),
+        format!("SELECT ARRAY[{many}] FROM u"),
+        format!("SELECT n FROM u WHERE {} = ''", nest(60, &format!("greatest({one}, "), "''", ")")),
+        format!("SELECT {one} FROM u WHERE k = 0 ORDER BY 1"),
+        format!("SELECT count(DISTINCT {one}) FROM u"),
+        format!("SELECT ('[' || {} || '0]')::jsonb FROM u", dense("0,")),
+        format!("SELECT ('{{' || {} || '0}}')::int[] FROM u", dense("0,")),
+        format!("SELECT string_to_array({}, ',') FROM u", dense("0,")),
+    ] {
+        // So much work on its one thread can leave a worker behind the log for a moment.
+        assert_serving(&mut cluster);
+        let code = ask(&mut client, &query).map(|rows| rows.len()).unwrap_err();
+        assert!(matches!(&*code, "54000" | "53200"), "{code} for {query:.100}");
+    }
+    assert_serving(&mut cluster);
+    let wide = "SELECT repeat('x', 20000000 + n) FROM v WHERE k = 0";
+    let rows = client.query_raw(wide, [""; 0]).unwrap();
+    assert_eq!(postgres::fallible_iterator::FallibleIterator::count(rows).unwrap(), 60);
+    for worker in &cluster.workers {
+        // A row that is being computed is on no lease, so this is more than `--memory`.
+        let peak = worker.peak_resident_bytes().unwrap();
+        assert!(peak < 768 << 20, "{} MiB", peak >> 20);
+    }
+    assert_serving(&mut cluster);
+}

@@ -65,7 +65,7 @@ impl Foreseen {
     pub fn answer(&self, lookups: &[Lookup]) -> Option<Vec<Found>> {
         let answer = |lookup: &Lookup| {
             let mut collector = lookup.selection.collector();
-            self.rows.get(&key_of(lookup)?)?.iter().for_each(|row| collector.push(row));
+            self.rows.get(&key_of(lookup)?)?.iter().for_each(|row| _ = collector.push(row));
             Some(collector.finish())
         };
         lookups.iter().map(answer).collect()

@@ -85,7 +85,7 @@ impl Slicing {
     /// What the driving leaf makes of scanned rows.
     pub(super) fn found(&self, rows: &[Row]) -> Found {
         let mut collector = self.driver.selection.collector();
-        rows.iter().for_each(|row| collector.push(row));
+        rows.iter().for_each(|row| _ = collector.push(row));
         collector.finish()
     }
 

@@ -14,9 +14,9 @@ use std::sync::Arc;
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use weir_expr::{Context, Expr};
+use weir_expr::{Context, Expr, evaluate};
 use weir_plan::TableFunction;
-use weir_types::{HashSet, Key, Lease, Result, Row, Value};
+use weir_types::{HashSet, Key, Lease, Result, Row};
 
 pub(crate) use self::join::Partners;
 pub(crate) use self::scan::pages;
@@ -87,20 +87,6 @@ pub(crate) async fn collect(mut batches: Batches<'_>, lease: &mut Lease) -> Resu
     Ok(rows)
 }
 
-/// The row that `exprs` compute from `input`.
-pub(crate) fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Result<Row> {
-    // Collecting from an iterator of known length allocates once, which `Result<Row>` would not.
-    let mut failure = None;
-    let values = exprs.iter().map(|expr| {
-        expr.eval(input, context).unwrap_or_else(|error| {
-            failure.get_or_insert(error);
-            Value::Null
-        })
-    });
-    let row = values.collect();
-    failure.map_or(Ok(row), Err)
-}
-
 pub(crate) async fn project(exprs: &[Expr], rows: &[Row], scope: &Scope) -> Result<Vec<Row>> {
     scope.stock(exprs, rows.len()).await?;
     rows.iter().map(|row| evaluate(exprs, row, &scope.context())).collect()
@@ -112,7 +98,8 @@ fn project_in_parts<'a>(
     rows: Vec<Row>,
     scope: &'a Scope,
 ) -> impl Stream<Item = Result<Vec<Row>>> + 'a {
-    stream::try_unfold(rows.into_iter(), move |mut rest| async move {
+    stream::try_unfold((rows.into_iter(), None), move |(mut rest, sent)| async move {
+        drop::<Option<Lease>>(sent);
         scope.stock(exprs, rest.len()).await?;
         let (mut part, mut bytes) = (Vec::with_capacity(rest.len()), 0);
         while bytes < BATCH_BYTES
@@ -120,10 +107,13 @@ fn project_in_parts<'a>(
         {
             bytes += part.push_mut(evaluate(exprs, &row, &scope.context())?).heap_size();
         }
+        // A huge row stays on a lease until the next is asked for, since its client may be slow.
+        let lease =
+            (bytes > 2 * BATCH_BYTES).then(|| scope.shared.budget.charge(bytes)).transpose()?;
         if rest.len() > 0 {
             tokio::task::yield_now().await;
         }
-        Ok((!part.is_empty()).then_some((part, rest)))
+        Ok((!part.is_empty()).then_some((part, (rest, lease))))
     })
 }
 

@@ -15,7 +15,7 @@ use weir_types::{HashSet, Result, Row, TableId};
 use self::amend::Candidate;
 use self::writer::{Edit, Writer};
 use crate::planner::Planner;
-use crate::run::{self, evaluate};
+use crate::run;
 use crate::scope::Scope;
 use crate::{Transaction, Written, violation};
 
@@ -202,7 +202,7 @@ impl Writer<'_> {
                         continue;
                     }
                     scope.stock(exprs, 1).await?;
-                    Edit::new(table, Some(old), evaluate(exprs, &both, &context)?)
+                    Edit::new(table, Some(old), weir_expr::evaluate(exprs, &both, &context)?)
                 }
             };
             affected.extend(edit.new.as_ref().map(|row| row.key(&primary.columns)));

@@ -9,6 +9,8 @@ struct Parser<'a> {
     rest: &'a str,
     /// The digits that the numbers so far would print, since `1e100000` is short to write.
     digits: usize,
+    /// Of all arrays and objects so far. Each takes many times the two bytes that can spell it.
+    items: usize,
 }
 
 fn invalid() -> Error {
@@ -19,7 +21,7 @@ impl FromStr for Json {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut parser = Parser { rest: text, digits: 0 };
+        let mut parser = Parser { rest: text, digits: 0, items: 0 };
         let json = parser.value(0)?;
         if parser.rest.trim_ascii().is_empty() { Ok(json) } else { Err(invalid()) }
     }
@@ -67,6 +69,8 @@ impl Parser<'_> {
             if !items.is_empty() {
                 self.expect(",")?;
             }
+            self.items += 1;
+            check_size(self.items * size_of::<Json>())?;
             items.push(item(self)?);
         }
         Ok(items)

@@ -4,12 +4,15 @@
 
 use std::sync::Arc;
 
-use weir_expr::{Context, Expr, SortKey};
+use weir_expr::{Context, Expr, SortKey, evaluate};
 use weir_plan::{Excerpt, Plan, Query, Reader, View};
 use weir_types::{Result, Row, Value};
 use weir_views::Paging;
 
 use crate::outcome::{Picks, Rows};
+
+/// More computed rows than this are left to the executor, which streams them.
+const MAX_COMPUTED_BYTES: usize = 4 << 20;
 
 /// Every expression sees a row of the view.
 pub(crate) struct Page {
@@ -61,14 +64,25 @@ impl Page {
         Arc::ptr_eq(&self.excerpt, &paging.excerpt) && *paging.params == *params
     }
 
-    /// The page of `rows`, which are those of `keys` keys, one key after another.
-    pub(crate) fn of(&self, rows: Arc<[Row]>, keys: usize, context: &Context) -> Result<Rows> {
+    /// The page of `rows`, which are those of `keys` keys, one key after another, unless it is too large.
+    pub(crate) fn of(
+        &self,
+        rows: Arc<[Row]>,
+        keys: usize,
+        context: &Context,
+    ) -> Result<Option<Rows>> {
         let (rows, page) = self.excerpt.take(rows, keys, context)?;
         if let Some(picks) = &self.picks {
-            return Ok(Rows::lent(page, rows, picks.clone()));
+            return Ok(Some(Rows::lent(page, rows, picks.clone())));
         }
-        let compute = |row: &Row| self.columns.iter().map(|expr| expr.eval(row, context)).collect();
-        Ok(Rows::selected(rows[page].iter().map(compute).collect::<Result<Vec<Row>>>()?))
+        let (mut computed, mut bytes) = (Vec::new(), 0);
+        for row in &rows[page] {
+            bytes += computed.push_mut(evaluate(&self.columns, row, context)?).heap_size();
+            if bytes > MAX_COMPUTED_BYTES {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Rows::selected(computed)))
     }
 }
 

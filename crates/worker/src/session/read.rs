@@ -71,7 +71,7 @@ impl Session {
             return None;
         }
         let context = Context::new(params, self.horizon.as_ref()?.now);
-        let rows = page.of(answer.rows.ok()?, keys.len(), &context).ok()?;
+        let rows = page.of(answer.rows.ok()?, keys.len(), &context).ok()??;
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, &keys);
         Some(rows)
@@ -242,10 +242,12 @@ impl Session {
         keys: usize,
         context: &Context,
     ) -> Result<Rows> {
-        match &read.page {
-            Some(page) => page.of(rows, keys, context),
-            None => self.scratch().run(&read.rest, context, Some(rows)).map(Rows::streamed),
+        if let Some(page) = &read.page
+            && let Some(rows) = page.of(rows.clone(), keys, context)?
+        {
+            return Ok(rows);
         }
+        self.scratch().run(&read.rest, context, Some(rows)).map(Rows::streamed)
     }
 
     /// A workspace for a query that reads no table.
