@@ -33,10 +33,12 @@ And nodes that were dropped before their listener had run were never freed, whic
 | node | A worker that had joined no cluster panicked on malformed staged rows from another. | Rows for an unknown load are not looked into. |
 | reading | Decoding nested values or plans could overflow the stack, and reserved memory at every level. | `weir_net::decode` bounds both. |
 | by hand | `SELECT repeat('x', 5000000 + g) FROM generate_series(1, 300) g` held 1.5 GB on a worker of 64 MiB: a batch was bounded in rows alone. | A computed batch ends after 4 MiB. |
-| by hand | One row of forty values of 60 MB took over 3 GB. | **Open.** |
+| by hand | One row of forty values of 60 MB took over 3 GB. | A row and its operands may take 128 MiB. |
+| reading | The same went for what the store, a view's leaf, a summary's scan and a page of a view compute from many rows, and for a JSON text of tiny items. | Each counts what it makes, and ends its page, blows its fuse or refuses. |
 
-The decoder was mended before the search began, and inputs of 8 KiB could not have overflowed it. The search missed the last two: nothing guides it towards taking memory.
-So a clean run says little about memory. The open one needs expressions to draw on the statement's budget as they are folded and evaluated, in the views too.
+The decoder was mended before the search began, and inputs of 8 KiB could not have overflowed it. The search missed the last three: nothing guides it towards taking memory.
+So a clean run says little about memory. A row's limit is fixed, not drawn from a budget, because a view must give the same error on every worker, and again when
+the row is retracted. The price is that a small worker can pass `--memory` by one row for each thread.
 Refusing to fold large results was considered and not built: rows that now share one constant would each get a copy.
 
 The stack is bounded by looking at its address as each byte is read, since counting levels takes a wrapper around all of serde's visitors.

@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use weir_types::{Error, Row, SqlState, Value};
+use weir_types::{Error, Result, Row, SqlState, Value};
 
 use crate::map::BLOCK_OVERHEAD;
 
@@ -30,6 +30,13 @@ impl Fuse {
     pub fn allows(&self, bytes: usize) -> bool {
         self.made_bytes.update(|made| made.saturating_add(bytes));
         !self.is_blown()
+    }
+
+    /// Whether `made` may be kept in place of the row that it was computed from.
+    pub fn allows_growth(&self, from: &[Value], made: &Result<Row>) -> bool {
+        let bytes =
+            |row: &[Value]| size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
+        self.allows(made.as_ref().map_or(0, |made| bytes(made).saturating_sub(bytes(from))))
     }
 
     /// Whether so many more rows of `width` columns may be made.

@@ -191,6 +191,9 @@ impl Graph {
             leaves.extend(self.network.routes.holders(fingerprint));
             for id in leaves.drain(..) {
                 if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, &values) {
+                    if !self.network.fuse.allows_growth(&values, &outcome) {
+                        return;
+                    }
                     self.network.inbox(id, 0, &key).delta.push(outcome, diff);
                 }
             }

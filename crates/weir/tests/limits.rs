@@ -189,6 +189,17 @@ fn a_short_query_that_asks_for_gigabytes_is_refused_or_streamed() {
     let wide = "SELECT repeat('x', 20000000 + n) FROM v WHERE k = 0";
     let rows = client.query_raw(wide, [""; 0]).unwrap();
     assert_eq!(postgres::fallible_iterator::FallibleIterator::count(rows).unwrap(), 60);
+
+    // Views of such rows may be made, but cannot be held: not when they are built, nor by a write.
+    let swollen = "SELECT k, n, repeat('x', 20000000 * k) FROM u";
+    for view in [format!("keyed WITH (key = 'k') AS {swollen}"), format!("whole AS {swollen}")] {
+        client.batch_execute(&format!("CREATE MATERIALIZED VIEW {view}")).unwrap();
+    }
+    assert_eq!(ask(&mut client, "SELECT n FROM keyed WHERE k = 1").unwrap(), "");
+    client.batch_execute("INSERT INTO u SELECT 1, n FROM generate_series(1, 60) n").unwrap();
+    let built = ask(&mut client, &format!("CREATE MATERIALIZED VIEW built AS {swollen}"));
+    assert!(matches!(built.as_ref().map_err(|code| &**code), Ok(_) | Err("54000" | "53200")));
+    assert_serving(&mut cluster);
     for worker in &cluster.workers {
         // A row that is being computed is on no lease, so this is more than `--memory`.
         let peak = worker.peak_resident_bytes().unwrap();

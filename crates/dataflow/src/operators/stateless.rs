@@ -29,9 +29,7 @@ impl Step {
                 for (row, diff) in update.take_rows() {
                     let outcome = filter_project(filter.as_ref(), Some(project), &row).transpose();
                     let Some(outcome) = outcome else { continue };
-                    if !fuse.allows(
-                        outcome.as_ref().map_or(0, Row::weight).saturating_sub(row.weight()),
-                    ) {
+                    if !fuse.allows_growth(&row, &outcome) {
                         break;
                     }
                     update.delta.push(outcome, diff);

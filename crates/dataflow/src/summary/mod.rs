@@ -27,6 +27,7 @@ use self::slicing::Reduction;
 pub use self::slicing::Slicing;
 use crate::delta::Delta;
 use crate::eviction::{Clock, Plea, Standing};
+use crate::fuse::Fuse;
 use crate::graph::Graph;
 use crate::map::Weigh;
 use crate::operators::bound_at;
@@ -279,14 +280,19 @@ impl Summary {
             }
             (None, None) => {}
         }
-        if let Some(sum) = self.slicing.compute(rows) {
+        // Slices that make more than this are left to be filled like any others, within budgets.
+        let fuse = Fuse::rated(16 << 20);
+        if let Some(sum) = self.slicing.compute(rows, &fuse) {
             assert!(share.add(&self.slicing.reduction, sum), "only a delete leaves too few rows");
             return;
         }
         let slices = rows.chunk_by(|a, b| slice(a) == slice(b));
-        let slices = Vec::from_iter(slices.map(|rows| (slice(&rows[0]), self.slicing.found(rows))));
+        let slices =
+            Vec::from_iter(slices.map(|rows| (slice(&rows[0]), self.slicing.found(rows, &fuse))));
         slices.iter().for_each(|(key, _)| self.hold(key.clone(), false, graph));
-        graph.supply(&self.slicing.driver, slices);
+        if !fuse.is_blown() {
+            graph.supply(&self.slicing.driver, slices);
+        }
     }
 
     fn hold(&mut self, key: Key, is_counted: bool, graph: &mut Graph) {

@@ -9,6 +9,7 @@ use weir_plan::{Found, filter_project};
 use weir_types::{Row, Value};
 
 use crate::delta::Delta;
+use crate::fuse::Fuse;
 use crate::interest::Interest;
 use crate::operators::{First, Grouping, Shape};
 use crate::routes::Fingerprint;
@@ -82,15 +83,17 @@ impl Slicing {
         Some(Slicing { slice, leaves, windows, reduction, driver, column, scan })
     }
 
-    /// What the driving leaf makes of scanned rows.
-    pub(super) fn found(&self, rows: &[Row]) -> Found {
+    /// What the driving leaf makes of scanned rows, unless it blows the fuse.
+    pub(super) fn found(&self, rows: &[Row], fuse: &Fuse) -> Found {
         let mut collector = self.driver.selection.collector();
-        rows.iter().for_each(|row| _ = collector.push(row));
+        for row in rows.iter().take_while(|_| !fuse.is_blown()) {
+            fuse.allows(collector.push(row).saturating_sub(row.heap_size()));
+        }
         collector.finish()
     }
 
     /// The sum of the slices whose driving rows are `rows`, if nothing else goes into them.
-    pub(super) fn compute(&self, rows: &[Row]) -> Option<Delta> {
+    pub(super) fn compute(&self, rows: &[Row], fuse: &Fuse) -> Option<Delta> {
         let (mut maps, mut operator) = (Vec::new(), &*self.slice);
         while let Operator::Map { input, filter, project } = operator {
             maps.push((filter, project));
@@ -100,22 +103,23 @@ impl Slicing {
         let mut delta = Delta::default();
         if let Reduce::Aggregate { aggregates, .. } = &leaf.selection.reduce {
             for slice in rows.chunk_by(|a, b| a[self.column].sql_cmp(&b[self.column]).is_eq()) {
-                let found = self.found(slice);
+                let found = self.found(slice, fuse);
                 found.groups.iter().for_each(|group| delta.push(group.finish(aggregates), 1));
                 delta.errors.extend(found.errors);
             }
         } else {
-            let found = self.found(rows);
+            let found = self.found(rows, fuse);
             delta.rows.extend(found.rows.into_iter().map(|row| (row, 1)));
             delta.errors.extend(found.errors);
         }
         for (filter, project) in maps.into_iter().rev() {
             for (row, diff) in std::mem::take(&mut delta.rows) {
                 let outcome = filter_project(filter.as_ref(), Some(project), &row).transpose();
-                outcome.into_iter().for_each(|outcome| delta.push(outcome, diff));
+                let Some(outcome) = outcome else { continue };
+                fuse.allows_growth(&row, &outcome).then(|| delta.push(outcome, diff))?;
             }
         }
-        Some(delta)
+        (!fuse.is_blown()).then_some(delta)
     }
 }
 
