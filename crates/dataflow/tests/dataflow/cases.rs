@@ -347,7 +347,7 @@ fn a_key_with_a_million_rows_is_counted_at_the_store() {
     site.graph.pin(view, &key(&[1]));
     let upquery = site.graph.take_upqueries().remove(0);
     let mut collector = upquery.lookup.selection.collector();
-    (0..1_000_000).for_each(|user| collector.push(&[Value::Int(-1 - user), Value::Int(1)]));
+    (0..1_000_000).for_each(|user| _ = collector.push(&[Value::Int(-1 - user), Value::Int(1)]));
     assert_eq!(collector.held(), 1);
     site.graph.reply(upquery.id, collector.finish());
 
