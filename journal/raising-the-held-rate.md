@@ -43,3 +43,16 @@ Argued and tested for its logic, but not yet measured. A view is cold when it ha
 clock and covers a new view, a scan and a greedy one alike. Its further misses wait in a line and rank below the others', and a line of 256
 whose head has waited 100 ms refuses with `57P03`. A lookup of many rows leaves its batch and goes on alone. A slow home used to be
 doubled by a local fill after 25 ms, which adds work under overload; now only a silent one is.
+
+## Figures on the way
+
+[performance.md](../docs/performance.md) has the latest. These came before them, on a 32-core machine.
+
+- At `f2c81a3`, with 14 views on 4 cores, the peaks were 67,290 to 70,546 reads/s on keyed views and 73,347 to 78,084 on all. Three
+  searches held 14,000, 28,000 and 28,285.
+- With 300 views on four cores no rate was held, and one peak was 19,444, with 46% of reads missing. At about `fdbc197`, on 20 cores,
+  the peak was 158,197.
+- At 50,000 writes/s and as many reads on 20 cores, write p99 fell from 3,883 to 4,129 ms at `d55d1e9`, to 532 to 590 ms with the changes
+  up to `05d9371`. Read p99 rose from 91 to 102 ms, to 1,548 to 2,114 ms. A later run, short of cores, had 713 and 9,306 ms.
+- At `af22787` the median follower among 48 workers used 0.07, 0.17 and 0.26 cores at 10,000, 50,000 and 99,000 changes/s, against an aim
+  of 0.25 at 250,000. The load got no further, and each follower also stored a sixteenth of each index.
