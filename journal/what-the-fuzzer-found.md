@@ -54,4 +54,11 @@ full run: these are four runs of about 10,600 views, from seeds 0, 1000, 2000 an
 
 A fifth run was abandoned when the load passed 300. It had by then had three more such `57P03`s, and no wrong answer.
 
+Two full runs followed, each on three quiet machines of eight cores.
+
+| Commit | Views compared | Differences | Refused |
+|---|---|---|---|
+| `c13d566` | 101,034, of which 11,837 whole | **0** | 3, for a use of `now()` |
+| `6acce2e` | 101,147, of which 11,899 whole | **0** | 1 |
+
 The fuzzer writes and reads in turn, so it does not race them. That is left to the simulator and the checker.
