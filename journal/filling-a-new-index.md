@@ -110,3 +110,10 @@ should have met a conflict.
 
 Deleting an index's range frees no disk until something compacts it. After a `TRUNCATE` of 3M rows each worker still had
 over 300 MB, a minute later. The engine now compacts a deleted range once no snapshot can see it, and the same trial leaves 9 MB.
+
+## Convoys that waited for nobody
+
+The simulator found backfills of a few hundred rows that did not end in 90 s. A convoy enrolled every worker, even one that had finished or was at
+another shard, and so spent its patience again at each shard. Stragglers are now remembered for the index (`d0f84fb`). That was taken for the whole
+cure, and was not: a convoy too short to fill never looked for stragglers, and its pages took the room of all the others. Every convoy now looks at
+intervals (`161146f`). The price is that a worker which is slow once is not waited for again, and may need scans of its own. That was not measured.
