@@ -197,6 +197,23 @@ pub struct Partial {
 }
 
 impl Index {
+    /// A nameless index with storage of its own, under an id that no index has had. To change an
+    /// index that exists, start from a copy of it: the copy knows where its rows are.
+    pub fn new(id: IndexId, table: TableId, columns: Vec<usize>) -> Index {
+        Index {
+            id,
+            name: String::new(),
+            table,
+            columns,
+            unique: false,
+            constraint: false,
+            ready: true,
+            implicit: false,
+            partial: None,
+            heir_of: None,
+        }
+    }
+
     /// What its rows are stored under. A bulk load changes an index's id, so that nothing derived
     /// from the old rows is used again, but moves none of them.
     pub fn storage(&self) -> IndexId {

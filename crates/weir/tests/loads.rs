@@ -221,3 +221,26 @@ fn no_copy_is_too_large_to_hold_and_yet_too_small_to_stage() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_index_that_changes_hands_after_a_load_keeps_its_rows() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    assert_eq!(copy(&mut client, 0..100, "")?, "ok");
+    // The view and the foreign key share an index on `a`, which is named and then given back.
+    for change in [
+        "CREATE INDEX by_a ON t (a)",
+        "ALTER INDEX by_a RENAME TO on_a",
+        "DROP INDEX on_a",
+        "CREATE MATERIALIZED VIEW named WITH (key = 'name') AS SELECT name, id FROM t",
+        "ALTER TABLE t DROP CONSTRAINT t_name_key",
+    ] {
+        client.batch_execute(change)?;
+        assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE a = 8")?, 10, "{change}");
+        assert_eq!(rows(&mut client)?, 101, "{change}");
+    }
+    assert_eq!(number(&mut client, "SELECT id FROM named WHERE name = 'name 7'")?, 7);
+    client.batch_execute("DELETE FROM p WHERE id = 9")?;
+    assert_eq!(rows(&mut client)?, 91);
+    Ok(())
+}

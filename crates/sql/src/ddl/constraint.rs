@@ -113,18 +113,11 @@ impl Editor {
         };
         let name = if node.conname.is_empty() { chosen } else { node.conname.clone() };
         self.claim(&name, false)?;
-        let table = table.id;
         self.put(Index {
-            id,
             name,
-            table,
-            columns,
             unique: true,
-            ready: true,
-            implicit: false,
-            partial: None,
-            heir_of: None,
             constraint: true,
+            ..Index::new(id, table.id, columns)
         });
         Ok(())
     }

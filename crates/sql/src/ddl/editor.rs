@@ -36,7 +36,18 @@ impl Editor {
     }
 
     pub fn put(&mut self, object: impl Into<Edit>) {
-        self.catalog.apply(&[object.into()]);
+        let edit = object.into();
+        // The stores delete whatever no index points to, and never move rows.
+        if let Edit::Put(Object::Index(new)) = &edit
+            && let Some(old) = self.catalog.index(new.id)
+        {
+            assert_eq!(
+                (new.table, &new.columns, new.storage()),
+                (old.table, &old.columns, old.storage()),
+                "an index that keeps its id keeps its rows where they are"
+            );
+        }
+        self.catalog.apply(&[edit]);
     }
 
     pub fn remove(&mut self, id: ObjectId) {

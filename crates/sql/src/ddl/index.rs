@@ -61,18 +61,16 @@ impl Editor {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let mut existing = self.catalog.indexes_of(table.id).iter();
         let adopted = existing.find(|index| index.implicit && !unique && index.columns == columns);
-        let id = adopted.map(|index| index.id).unwrap_or_else(|| IndexId(self.fresh_id()));
+        let index = match adopted {
+            Some(adopted) => Index::clone(adopted),
+            None => Index::new(IndexId(self.fresh_id()), table.id, columns),
+        };
         self.put(Index {
-            id,
             name,
-            table: table.id,
-            columns,
             unique: unique && predicate.is_none(),
-            ready: true,
             implicit: false,
             partial: predicate.map(|predicate| Partial { predicate, unique }),
-            heir_of: None,
-            constraint: false,
+            ..index
         });
         Ok(())
     }
@@ -84,7 +82,7 @@ impl Editor {
             return index.id;
         }
         let id = IndexId(self.fresh_id());
-        self.put_implicit(id, table, columns.to_vec());
+        self.disown(&Index::new(id, table, columns.to_vec()));
         id
     }
 
@@ -97,22 +95,14 @@ impl Editor {
 
     /// Leaves an index to whatever relies on it. If nothing does, it is among [`unused_indexes`].
     pub(super) fn disown(&mut self, index: &Index) {
-        self.put_implicit(index.id, index.table, index.columns.clone());
-    }
-
-    fn put_implicit(&mut self, id: IndexId, table: TableId, columns: Vec<usize>) {
-        let name = self.choose_name(&name_parts(&self.table(table), &columns), "auto");
+        let name = self.choose_name(&name_parts(&self.table(index.table), &index.columns), "auto");
         self.put(Index {
-            id,
             name,
-            table,
-            columns,
             unique: false,
-            ready: true,
+            constraint: false,
             implicit: true,
             partial: None,
-            heir_of: None,
-            constraint: false,
+            ..index.clone()
         });
     }
 }
