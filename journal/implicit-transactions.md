@@ -27,10 +27,36 @@ also means "no effect, retry", and which a client without `BEGIN` must handle an
 The same trick would hide many conflicts of explicit transactions, soundly. It is not used there: a client
 that says BEGIN has been told to expect `40001`, and may rely on it to notice a rival.
 
-**Two choices that follow.**
+**A write waits to learn whether it is alone.** The connection must see the message after its Execute. If that has not
+arrived it waits, which is safe because no client can expect a reply before it sends Sync or Flush.
 
-- To know that a write is alone, the connection must see the message after its Execute. If that has not
-  arrived it waits, which is safe because no client can expect a reply before it sends Sync or Flush.
-- In the extended protocol, the reads before a batch's first write are not part of its transaction. Each
-  keeps the session's guarantees by itself. Otherwise a pipeline of reads under one Sync would pay a round
-  trip to the leader, and lose the views to one-off queries whenever a key changed.
+**A rerun starts from the session as it was.** At first it kept the `currval` of the attempt that was thrown away, and so did a lone
+write that lost a race. Both now go back to a copy. `EXECUTE` is judged by the statement that it runs; a batch with one cannot be
+run again once a statement has been closed, since the name may have been given to another.
+
+## The reads before the first write
+
+They were once left out of the transaction, so that a pipeline of reads under one Sync would cost no more than under many. That was
+wrong: two batches that each read, and then wrote, committed a write skew, and a batch of reads could see half of a transfer.
+
+**Options,** argued.
+
+1. Open an ordinary transaction at the first read. Every batch of reads would pay a round trip to the leader, and its misses would
+   no longer overlap.
+2. Look ahead for a write, and open one only then. A Flush, or a batch longer than a packet, hides the write. And a batch of
+   reads would still have no snapshot.
+3. Serve the reads as lone ones, and keep the range of positions at which all their answers are true (an answer
+   [is an interval](answers-are-intervals.md)). Choose the snapshot from that range only when something needs one.
+
+The third won. A hit in a batch adds its parameters to two lists and hashes its reply; a read with its own Sync does neither. When an
+answer is newer than the range, the earlier reads are made again, and the range grows if none has changed. Without that, a batch that
+read a key and then a busy whole view would compute that view from its tables. If one has changed, or the batch has had to wait for
+its client, the late read is computed at the snapshot. That is what a batch of reads now pays under writes, and it was not timed.
+
+## What a view's answer rests on
+
+The first write must tell the log which rows the earlier reads depended on. It used to run each query again on the tables. With `LIMIT 1`
+and no order, the second run stopped at another row than the client had seen, which allowed a write skew. It also drew from sequences
+again, and failed the write if a read had failed before a `ROLLBACK TO`. Now it computes all the rows of the view that the query's
+conditions select. That is more work for a page of a large key, but does not depend on which rows any plan would choose. If it
+fails, or there are too many reads to list, the view's tables count as read in full.

@@ -25,7 +25,11 @@ pub(crate) struct Stock {
 #[derive(Clone, Default)]
 pub struct LastValues(Arc<Mutex<Latest>>);
 
-#[derive(Default)]
+/// A copy of [`LastValues`], from which a statement that is run again starts.
+#[derive(Clone, Default)]
+pub struct SavedValues(Latest);
+
+#[derive(Clone, Default)]
 struct Latest {
     values: BTreeMap<SequenceId, i64>,
     sequence: Option<SequenceId>,
@@ -35,6 +39,16 @@ impl LastValues {
     /// Makes `value` the sequence's `currval`.
     pub fn set(&self, sequence: SequenceId, value: i64) {
         self.0.lock().values.insert(sequence, value);
+    }
+
+    /// The values as they are now.
+    pub fn save(&self) -> SavedValues {
+        SavedValues(self.0.lock().clone())
+    }
+
+    /// Forgets the draws of an attempt that was thrown away, which no client has seen.
+    pub fn restore(&self, saved: &SavedValues) {
+        self.0.lock().clone_from(&saved.0);
     }
 
     /// Forgets everything.

@@ -24,7 +24,7 @@ mod write;
 pub use chain::Chain;
 pub use constraint::Constraint;
 pub use deferral::Due;
-pub use effects::LastValues;
+pub use effects::{LastValues, SavedValues};
 pub use memory::MemorySnapshot;
 pub use planned::Planned;
 pub use snapshot::{Page, Snapshot};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use weir_expr::Context;
 use weir_plan::{Amendment, Catalog, Query, Read};
-use weir_types::{Change, Lease, Result, Row, SequenceId};
+use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
 
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
@@ -148,6 +148,11 @@ impl Transaction {
         draws
             .filter(|&(id, count)| count > 0 && self.scope.catalog.sequence(id).is_some())
             .collect()
+    }
+
+    /// Takes every row of `table` to have been read.
+    pub fn assume_read(&self, table: TableId) {
+        self.scope.shared.reads.lock().table(table);
     }
 
     /// What has been read so far.

@@ -18,6 +18,7 @@ use crate::cancel::{CancelKey, Sessions};
 use crate::copy::Copied;
 use crate::extended::Portals;
 use crate::frontend::{Formats, Message, violation};
+use crate::hit::Hit;
 use crate::implicit::Transcript;
 use crate::startup::{self, Purpose};
 use crate::wire::Wire;
@@ -100,13 +101,14 @@ impl Connection {
             if !self.skipping
                 && let Some(hit) = self.take_hit()
             {
-                let request =
-                    Request { statement: &hit.statement, params: &[], formats: &hit.formats };
-                match hit.rows {
-                    Ok(mut rows) => _ = self.send_rows(request, &mut rows, None).await?,
+                let Hit { statement, params, formats, rows, is_last } = hit;
+                let request = Request { statement: &statement, params: &params, formats: &formats };
+                match rows {
+                    Ok(mut rows) if is_last => _ = self.send_rows(request, &mut rows, None).await?,
+                    Ok(rows) => _ = self.reply(request, Outcome::Rows(rows), None).await?,
                     Err(refusal) => self.fail(b'E', refusal),
                 }
-                if hit.is_last {
+                if is_last {
                     self.ready();
                 }
                 if self.wire.is_full() {
@@ -207,6 +209,8 @@ impl Connection {
 
     fn ready(&mut self) {
         self.skipping = false;
+        self.session.end_reads();
+        self.transcript.clear();
         self.send_notices();
         for (name, value) in self.session.take_reports() {
             self.wire.output.message(ParameterStatus::new(name.to_owned(), value));
@@ -286,7 +290,11 @@ impl Connection {
         };
         let outcome = loop {
             let implicit = self.session.in_implicit_transaction()
-                || (company == Company::Batch && !self.session.in_block());
+                || self.session.in_reads()
+                || (company != Company::Alone && !self.session.in_block());
+            if implicit {
+                self.transcript.begin(&self.session);
+            }
             let work = self.session.execute(request.statement, &input, company);
             match self.wire.meanwhile(work).await {
                 Err(error) if implicit => self.start_over(error).await?,
@@ -318,7 +326,7 @@ impl Connection {
             }
             Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
         }
-        if self.session.in_implicit_transaction() {
+        if self.session.in_implicit_transaction() || self.session.in_reads() {
             self.transcript.record(request, &self.session, (&self.wire, start), rest.is_none());
         } else {
             self.transcript.clear();

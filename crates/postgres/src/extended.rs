@@ -8,7 +8,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Result, SqlState, Type, Value, utf8};
-use weir_worker::{Company, Outcome, Prepared, Rows, TransactionStatus};
+use weir_worker::{Outcome, Prepared, Rows, TransactionStatus};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Request};
@@ -117,7 +117,10 @@ impl Connection {
 
     pub(crate) fn close(&mut self, target: Target) {
         match target {
-            Target::Statement(name) => self.session.close_statement(name),
+            Target::Statement(name) => {
+                self.transcript.note_close();
+                self.session.close_statement(name);
+            }
             Target::Portal(name) => drop(self.portals.take(name)),
         }
         self.wire.output.signal(Signal::CloseComplete);
@@ -129,7 +132,7 @@ impl Connection {
         let request = Request { statement, params, formats };
         let outcome = match std::mem::replace(progress, Progress::Finished) {
             Progress::Unstarted => {
-                match self.session.try_execute(statement, params, Company::Alone) {
+                match self.session.try_execute(statement, params, self.company_of_read()) {
                     Some(rows) => Outcome::Rows(rows),
                     None => Box::pin(self.start(request)).await?,
                 }

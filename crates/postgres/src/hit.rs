@@ -12,7 +12,7 @@ use weir_worker::{Company, Prepared, Rows};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
-use crate::extended::{decode_params, parameter_types};
+use crate::extended::{Params, decode_params, parameter_types};
 use crate::frontend::{Bind, Formats, Message, frame_length};
 
 /// Whole frames, about the unnamed statement and the unnamed portal.
@@ -24,6 +24,7 @@ const SYNC: &[u8] = b"S\0\0\0\x04";
 /// A read that has been answered up to its rows.
 pub(crate) struct Hit {
     pub statement: Arc<Prepared>,
+    pub params: Params,
     pub formats: Formats,
     pub rows: Result<Rows>,
     /// Whether it ends its batch.
@@ -48,6 +49,12 @@ fn replaces_portal(mut input: &[u8]) -> bool {
 }
 
 impl Connection {
+    /// The company of a read whose Execute has just been taken. Unlike a write, a read need not wait to
+    /// learn that a Sync follows.
+    pub(crate) fn company_of_read(&self) -> Company {
+        if self.wire.input.starts_with(SYNC) { Company::Alone } else { Company::Pipeline }
+    }
+
     pub(crate) fn take_hit(&mut self) -> Option<Hit> {
         match self.wire.input.first()? {
             b'B' | b'P' => self.take_extended_hit(),
@@ -80,7 +87,8 @@ impl Connection {
         };
         statement.columns()?;
         let params = decode_params(&bind, &statement, self.session.zone()).ok()?;
-        let rows = match self.session.try_execute(&statement, &params, Company::Alone) {
+        let company = if is_last { Company::Alone } else { Company::Pipeline };
+        let rows = match self.session.try_execute(&statement, &params, company) {
             Some(rows) => Ok(rows),
             None => Err(self.session.try_refuse(&statement, &params)?),
         };
@@ -99,7 +107,7 @@ impl Connection {
             output.describe_rows(statement.columns(), &formats);
         }
         self.wire.consume(self.wire.input.len() - rest.len());
-        Some(Hit { statement, formats, rows, is_last })
+        Some(Hit { statement, params, formats, rows, is_last })
     }
 
     fn take_simple_hit(&mut self) -> Option<Hit> {
@@ -110,6 +118,12 @@ impl Connection {
         self.session.close_statement("");
         self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
         self.wire.consume(query.len());
-        Some(Hit { statement, formats: Formats::TEXT, rows: Ok(rows), is_last: true })
+        Some(Hit {
+            statement,
+            params: Params::new(),
+            formats: Formats::TEXT,
+            rows: Ok(rows),
+            is_last: true,
+        })
     }
 }

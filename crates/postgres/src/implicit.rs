@@ -3,15 +3,20 @@
 //! A client that never said BEGIN does not expect 40001, so a batch that conflicts is run again
 //! from its start. Replies still in the buffer are replaced by the new ones. Those that have been
 //! sent must come out the same, or the batch fails after all, with no effect and 57P03.
+//!
+//! A read cannot know that no write will follow, so even hits are recorded, and that must be cheap:
+//! a reply is remembered by its length and a hash.
 
 use std::sync::Arc;
 
 use bytes::BytesMut;
 use weir_types::{Error, Result, SqlState, Value};
-use weir_worker::{Company, Input, Lease, Outcome, Prepared, Repetition, Session};
+use weir_worker::{Company, Input, Lease, Outcome, Prepared, Repetition, SavedValues, Session};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::backend::{Output, Signal};
 use crate::connection::{Connection, Request};
+use crate::extended::Params;
 use crate::frontend::Formats;
 use crate::wire::Wire;
 
@@ -20,12 +25,20 @@ const TRANSCRIPT_SHARE: usize = 4;
 /// The most that one reply may have grown to, when its statement is run again.
 const REPLY_BYTES: usize = 8 << 20;
 
+/// A transcript takes memory in pieces of this size, and the first is free, so most take none.
+const PIECE_BYTES: usize = 16 << 10;
+
 /// The statements of the open implicit transaction, and what was answered.
 #[derive(Default)]
 pub(crate) struct Transcript {
     steps: Vec<Step>,
-    /// For the steps, once there is one.
+    /// The memory that the steps take, and the lease for all but its first piece.
+    bytes: usize,
     lease: Option<Lease>,
+    /// The session's `currval`s, from before the first statement that could change them.
+    values: Option<SavedValues>,
+    /// Whether a step is an `EXECUTE`, and so goes by the name of a prepared statement.
+    uses_names: bool,
     /// The rows of the `COPY` that is running, and their memory.
     copied: Option<(Input, Lease)>,
     repeats: u32,
@@ -35,18 +48,43 @@ pub(crate) struct Transcript {
 
 struct Step {
     statement: Arc<Prepared>,
-    input: Input,
+    params: Params,
+    /// The lines of a `COPY`.
+    lines: Option<Input>,
     formats: Formats,
     /// Where the reply starts, among all the bytes of the connection.
     start: usize,
-    reply: BytesMut,
+    reply: Digest,
+}
+
+/// Tells whether two replies are the same.
+#[derive(Clone, Copy, PartialEq)]
+struct Digest {
+    length: usize,
+    hash: u128,
+}
+
+impl Digest {
+    fn of(reply: &[u8]) -> Digest {
+        Digest { length: reply.len(), hash: xxh3_128(reply) }
+    }
 }
 
 impl Transcript {
     pub(crate) fn clear(&mut self) {
-        if self.lease.is_some() || self.copied.is_some() || self.repeats > 0 {
+        if self.bytes > 0 || self.values.is_some() || self.copied.is_some() || self.repeats > 0 {
             *self = Transcript::default();
         }
+    }
+
+    /// To be called before running any statement of a batch that is not a hit.
+    pub(crate) fn begin(&mut self, session: &Session) {
+        self.values.get_or_insert_with(|| session.save_values());
+    }
+
+    /// A prepared statement has been closed, so its name may come to mean another.
+    pub(crate) fn note_close(&mut self) {
+        self.incomplete |= self.uses_names;
     }
 
     /// Keeps the rows of a `COPY` until it is [recorded](Self::record).
@@ -62,36 +100,47 @@ impl Transcript {
         (wire, start): (&Wire, usize),
         whole: bool,
     ) {
-        let repetition = request.statement.repetition();
-        let (input, input_bytes) = match self.copied.take() {
-            Some((rows, lease)) => (Some(rows), lease.used()),
-            // Its rows were staged in the cluster, and are not here to be sent again.
-            None if request.statement.copy_in().is_some() => (None, 0),
-            None => {
-                let bytes = request.params.iter().map(|v| size_of::<Value>() + v.heap_size());
-                (Some(Input::Params(request.params.into())), bytes.sum())
-            }
-        };
-        let lease = self.lease.get_or_insert_with(|| session.lease());
-        let bytes = lease.used() + size_of::<Step>() + input_bytes + (wire.written() - start);
+        let Request { statement, params, formats } = request;
+        let target = statement.executes().map(|name| session.statement(&name).ok());
+        self.uses_names |= target.is_some();
+        // What an `EXECUTE` ran is missing only if that was a `DEALLOCATE` of itself.
+        let repetition = target
+            .unwrap_or(Some(statement))
+            .map_or(Repetition::Impossible, |ran| ran.repetition());
+        let (lines, lines_lease) = self.copied.take().unzip();
+        self.bytes += size_of::<Step>()
+            + lines_lease.map_or(0, |lease| lease.used())
+            + params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum::<usize>();
         self.incomplete = self.incomplete
             || !whole
-            || input.is_none()
             || repetition == Repetition::Impossible
             || start < wire.sent()
-            || bytes > lease.limit() / TRANSCRIPT_SHARE
-            || lease.resize(bytes).is_err();
-        match input {
-            _ if self.incomplete => (self.steps, *lease) = (Vec::new(), session.lease()),
-            Some(input) if repetition == Repetition::Due => self.steps.push(Step {
-                statement: request.statement.clone(),
-                input,
-                formats: request.formats.clone(),
+            // Its rows were staged in the cluster, and are not here to be sent again.
+            || (lines.is_none() && statement.columns().is_none() && statement.copy_in().is_some())
+            || !self.has_room(session);
+        if self.incomplete {
+            (self.steps, self.lease) = (Vec::new(), None);
+        } else if repetition == Repetition::Due {
+            let (statement, formats) = (statement.clone(), formats.clone());
+            let reply = Digest::of(&wire.output.0[start - wire.sent()..]);
+            self.steps.push(Step {
+                statement,
+                params: params.into(),
+                lines,
+                formats,
                 start,
-                reply: wire.output.0[start - wire.sent()..].into(),
-            }),
-            _ => {}
+                reply,
+            });
         }
+    }
+
+    fn has_room(&mut self, session: &Session) -> bool {
+        let needed = self.bytes - self.bytes % PIECE_BYTES;
+        if needed == self.lease.as_ref().map_or(0, Lease::used) {
+            return true;
+        }
+        let lease = self.lease.get_or_insert_with(|| session.lease());
+        needed <= lease.limit() / TRANSCRIPT_SHARE && lease.resize(needed).is_ok()
     }
 }
 
@@ -111,7 +160,9 @@ impl Connection {
             && !self.transcript.incomplete
         {
             self.transcript.repeats += 1;
-            self.wire.meanwhile(self.session.give_way(self.transcript.repeats)).await?;
+            let Transcript { repeats, values, .. } = &mut self.transcript;
+            let values = values.get_or_insert_with(|| self.session.save_values());
+            self.wire.meanwhile(self.session.give_way(*repeats, values)).await?;
             match self.repeat().await {
                 Ok(true) => return Ok(()),
                 Ok(false) => break,
@@ -128,15 +179,15 @@ impl Connection {
             let step = &mut self.transcript.steps[index];
             let unsent = step.start.checked_sub(self.wire.sent());
             match (reply, unsent) {
-                (Ok(reply), _) if reply == step.reply => {}
+                (Ok(reply), _) if Digest::of(&reply) == step.reply => {}
                 (Ok(reply), Some(offset)) => {
                     let output = &mut self.wire.output.0;
-                    let later = output.split_off(offset + step.reply.len());
+                    let later = output.split_off(offset + step.reply.length);
                     output.truncate(offset);
                     output.extend_from_slice(&reply);
                     output.extend_from_slice(&later);
-                    let growth = reply.len() as isize - step.reply.len() as isize;
-                    step.reply = reply;
+                    let growth = reply.len() as isize - step.reply.length as isize;
+                    step.reply = Digest::of(&reply);
                     for step in &mut self.transcript.steps[index + 1..] {
                         step.start = step.start.strict_add_signed(growth);
                     }
@@ -155,7 +206,8 @@ impl Connection {
     }
 
     async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
-        let Step { statement, input, formats, .. } = &self.transcript.steps[index];
+        let Step { statement, params, lines, formats, .. } = &self.transcript.steps[index];
+        let input = &lines.clone().unwrap_or_else(|| Input::Params(params.as_slice().into()));
         let mut reply = Output::default();
         match self.session.execute(statement, input, Company::Batch).await? {
             Outcome::Empty => reply.signal(Signal::EmptyQuery),
@@ -175,7 +227,7 @@ impl Connection {
                 }
                 reply.complete(rows.tag(count));
             }
-            Outcome::CopyOut(_) => unreachable!("COPY TO is not repeated"),
+            Outcome::CopyOut(_) => return Err(Error::unsupported("running COPY TO again")),
         }
         // They were given the first time.
         self.session.take_notices();

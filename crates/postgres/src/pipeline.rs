@@ -23,8 +23,6 @@ impl Connection {
         if let Some(result) = self.written_ahead.pop_front() {
             return result;
         }
-        // Reads before a batch's first write stand alone, so that a pipeline of them costs no more
-        // under one Sync than under many.
         if request.statement.is_query() {
             // A search goes over all that have started, so one for each read would be quadratic.
             if self.session.reads_ahead() <= self.last_ahead / 2 {
@@ -33,7 +31,7 @@ impl Connection {
             if self.session.reads_ahead() > 0 {
                 Box::pin(self.keep_reading_ahead(request)).await?;
             }
-            return self.run(request, Company::Alone).await;
+            return self.run(request, self.company_of_read()).await;
         }
         let company = self.company(request.statement).await?;
         let writes = self.lone_writes(request);

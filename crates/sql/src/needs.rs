@@ -70,6 +70,11 @@ impl Needs {
         }
     }
 
+    /// Whether the statement's text names a table or a view.
+    pub fn names_a_relation(&self) -> bool {
+        self.privileges.iter().any(|(object, _)| !matches!(object, ObjectId::Sequence(_)))
+    }
+
     /// Whether the statement administers the cluster, rather than uses it.
     pub fn is_administrative(&self) -> bool {
         self.superuser

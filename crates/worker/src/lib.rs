@@ -38,7 +38,7 @@ pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
 pub use session::{Company, Gathered, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Definition, Survey, ViewFacts, WorkerFacts};
-pub use weir_exec::{Budget, Lease};
+pub use weir_exec::{Budget, Lease, SavedValues};
 pub use weir_sql::STACK_BYTES;
 pub use weir_views::Condition;
 pub use worker::{Config, Worker};

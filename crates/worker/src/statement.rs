@@ -12,7 +12,7 @@ use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
 
-use crate::access::{ViewRead, is_stored};
+use crate::access::{ViewRead, is_stored, reads_clock};
 
 /// Longer texts are mostly data, and unlikely to come again.
 const CACHED_TEXT_BYTES: usize = 4 << 10;
@@ -59,7 +59,10 @@ impl Source {
         };
         let binding = Arc::new(Binding {
             view_read: query.and_then(|query| ViewRead::plan(query, &catalog)),
-            reads_data: query.is_some_and(|query| query.plan.operators().any(is_stored)),
+            reads_data: query.is_some_and(|query| {
+                needs.names_a_relation() || query.plan.operators().any(is_stored)
+            }),
+            reads_clock: query.is_some_and(|query| reads_clock(&query.plan)),
             inlined: OnceLock::new(),
             catalog,
             since,
@@ -85,8 +88,11 @@ pub(crate) struct Binding {
     pub statement: Statement,
     pub params: Vec<Type>,
     pub needs: Needs,
-    /// Whether it is a query of some table or view.
+    /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
+    /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
+    /// Whether it is a query that uses `now()`, other than inside a materialized view.
+    pub reads_clock: bool,
     pub view_read: Option<ViewRead>,
     inlined: OnceLock<Result<Option<Statement>>>,
 }
@@ -208,10 +214,18 @@ impl Prepared {
         }
     }
 
-    /// What becomes of it when its batch is run again.
+    /// The name of the statement that it runs, if it is an `EXECUTE`.
+    pub fn executes(&self) -> Option<String> {
+        match &self.binding.lock().statement {
+            Statement::Execute { name, .. } => Some(name.clone()),
+            _ => None,
+        }
+    }
+
+    /// What becomes of it when its batch is run again. For an `EXECUTE`, ask what that runs.
     pub fn repetition(&self) -> Repetition {
         match &self.binding.lock().statement {
-            Statement::Prepare { .. } => Repetition::Needless,
+            Statement::Prepare { .. } | Statement::CancelMigration(_) => Repetition::Needless,
             Statement::CopyOut { .. }
             | Statement::Deallocate(_)
             | Statement::Perform { effect: Effect::SetValue, .. } => Repetition::Impossible,

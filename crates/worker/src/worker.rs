@@ -279,12 +279,8 @@ impl Worker {
 
     /// The step at exactly `position`, unless it has been forgotten.
     pub(crate) async fn step_at(&self, position: Position) -> Result<Option<Arc<Step>>> {
-        let head = self.reach(position).await?;
-        if head.position == position {
-            return Ok(Some(head));
-        }
-        let steps = self.stream().after(Position(position.0 - 1)).await;
-        Ok(steps.ok().and_then(|steps| steps.into_iter().next()))
+        self.reach(position).await?;
+        Ok(self.stream().at(position))
     }
 
     /// A step that covers everything acknowledged or seen before the call.

@@ -13,7 +13,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -66,6 +65,8 @@ pub(crate) struct Job {
     pub guard: Guard,
     pub room: Room,
     pub last_values: weir_exec::LastValues,
+    /// What those were before the first attempt, and must be before each.
+    pub values_before: weir_exec::SavedValues,
 }
 
 /// How a job ended.
@@ -285,8 +286,7 @@ impl Worker {
         let Recency::Stored(floor) = recency else { return head };
         let earlier = || {
             let position = self.shards().applied().max(floor);
-            let before = position.0.checked_sub(1).filter(|_| position < head.position)?;
-            let step = self.stream().after(Position(before)).now_or_never()?.ok()?.swap_remove(0);
+            let step = self.stream().at(position).filter(|_| position < head.position)?;
             let is_recent = head.entry.time - step.entry.time < MAX_STORE_LAG_MICROS;
             (is_recent && Arc::ptr_eq(&step.state, &head.state)).then_some(step)
         };
@@ -303,6 +303,7 @@ impl Worker {
             let foresee = workspace.foresee(&jobs[..jobs.len().min(MAX_REHEARSED)], self.now());
             let _ = timeout(MAX_FORESIGHT, foresee).await;
         }
+        jobs.iter().for_each(|job| job.last_values.restore(&job.values_before));
         let began_running = Instant::now();
         let mut results = Vec::new();
         for job in jobs {
@@ -310,7 +311,7 @@ impl Worker {
                 results.push(None);
                 continue;
             }
-            let before = workspace.transaction.savepoint();
+            let (before, drawn) = (workspace.transaction.savepoint(), job.last_values.save());
             workspace.transaction.draw_for(&job.last_values);
             let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
             match &result {
@@ -318,6 +319,7 @@ impl Worker {
                 // It may fit once it is the first, and has a transaction and a turn of its own.
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY && !results.is_empty() => {
                     workspace.transaction.roll_back(&before);
+                    job.last_values.restore(&drawn);
                     break;
                 }
                 Err(_) => workspace.transaction.roll_back(&before),

@@ -161,6 +161,11 @@ impl Stream {
         self.0.window.head()
     }
 
+    /// The step at `position`, if it has been received and is still held.
+    pub fn at(&self, position: Position) -> Option<Arc<Step>> {
+        self.0.window.at(position)
+    }
+
     /// Waits until `position` has been received, and gives the head.
     pub async fn wait_for(&self, position: Position) -> Arc<Step> {
         self.0.window.wait_for(position).await

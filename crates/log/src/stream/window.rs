@@ -103,6 +103,12 @@ impl Window {
         self.steps.borrow().head().clone()
     }
 
+    pub fn at(&self, position: Position) -> Option<Arc<Step>> {
+        let slots = &self.steps.borrow().slots;
+        let index = position.0.checked_sub(slots[0].step.position.0)?;
+        Some(slots.get(index as usize)?.step.clone())
+    }
+
     pub async fn wait_for(&self, position: Position) -> Arc<Step> {
         let mut steps = self.steps.subscribe();
         let steps = steps.wait_for(|steps| steps.head().position >= position).await;

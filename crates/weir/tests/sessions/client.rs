@@ -82,20 +82,26 @@ impl Client {
 
     /// What comes back, up to the `readies`-th ReadyForQuery or the end of the connection.
     pub fn receive(&mut self, readies: usize) -> String {
-        self.receive_until(b'Z', readies)
+        self.receive_until(b"Z", readies)
+    }
+
+    /// Sends one statement and a Flush, which leaves its batch open, and waits for its reply.
+    pub fn step(&mut self, statement: Frame) -> String {
+        self.send(&[statement, frame(b'H', &[])]);
+        self.receive_until(b"CE", 1)
     }
 
     /// Sends a query that has a `COPY ... FROM STDIN`, and waits to be asked for the rows.
     pub fn begin_copy(&mut self, text: &str) {
         self.send(&[query(text)]);
-        self.receive_until(b'G', 1);
+        self.receive_until(b"G", 1);
     }
 
     pub fn end_copy(&mut self, lines: &str) -> String {
         self.exchange(&[frame(b'd', &[lines.as_bytes()]), frame(b'c', &[])], 1)
     }
 
-    fn receive_until(&mut self, tag: u8, mut readies: usize) -> String {
+    fn receive_until(&mut self, tags: &[u8], mut readies: usize) -> String {
         let mut lines = Vec::new();
         while readies > 0 {
             let mut header = [0; 5];
@@ -107,7 +113,7 @@ impl Client {
             let mut body =
                 vec![0; u32::from_be_bytes(header[1..].try_into().unwrap()) as usize - 4];
             self.socket.read_exact(&mut body).unwrap();
-            readies -= usize::from(header[0] == tag);
+            readies -= usize::from(tags.contains(&header[0]));
             if header[0] == b'K' {
                 self.key.clone_from(&body);
             }

@@ -8,7 +8,7 @@ use weir_harness::{Cluster, wait_for};
 use crate::client::*;
 
 /// A cluster with three counters at zero, and a client on each worker.
-fn counters() -> (Cluster, Client, Client) {
+pub fn counters() -> (Cluster, Client, Client) {
     let cluster = crate::cluster();
     let [mut a, b] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
     a.must("CREATE TABLE counters (id int PRIMARY KEY, n bigint NOT NULL CHECK (n >= 0))");
@@ -19,7 +19,7 @@ fn counters() -> (Cluster, Client, Client) {
 }
 
 /// What `work` returns on each of `count` connections, which are spread over the workers.
-fn crowd(
+pub fn crowd(
     cluster: &Cluster,
     count: usize,
     work: impl Fn(&mut Client) -> Vec<String> + Sync,

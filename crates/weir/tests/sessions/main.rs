@@ -7,6 +7,7 @@ mod malformed;
 mod pipelines;
 mod progress;
 mod sharing;
+mod transactions;
 mod transcripts;
 
 use weir_harness::{Cluster, Options};

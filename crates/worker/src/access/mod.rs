@@ -4,6 +4,7 @@
 //! the whole key of one of the view's readers. The keys that they allow are read, and the rest of
 //! the query runs over those rows.
 
+mod basis;
 mod keys;
 mod page;
 
@@ -12,6 +13,7 @@ use weir_plan::{Catalog, Plan, Query};
 use weir_types::{ReaderId, Value};
 use weir_views::Paging;
 
+pub(crate) use self::basis::{Basis, reads_clock};
 pub(crate) use self::keys::{KeyList, Keys};
 pub(crate) use self::page::Page;
 
@@ -23,6 +25,7 @@ pub(crate) struct ViewRead {
     pub rest: Query,
     /// The same, if it is simple enough to run without the executor.
     pub page: Option<Page>,
+    pub basis: Basis,
 }
 
 impl ViewRead {
@@ -44,9 +47,10 @@ impl ViewRead {
             .iter()
             .filter_map(|reader| Some((reader, Keys::find(&reader.key, &conditions)?)));
         let (reader, (keys, others)) = readers.max_by_key(|(reader, _)| reader.key.len())?;
+        let basis = Basis::of(&view, &conditions, catalog);
         *scan = if others.is_empty() { view } else { view.filter(Expr::and(others)) };
         let page = Page::plan(&rest, stored, reader);
-        Some(ViewRead { reader: reader.id, keys, rest, page })
+        Some(ViewRead { reader: reader.id, keys, rest, page, basis })
     }
 
     /// See [`Page::paging`].

@@ -21,7 +21,7 @@ use crate::statement::Prepared;
 /// How many keys one connection may have started ahead.
 const MAX_KEYS_AHEAD: usize = 256;
 /// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
-const MAX_ANSWER_BYTES: usize = 128 << 10;
+pub(super) const MAX_ANSWER_BYTES: usize = 128 << 10;
 
 /// The reads that have been started, in the order of their turns.
 #[derive(Default)]
@@ -148,16 +148,17 @@ impl ReadsAhead {
         }
     }
 
-    /// The answer to this read, if it is next and has come.
+    /// The answer to this read, if it is next, has come, and is true somewhere from `floor` to `ceiling`.
     pub(super) fn ready(
         &mut self,
         read: &ViewRead,
         keys: &KeyList,
         params: &[Value],
-        floor: Position,
+        (floor, ceiling): (Position, Position),
     ) -> Option<Answer> {
         let next = self.queue.front().filter(|next| next.is_for(read, keys, params))?;
-        if !matches!(&next.state, State::Done(Ok(answer)) if answer.upto >= floor) {
+        let fits = |answer: &Answer| answer.upto >= floor && answer.since <= ceiling;
+        if !matches!(&next.state, State::Done(Ok(answer)) if fits(answer)) {
             return None;
         }
         self.pop()?.ok()

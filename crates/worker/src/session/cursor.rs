@@ -4,7 +4,7 @@ use weir_plan::OutputColumn;
 use weir_sql::Parsed;
 use weir_types::{Error, Result, Row, SqlState, Value};
 
-use super::Session;
+use super::{Company, Session};
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::statement::{Prepared, Source};
 
@@ -48,7 +48,7 @@ impl Session {
     ) -> Result<(Vec<OutputColumn>, Rows)> {
         let query = self.bind(&Source::new(query.clone(), statement.params().to_vec())).await?;
         let columns = query.columns().expect("it is a query").to_vec();
-        Ok((columns, self.query(&query, params, false).await?))
+        Ok((columns, self.query(&query, params, false, Company::Alone).await?))
     }
 
     /// The next row of `rows`, waiting for it if need be.

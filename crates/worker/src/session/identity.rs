@@ -32,7 +32,8 @@ impl Session {
 
     /// How long the client may now keep the session waiting.
     pub fn idle_limit(&self) -> Option<Duration> {
-        self.transaction.as_ref().and(self.settings.current.idle_in_transaction_timeout)
+        let is_open = self.transaction.is_some() || self.batch.is_some();
+        self.settings.current.idle_in_transaction_timeout.filter(|_| is_open)
     }
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.

@@ -5,6 +5,7 @@
 //! own, and never fails for a conflict.
 
 mod ahead;
+mod batch;
 mod configure;
 mod control;
 mod cursor;
@@ -15,12 +16,13 @@ mod prepare;
 mod read;
 mod recall;
 mod transaction;
+mod view_reads;
 mod write;
 
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use weir_exec::{LastValues, Lease};
+use weir_exec::{LastValues, Lease, SavedValues};
 use weir_expr::Context;
 use weir_plan::RoleId;
 use weir_sql::{Arguments, Statement};
@@ -28,6 +30,7 @@ use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value}
 use weir_views::Sampler;
 
 use self::ahead::ReadsAhead;
+use self::batch::ReadBatch;
 pub use self::load::Gathered;
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
@@ -46,10 +49,13 @@ const MAX_REBINDS: usize = 16;
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Company {
-    /// It joins a transaction that is open, but opens none.
+    /// Nothing follows it in its batch. It joins a transaction that is open, but opens none.
     Alone,
     /// It opens one if need be, which lasts until [`Session::commit_implicit`].
     Batch,
+    /// Like `Batch`, but for as long as the batch only reads, it is served as cheaply as lone reads
+    /// are, and is only as fresh as they are. Such a batch is ended by [`Session::end_reads`].
+    Pipeline,
 }
 
 /// What a client supplies to a statement.
@@ -90,6 +96,8 @@ pub struct Session {
     reported: Reported,
     statements: HashMap<String, Arc<Prepared>>,
     transaction: Option<Box<Transaction>>,
+    /// A transaction that has only made [pipelined](Company::Pipeline) reads. It stands in place of `transaction`.
+    batch: Option<Box<ReadBatch>>,
     /// The latest position that the client has written at or been shown.
     floor: Position,
     /// How fresh the reads must be that have arrived so far.
@@ -124,6 +132,7 @@ impl Session {
             reported: Reported::default(),
             statements: HashMap::default(),
             transaction: None,
+            batch: None,
             floor: Position::default(),
             horizon: None,
             ahead: ReadsAhead::default(),
@@ -154,6 +163,8 @@ impl Session {
     pub fn rest(&mut self) {
         self.parsing = None;
         self.horizon = None;
+        // The client may take its time over the rest of a batch. A failure here shows again if it matters.
+        let _ = self.fix_batch_snapshot();
         if self.uncounted_reads > 0 {
             self.worker.metrics().reads.inc_by(std::mem::take(&mut self.uncounted_reads));
         }
@@ -178,20 +189,25 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         self.start_clock();
-        if company == Company::Batch {
-            self.open_implicit();
-        }
         // The catalog can change what a statement does, but not what kind it is.
         let binding = statement.binding.lock().clone();
+        let only_reads = binding.reads_data
+            && matches!(binding.statement, Statement::Query { locking: false, .. });
+        if !only_reads || company == Company::Batch {
+            self.promote_batch()?;
+            if company != Company::Alone {
+                self.open_implicit();
+            }
+        }
         if binding.needs.is_administrative() {
             self.check_still_allowed(&binding)?;
         }
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
-                Outcome::Rows(self.query(statement, input.params(), *locking).await?)
+                Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
             }
             Statement::CopyOut { query, format } => {
-                let rows = self.query(statement, input.params(), false).await?;
+                let rows = self.query(statement, input.params(), false, company).await?;
                 let (format, columns) = (format.clone(), query.columns.clone());
                 Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
             }
@@ -238,6 +254,11 @@ impl Session {
             }
             other => self.control(other).await?,
         })
+    }
+
+    /// The session's `currval`s, for [`give_way`](Self::give_way) to go back to.
+    pub fn save_values(&self) -> SavedValues {
+        self.last_values.save()
     }
 
     /// Gets the next batch of a result that streams.
@@ -339,6 +360,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.end_reads();
         self.rest();
     }
 }

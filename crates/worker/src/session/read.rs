@@ -4,6 +4,8 @@
 //! its catalog is in force, and (unless `bounded`) the session's own. An answer serves if it is true
 //! at or after the floor. It is taken to be read at the first such position, so that the session's
 //! floor rises no further than it must and the next read seldom has to wait.
+//!
+//! The reads at the start of a [batch](super::batch) come this way too, and must then share a position.
 
 use std::sync::Arc;
 
@@ -59,19 +61,27 @@ impl Session {
         company: Company,
     ) -> Option<Rows> {
         let binding = statement.binding.lock();
-        let Wanted { read, keys, floor } =
-            self.wanted(&binding, params).filter(|_| company == Company::Alone)?;
-        let page = read.page.as_ref()?;
+        if company == Company::Batch || !self.batch_admits(&binding, company) {
+            return None;
+        }
+        let Wanted { read, keys, floor } = self.wanted(&binding, params)?;
+        let (page, ceiling) = (read.page.as_ref()?, self.ceiling());
         let answer = match keys.as_slice() {
-            _ if !self.ahead.is_empty() => self.ahead.ready(read, &keys, params, floor)?,
+            _ if !self.ahead.is_empty() => {
+                self.ahead.ready(read, &keys, params, (floor, ceiling))?
+            }
             [key] => self.worker.views().try_read(read.reader, key, floor)?,
             _ => return None,
         };
-        if !self.accept(&binding, floor.max(answer.since)) {
+        let position = floor.max(answer.since);
+        if position > ceiling || !self.accept(&binding, position) {
             return None;
         }
-        let context = Context::new(params, self.horizon.as_ref()?.now);
-        let rows = page.of(answer.rows.ok()?, keys.len(), &context).ok()??;
+        let now = self.time_of_read(self.horizon.as_ref()?.now);
+        let rows = page.of(answer.rows.ok()?, keys.len(), &Context::new(params, now)).ok()??;
+        if company == Company::Pipeline {
+            self.note_view_read((&binding, params), (position, answer.upto), now);
+        }
         self.uncounted_reads += 1;
         self.sampler.note(self.worker.views().meter(), read.reader, &keys);
         Some(rows)
@@ -92,7 +102,7 @@ impl Session {
             .horizon
             .as_ref()
             .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
-        let keys = read.keys.list(&Context::new(params, horizon.now)).ok()??;
+        let keys = read.keys.list(&Context::new(params, self.time_of_read(horizon.now))).ok()??;
         Some(Wanted { read, keys, floor: self.floor_for(horizon.fresh).max(binding.since) })
     }
 
@@ -114,8 +124,15 @@ impl Session {
         Some(Horizon { fresh, step: stream.head(), now: self.worker.now() })
     }
 
+    /// The value of `now()` for a read that would have `own` if it were alone.
+    fn time_of_read(&self, own: i64) -> i64 {
+        self.batch.as_ref().map_or(own, |batch| batch.now)
+    }
+
     fn floor_for(&self, fresh: Position) -> Position {
         match self.settings.current.consistency {
+            // As in any transaction, it is the first read that is fresh.
+            _ if let Some(batch) = &self.batch => batch.since,
             _ if Bug::IgnoreSessionFloor.is_planted() => fresh,
             Consistency::Session | Consistency::Strict => fresh.max(self.floor),
             Consistency::Bounded => fresh,
@@ -141,6 +158,7 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
         locking: bool,
+        company: Company,
     ) -> Result<Rows> {
         let guard = self.guard.clone();
         // A sequence may exist only in the transaction.
@@ -154,7 +172,7 @@ impl Session {
             return guard.run(self.query_in_transaction(statement, params)).await;
         }
         let began = Instant::now();
-        let rows = guard.run(self.query_alone(statement, params, locking)).await;
+        let rows = guard.run(self.query_alone(statement, params, locking, company)).await;
         self.worker.traffic().reads.record(began.elapsed());
         rows
     }
@@ -164,34 +182,56 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
         locking: bool,
+        company: Company,
     ) -> Result<Rows> {
         let fresh = self.prove_freshness(locking).await?;
-        let (floor, now) = (self.floor_for(fresh), self.now());
+        let (floor, own_time) = (self.floor_for(fresh), self.worker.now());
+        let now = self.time_of_read(own_time);
         // Each turn but the last follows a change of the catalog.
         loop {
             let step = self.worker.reach(floor).await?;
-            let binding = self.rebind(statement, &step.state.catalog).await?;
-            self.horizon = Some(Horizon { fresh, step: step.clone(), now });
+            let catalog = &step.state.catalog;
+            // Only an ordinary transaction can go on in a catalog that is no longer the latest.
+            if self.batch.as_ref().is_some_and(|batch| !Arc::ptr_eq(&batch.catalog, catalog)) {
+                self.promote_batch()?;
+                return Box::pin(self.query_in_transaction(statement, params)).await;
+            }
+            let binding = self.rebind(statement, catalog).await?;
+            self.horizon = Some(Horizon { fresh, step: step.clone(), now: own_time });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             let mut detour = None;
             if let Some(read) = &binding.view_read
+                && self.batch_admits(&binding, company)
                 && let Some(keys) = read.keys.list(&context)?
             {
                 match self.read_view(read, &keys, params, floor).await? {
+                    // It is too new to go with the earlier answers of its batch.
+                    Ok(answer)
+                        if floor.max(answer.since) > self.ceiling()
+                            && !Box::pin(self.extend_batch(floor.max(answer.since))).await => {}
                     Ok(answer) => {
                         let position = floor.max(answer.since);
                         self.worker.reach(position).await?;
-                        if self.accept(&binding, position) {
-                            return self.finish(read, answer.rows?, keys.len(), &context);
+                        if !self.accept(&binding, position) {
+                            continue;
                         }
-                        continue;
+                        if company == Company::Pipeline {
+                            self.note_view_read((&binding, params), (position, answer.upto), now);
+                        }
+                        return self.finish(read, answer.rows?, keys.len(), &context);
                     }
                     Err(why) => detour = Some(why),
                 }
             }
-            self.floor = self.floor.max(step.position);
             self.worker.metrics().one_off_reads.inc();
-            let rows = self.workspace(step, Purpose::Reading).query(&binding, &context)?;
+            let rows = if company == Company::Pipeline || self.batch.is_some() {
+                self.open_batch(catalog, step.position, now);
+                let (workspace, now) = self.batch_workspace()?;
+                workspace.query(&binding, &Context::new(params, now))?
+            } else {
+                self.floor = self.floor.max(step.position);
+                self.workspace(step, Purpose::Reading).query(&binding, &context)?
+            };
             return Ok(Rows::streamed(excused(rows, detour)));
         }
     }
@@ -220,7 +260,7 @@ impl Session {
         let result = match self.ahead.take(views, read, keys, params, floor).await {
             Some(result) => result,
             None if keys.is_empty() => {
-                Ok(Answer { rows: Ok([].into()), since: floor, upto: floor })
+                Ok(Answer { rows: Ok([].into()), since: floor, upto: Position(u64::MAX) })
             }
             None => {
                 let portion = Portion { paging: read.paging(params), max_bytes: None };

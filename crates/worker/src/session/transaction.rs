@@ -5,14 +5,14 @@
 //! the log commits it only if nothing that it read has changed since.
 //!
 //! Until it writes, it takes a view's answer whenever that is true at the snapshot. Such an answer
-//! does not say which rows it rests on, so the first write computes those queries again to find out.
+//! does not say which rows it rests on, so the first write [finds out](super::view_reads).
+//! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use tokio::time::Instant;
-use weir_exec::Due;
+use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Read};
@@ -22,17 +22,16 @@ use weir_types::{Error, Position, Result, SqlState, Value};
 
 use super::control::outside_block;
 use super::cursor::Cursor;
+use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::Retry;
 use crate::migration::{Draft, Load, concurrent_change};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
-use crate::statement::{Binding, Prepared, Source};
+use crate::statement::{Prepared, Source};
 use crate::workspace::{Purpose, Workspace};
 use crate::writes::is_transient;
 
-/// How many of a transaction's queries may be answered by views.
-const MAX_VIEW_READS: usize = 1024;
 const MAX_SAVEPOINTS: usize = 4096;
 /// The unit of the pause before a batch is run again, and how many of them it can grow to.
 const PAUSE: Duration = Duration::from_millis(2);
@@ -62,7 +61,7 @@ struct Data {
     /// Changes to the catalog, which take effect at the commit.
     draft: Option<Draft>,
     /// The queries that views answered, which are missing from the workspace's reads.
-    view_reads: Vec<(Arc<Binding>, Arc<[Value]>)>,
+    view_reads: ViewReads,
     /// How many write statements have run, even to no effect.
     writes: u64,
     /// A large `COPY`, after which the transaction can only end.
@@ -86,7 +85,7 @@ pub(super) fn expired(mut error: Error) -> Error {
     error
 }
 
-fn depends_on_rows(error: &Error) -> bool {
+pub(super) fn depends_on_rows(error: &Error) -> bool {
     !is_transient(error) && error.code != SqlState::QUERY_CANCELED
 }
 
@@ -98,7 +97,7 @@ impl Data {
             workspace,
             pinned: Instant::now(),
             draft: None,
-            view_reads: Vec::new(),
+            view_reads: ViewReads::default(),
             writes: 0,
             load: None,
         }
@@ -114,12 +113,7 @@ impl Data {
 
     /// Adds to the workspace's reads what the views' answers rested on.
     async fn account_for_view_reads(&mut self, now: i64) -> Result<()> {
-        while let Some((binding, params)) = self.view_reads.last() {
-            let batches = self.workspace.query(binding, &Context::new(params, now))?;
-            batches.try_for_each(async |_| Ok(())).await?;
-            self.view_reads.pop();
-        }
-        Ok(())
+        self.view_reads.account(&self.workspace, now).await
     }
 }
 
@@ -138,6 +132,11 @@ impl Session {
         self.transaction.as_ref().is_some_and(|open| open.explicit)
     }
 
+    /// Whether a batch has made reads, and nothing else so far.
+    pub fn in_reads(&self) -> bool {
+        self.batch.is_some()
+    }
+
     /// Whether there is a transaction for [`commit_implicit`](Self::commit_implicit) to end.
     pub fn in_implicit_transaction(&self) -> bool {
         self.transaction.as_ref().is_some_and(|open| !open.explicit)
@@ -149,8 +148,10 @@ impl Session {
     }
 
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
-    pub async fn give_way(&mut self, conflicts: u32) -> Result<()> {
+    /// `values` were [saved](Self::save_values) before it.
+    pub async fn give_way(&mut self, conflicts: u32, values: &SavedValues) -> Result<()> {
         self.roll_back();
+        self.last_values.restore(values);
         if !self.losses.has_asked() {
             tokio::time::sleep(self.worker.jitter(PAUSE * conflicts.min(MAX_PAUSES))).await;
         }
@@ -233,8 +234,15 @@ impl Session {
         self.open_implicit().data = Some(data);
     }
 
+    /// Opens an implicit transaction that began at `now`, and has made some reads already.
+    pub(super) fn resume(&mut self, workspace: Workspace, view_reads: ViewReads, now: i64) {
+        let open = self.open_implicit();
+        (open.data, open.began) = (Some(Data { view_reads, ..Data::new(workspace) }), now);
+    }
+
     /// Takes the transaction's snapshot, if it has none yet.
     async fn ensure_snapshot(&mut self) -> Result<()> {
+        self.promote_batch()?;
         if self.pinned_catalog().is_none() {
             let step = self.guard.run(self.worker.latest()).await?;
             self.pin(step);
@@ -277,13 +285,14 @@ impl Session {
         let data = self.data();
         let snapshot = data.workspace.step().position;
         if !data.has_written()
-            && data.view_reads.len() < MAX_VIEW_READS
+            && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
+            && !read.basis.has_clock
             && let Some(keys) = read.keys.list(&context)?
             && let Ok(answer) = self.read_view(read, &keys, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
-            self.data().view_reads.push((binding.clone(), params.into()));
+            self.data().view_reads.push(&binding, params);
             return self.finish(read, answer.rows?, keys.len(), &context);
         }
         self.worker.metrics().one_off_reads.inc();
@@ -309,11 +318,13 @@ impl Session {
         let binding = self.current_binding(statement).await?;
         let (guard, now) = (self.guard.clone(), self.now());
         let mut turn = self.room.turn_to_write();
+        let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         data.writes += 1;
         let write = async {
             loop {
+                last_values.restore(&saved);
                 match data.workspace.write(&binding, input, now).await {
                     Err(error) => Box::pin(turn.wait_after(error)).await?,
                     done => return done,
@@ -425,6 +436,7 @@ impl Session {
     }
 
     pub(super) fn roll_back(&mut self) {
+        self.end_reads();
         if let Some(open) = self.transaction.take() {
             self.settings = open.settings;
             self.horizon = None;

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use weir_exec::SavedValues;
 use weir_sql::Statement;
 use weir_types::{Position, Result, SqlState};
 
@@ -52,8 +53,9 @@ impl Session {
     ) -> Result<Outcome> {
         self.batching.apart = self.batching.apart.saturating_sub(1);
         let mut turn = self.room.turn_to_write();
+        let saved = self.last_values.save();
         loop {
-            match self.run_write(statement, input).await {
+            match self.run_write(statement, input, &saved).await {
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
                     Box::pin(self.guard.run(turn.wait_after(error))).await?;
                 }
@@ -62,11 +64,16 @@ impl Session {
         }
     }
 
-    async fn run_write(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
+    async fn run_write(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+        saved: &SavedValues,
+    ) -> Result<Outcome> {
         loop {
             let binding = self.current_binding(statement).await?;
             let catalog = binding.catalog.clone();
-            let job = self.job(binding, input.clone());
+            let job = self.job(binding, input.clone(), saved);
             let verdict = self.worker.write(job, Recency::Stored(self.floor)).await;
             match self.conclude(verdict) {
                 Some(Err(error)) if self.worker.migrations().casts_doubt_on(&error, &catalog) => {
@@ -86,6 +93,7 @@ impl Session {
         matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
             && binding.suits(&binding.catalog, self.zone())
             && self.transaction.is_none()
+            && self.batch.is_none()
             && self.batching.apart == 0
             && !self.is_read_only()
     }
@@ -97,8 +105,9 @@ impl Session {
         writes: Vec<(Arc<Prepared>, Input)>,
     ) -> Vec<Result<Outcome>> {
         self.start_clock();
+        let saved = self.last_values.save();
         let job = |(statement, input): (Arc<Prepared>, Input)| {
-            self.job(statement.binding.lock().clone(), input)
+            self.job(statement.binding.lock().clone(), input, &saved)
         };
         let jobs: Vec<Job> = writes.into_iter().map(job).collect();
         let mut verdicts = None;
@@ -112,13 +121,17 @@ impl Session {
             verdicts = self.worker.write_together(&jobs, Recency::Newest).await;
         }
         let verdicts = verdicts.unwrap_or_default();
+        if verdicts.is_empty() {
+            self.last_values.restore(&saved);
+        }
         self.batching.note(verdicts.is_empty());
         verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
     }
 
-    fn job(&self, binding: Arc<Binding>, input: Input) -> Job {
+    fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
         let (guard, room) = (self.guard.clone(), self.room.clone());
-        Job { binding, input, guard, room, last_values: self.last_values.clone() }
+        let (last_values, values_before) = (self.last_values.clone(), saved.clone());
+        Job { binding, input, guard, room, last_values, values_before }
     }
 
     /// The result of a job, unless it is to be bound again.

@@ -1,0 +1,211 @@
+//! A block, and everything before one Sync, is one transaction: it has one snapshot and one clock,
+//! all that it read is checked, and if it is run again it starts as it did the first time.
+
+use std::thread;
+
+use weir_harness::wait_for;
+
+use crate::client::*;
+use crate::guarantees::{counters, crowd};
+
+const INCREMENT: &str = "UPDATE counters SET n = n + 1 WHERE id = 1";
+/// Counter 1 from a keyed view, a whole view and the table, while the others are zero.
+const READS: [&str; 3] =
+    ["SELECT n FROM counter WHERE id = 1", "SELECT n FROM total", "SELECT max(n) FROM counters"];
+
+/// The rows in a reply.
+fn rows(reply: &str) -> Vec<&str> {
+    reply.split("; ").filter(|line| line.starts_with('(')).collect()
+}
+
+fn one_off_reads(cluster: &weir_harness::Cluster) -> f64 {
+    cluster.metrics().unwrap().get("weir_one_off_reads_total").unwrap()
+}
+
+#[test]
+fn the_reads_before_a_batchs_first_write_are_checked_with_it() {
+    let (_cluster, mut a, mut b) = counters();
+    for read in READS {
+        a.step(run(read));
+        b.must(INCREMENT);
+        let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
+        assert!(end.ends_with("ERROR 57P03; ready I"), "{read}: {end}");
+        // The client may try again, and a write that changes no reply costs it nothing.
+        a.step(run(read));
+        b.must("UPDATE counters SET n = n WHERE id = 1");
+        let end = a.exchange(&[run("UPDATE counters SET n = 0 WHERE id = 2"), sync()], 1);
+        assert_eq!(end, "1; 2; UPDATE 1; ready I", "{read}");
+    }
+
+    // So are more of them than can be listed.
+    a.exchange(&[parse("read", "SELECT n FROM counter WHERE id = $1"), sync()], 1);
+    for id in std::iter::repeat_n("3", 1100).chain(["1"]) {
+        a.step(call("read", &[id]));
+    }
+    b.must(INCREMENT);
+    let end = a.exchange(&[run("UPDATE counters SET n = 7 WHERE id = 2"), sync()], 1);
+    assert!(end.ends_with("ERROR 57P03; ready I"), "{end}");
+}
+
+#[test]
+fn a_batch_of_reads_has_one_snapshot_and_is_still_answered_by_views() {
+    let (cluster, mut a, mut b) = counters();
+    let hits = Vec::from_iter(READS[..2].repeat(20).into_iter().map(run).chain([sync()]));
+    a.exchange(&hits, 1);
+    let before = one_off_reads(&cluster);
+    assert_eq!(rows(&a.exchange(&hits, 1)), ["(0)"; 40]);
+    // One view that keeps changing is no reason to compute anything.
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (0..100).for_each(|n| b.must(&format!("UPDATE counters SET n = {n} WHERE id = 2")));
+            b.must("UPDATE counters SET n = 0 WHERE id = 2");
+        });
+        while !writer.is_finished() {
+            let reply = a.exchange(&[run(READS[0]), run(READS[1]), sync()], 1);
+            assert_eq!(rows(&reply)[0], "(0)");
+        }
+    });
+    assert_eq!(one_off_reads(&cluster), before);
+
+    a.must("SET weir.consistency = strict");
+    for (n, first) in READS.into_iter().enumerate() {
+        let expected = format!("({n})");
+        assert_eq!(rows(&a.step(run(first))), [&expected]);
+        b.must(INCREMENT);
+        if n == 1 {
+            b.must("CREATE TABLE unrelated (id int PRIMARY KEY)");
+        }
+        let rest = Vec::from_iter(READS.map(run).into_iter().chain([sync()]));
+        assert_eq!(rows(&a.exchange(&rest, 1)), [&expected; 3], "after {first}");
+    }
+}
+
+#[test]
+fn what_a_view_showed_is_checked_whichever_rows_a_limit_chose() {
+    let (_cluster, mut a, mut b) = counters();
+    a.must(
+        "CREATE TABLE owners (id int PRIMARY KEY, active bool);
+         CREATE TABLE jobs (id int PRIMARY KEY, queue int, owner int, rank int)",
+    );
+    a.must(
+        "INSERT INTO owners SELECT g, true FROM generate_series(1, 3000) g;
+         INSERT INTO jobs SELECT g, 1, g, -g FROM generate_series(1, 3000) g",
+    );
+    a.must(
+        "CREATE MATERIALIZED VIEW ready WITH (key = 'queue') AS
+         SELECT rank, queue, owner FROM jobs JOIN owners o ON o.id = owner WHERE active",
+    );
+    let pick = "SELECT owner FROM ready WHERE queue = 1 LIMIT 1";
+    a.must(pick);
+    assert_eq!(rows(&a.ask(&format!("BEGIN; {pick}"))), ["(3000)"]);
+    b.must("UPDATE owners SET active = false WHERE id = 3000");
+    assert_eq!(a.ask(&format!("{INCREMENT}; COMMIT")), "UPDATE 1; ERROR 40001; ready I");
+}
+
+#[test]
+fn finding_out_what_a_view_showed_has_no_effect_and_fails_no_write() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE SEQUENCE s");
+    a.must("CREATE MATERIALIZED VIEW inverse WITH (key = 'id') AS SELECT id, 1 / n FROM counters");
+    let draw = "SELECT nextval('s') FROM counter WHERE id = 1";
+    let reply = a.ask(&format!("BEGIN; {draw}; {INCREMENT}; SELECT currval('s'); COMMIT"));
+    assert_eq!(rows(&reply), ["(1)", "(1)"]);
+
+    let failing = "SELECT * FROM inverse WHERE id = 2";
+    assert_eq!(a.ask(failing), "ERROR 22012; ready I");
+    assert!(a.ask(&format!("BEGIN; SAVEPOINT p; {failing}")).ends_with("ERROR 22012; ready E"));
+    let reply = a.ask(&format!("ROLLBACK TO p; {INCREMENT}; COMMIT"));
+    assert_eq!(reply, "ROLLBACK; UPDATE 1; COMMIT; ready I");
+}
+
+#[test]
+fn a_transaction_has_one_clock() {
+    let (cluster, mut a, mut b) = counters();
+    a.must("CREATE TABLE leases (id int PRIMARY KEY, until timestamptz)");
+    a.must(
+        "CREATE MATERIALIZED VIEW live WITH (key = 'id') AS
+         SELECT * FROM leases WHERE until > now()",
+    );
+    let view = "SELECT count(*) FROM live WHERE id = 1";
+    let table = "SELECT count(*) FROM leases WHERE id = 1 AND until > now()";
+    b.must("SET weir.consistency = strict");
+    let mut await_expiry = || {
+        let has_expired = || {
+            anyhow::ensure!(rows(&b.ask(view)) == ["(0)"]);
+            Ok(())
+        };
+        wait_for("the lease to run out", has_expired).unwrap();
+    };
+
+    // The lease outlasts the start of the transaction, but has run out before its snapshot.
+    let mut c = Client::connect(cluster.workers[0].sql());
+    a.must("BEGIN");
+    c.must("INSERT INTO leases VALUES (1, now())");
+    await_expiry();
+    let reply = a.ask(&format!("{view}; {table}; {INCREMENT}; {view}; COMMIT"));
+    assert_eq!(rows(&reply), ["(1)"; 3]);
+
+    // In a batch, whichever clock is read first. The log's is a little behind the worker's.
+    for (first, then) in [(view, table), (table, view)].repeat(10) {
+        a.must("UPDATE leases SET until = now() + interval '20 milliseconds'");
+        a.must("SELECT pg_sleep(0.025)");
+        let reply = a.exchange(&[run(first), run(then), run(INCREMENT), run(view), sync()], 1);
+        assert!(matches!(rows(&reply)[..], [x, y, z] if x == y && y == z), "{reply}");
+    }
+}
+
+#[test]
+fn a_statement_that_is_run_again_sees_no_value_that_it_drew_itself() {
+    let (cluster, mut a, mut b) = counters();
+    a.must("CREATE SEQUENCE s");
+    a.must("SELECT nextval('s')");
+    a.begin_copy(&format!(
+        "INSERT INTO counters VALUES (4, currval('s')); INSERT INTO counters VALUES (5, nextval('s'));
+         {INCREMENT}; SELECT 1 FROM counters WHERE id = 1; COPY counters FROM STDIN"
+    ));
+    b.must(INCREMENT);
+    assert_eq!(a.end_copy(""), "COPY 0; ready I");
+    assert_eq!(rows(&a.ask("SELECT n FROM counters WHERE id = 4")), ["(1)"]);
+
+    // Lone writes, which keep losing to each other.
+    crowd(&cluster, 8, |client| {
+        let mut last = rows(&client.ask("SELECT nextval('s')"))[0].replace(['(', ')'], "");
+        for _ in 0..15 {
+            let reply = client.ask(&format!("{INCREMENT} RETURNING currval('s'), nextval('s')"));
+            let (current, next) = rows(&reply)[0].split_once(", ").unwrap();
+            assert_eq!(current[1..], last);
+            last = next.replace(')', "");
+        }
+        Vec::new()
+    });
+}
+
+#[test]
+fn an_execute_is_run_again_only_if_it_would_do_the_same() {
+    let (_cluster, mut a, mut b) = counters();
+    a.must("CREATE SEQUENCE s");
+    let close = frame(b'C', &[b"Sp\0"]);
+    let replace = [close.clone(), parse("p", "DELETE FROM counters WHERE id = 3")].concat();
+    for (text, afterwards) in [
+        ("COPY (SELECT 1) TO STDOUT", Vec::new()),
+        ("SELECT setval('s', 5)", Vec::new()),
+        ("DEALLOCATE p", Vec::new()),
+        ("DELETE FROM counters WHERE id = 2", replace),
+    ] {
+        a.exchange(&[close.clone(), parse("p", text), sync()], 1);
+        a.step(run("EXECUTE p"));
+        a.step([afterwards, run("UPDATE counters SET n = 0 WHERE id = 1 RETURNING id")].concat());
+        b.must(INCREMENT);
+        assert_eq!(a.exchange(&[sync()], 1), "ERROR 57P03; ready I", "{text}");
+    }
+    assert_eq!(rows(&a.ask("SELECT count(*) FROM counters")), ["(3)"]);
+}
+
+#[test]
+fn a_prepared_read_of_a_view_that_comes_to_read_a_table_joins_its_transaction() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE VIEW v AS SELECT 0::bigint AS n");
+    a.must("PREPARE p AS SELECT n FROM v");
+    a.must("CREATE OR REPLACE VIEW v AS SELECT n FROM counters WHERE id = 1");
+    assert_eq!(rows(&a.ask(&format!("BEGIN; {INCREMENT}; EXECUTE p; ROLLBACK"))), ["(1)"]);
+}

@@ -1,0 +1,193 @@
+//! The reads at the start of a batch: a transaction that has not yet had to choose its snapshot.
+//!
+//! Everything before one Sync is one transaction. But most such batches only read views, and must cost
+//! no more than lone reads. So each of those reads is served as a lone one is, and the batch keeps the
+//! range of positions at which all of its answers are true. If an answer is true only later, the views are
+//! asked whether the earlier ones still hold. If not, that read is computed from the tables, at a
+//! position in the range. Any other kind of statement turns the batch into an ordinary transaction,
+//! with its snapshot at such a position.
+//!
+//! A transaction has one clock. A view with a window of time answers by the log's, so that becomes the
+//! batch's `now()` if such a view is read first. Otherwise the view is computed by the worker's clock.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use weir_expr::Context;
+use weir_plan::Catalog;
+use weir_types::{Error, Position, Result, SqlState, Value};
+use weir_views::Portion;
+
+use super::ahead::MAX_ANSWER_BYTES;
+use super::view_reads::ViewReads;
+use super::{Company, Session};
+use crate::statement::Binding;
+use crate::workspace::{Purpose, Workspace};
+
+/// How many of its reads a batch may make again, in all, to learn that their answers still hold.
+const MAX_REREADS: usize = 1024;
+
+pub(super) struct ReadBatch {
+    pub catalog: Arc<Catalog>,
+    /// Every answer so far is true from `since` to `upto`. The catalog is in force at `since`.
+    pub since: Position,
+    pub upto: Position,
+    pub now: i64,
+    clock: Clock,
+    view_reads: ViewReads,
+    rereads: usize,
+    /// Once the range has been narrowed to one position, what was computed there.
+    workspace: Option<Workspace>,
+}
+
+/// Whose clock the answers so far have gone by.
+#[derive(Clone, Copy, PartialEq)]
+enum Clock {
+    Unread,
+    Log,
+    Worker,
+}
+
+impl Clock {
+    /// The clock after a view has answered `binding`, unless the batch would then have two.
+    fn after_view(self, binding: &Binding) -> Option<Clock> {
+        let by_log = binding.view_read.as_ref().is_some_and(|read| read.basis.has_clock);
+        match (self, by_log, binding.reads_clock) {
+            (clock, false, false) => Some(clock),
+            (Clock::Unread | Clock::Log, true, false) => Some(Clock::Log),
+            (Clock::Unread | Clock::Worker, false, true) => Some(Clock::Worker),
+            _ => None,
+        }
+    }
+}
+
+impl Session {
+    /// Whether a view may answer `binding`, as far as the batch that it is part of is concerned.
+    pub(super) fn batch_admits(&self, binding: &Binding, company: Company) -> bool {
+        match &self.batch {
+            Some(batch) => {
+                Arc::ptr_eq(&batch.catalog, &binding.catalog)
+                    && batch.clock.after_view(binding).is_some()
+            }
+            None => company == Company::Alone || Clock::Unread.after_view(binding).is_some(),
+        }
+    }
+
+    /// The latest position from which an answer may be true, and still be of use.
+    pub(super) fn ceiling(&self) -> Position {
+        self.batch.as_ref().map_or(Position(u64::MAX), |batch| batch.upto)
+    }
+
+    /// Tries to show that the batch's answers are still true at `position`, which is past its range.
+    pub(super) async fn extend_batch(&mut self, position: Position) -> bool {
+        let batch = self.batch.as_mut().expect("a batch is open");
+        let Some(reads) = batch.view_reads.all() else { return false };
+        batch.rereads += reads.len();
+        if batch.workspace.is_some() || batch.rereads > MAX_REREADS {
+            return false;
+        }
+        let (views, now, known) = (self.worker.views(), batch.now, batch.upto);
+        let rereads = reads.map(|(binding, params)| async move {
+            let read = binding.view_read.as_ref()?;
+            let keys = read.keys.list(&Context::new(params, now)).ok()??;
+            if keys.is_empty() {
+                return Some(Position(u64::MAX));
+            }
+            let portion =
+                Portion { paging: read.paging(params), max_bytes: Some(MAX_ANSWER_BYTES) };
+            let answer = views.read(read.reader, keys.to_vec(), portion, position).await.ok()?;
+            // An answer that was true already where the first one was is the same answer.
+            (answer.since <= known).then_some(answer.upto)
+        });
+        let ends: Option<Vec<Position>> =
+            join_all(Vec::from_iter(rereads)).await.into_iter().collect();
+        let upto = ends.into_iter().flatten().min();
+        batch.upto = upto.unwrap_or(known);
+        upto.is_some()
+    }
+
+    /// Takes note of a view's answer that is true from `since` to `upto`, and was shown at `now`.
+    pub(super) fn note_view_read(
+        &mut self,
+        (binding, params): (&Arc<Binding>, &[Value]),
+        (since, upto): (Position, Position),
+        now: i64,
+    ) {
+        let batch = self.open_batch(&binding.catalog, since, now);
+        (batch.since, batch.upto) = (batch.since.max(since), batch.upto.min(upto));
+        assert!(batch.since <= batch.upto, "a batch's answers share a position");
+        batch.clock = batch.clock.after_view(binding).expect("the batch admitted it");
+        batch.view_reads.push(binding, params);
+    }
+
+    /// The batch, which starts with a read at `since` if there is none yet.
+    pub(super) fn open_batch(
+        &mut self,
+        catalog: &Arc<Catalog>,
+        since: Position,
+        now: i64,
+    ) -> &mut ReadBatch {
+        self.batch.get_or_insert_with(|| {
+            Box::new(ReadBatch {
+                catalog: catalog.clone(),
+                since,
+                upto: Position(u64::MAX),
+                now,
+                clock: Clock::Unread,
+                view_reads: ViewReads::default(),
+                rereads: 0,
+                workspace: None,
+            })
+        })
+    }
+
+    /// Where the open batch computes a read from the tables, and at what time.
+    pub(super) fn batch_workspace(&mut self) -> Result<(&Workspace, i64)> {
+        self.fix_batch_snapshot()?;
+        let batch = self.batch.as_mut().expect("a batch is open");
+        if batch.clock == Clock::Unread {
+            batch.clock = Clock::Worker;
+        }
+        Ok((batch.workspace.as_ref().expect("it has a snapshot"), batch.now))
+    }
+
+    /// Narrows the range of the batch, if there is one, to one position, and has the stores keep that.
+    pub(super) fn fix_batch_snapshot(&mut self) -> Result<()> {
+        let Some(batch) = self.batch.as_ref().filter(|batch| batch.workspace.is_none()) else {
+            return Ok(());
+        };
+        // The later the snapshot, the fewer writes a commit can conflict with.
+        let stream = self.worker.stream();
+        let candidates = [batch.upto.min(stream.head().position), batch.since];
+        let mut steps = candidates.into_iter().filter_map(|position| stream.at(position));
+        let step = steps.find(|step| Arc::ptr_eq(&step.state.catalog, &batch.catalog));
+        let step = step.ok_or_else(|| {
+            Error::new(SqlState::SERIALIZATION_FAILURE, "the snapshot of this batch is too old")
+        })?;
+        let workspace = self.workspace(step.clone(), Purpose::Reading);
+        self.floor = self.floor.max(step.position);
+        let batch = self.batch.as_mut().expect("a batch is open");
+        (batch.since, batch.upto) = (step.position, step.position);
+        batch.workspace = Some(workspace);
+        if batch.clock == Clock::Log {
+            batch.now = step.entry.time;
+        }
+        Ok(())
+    }
+
+    /// Turns the batch, if there is one, into an implicit transaction that has made its reads.
+    pub(super) fn promote_batch(&mut self) -> Result<()> {
+        self.fix_batch_snapshot()?;
+        if let Some(batch) = self.batch.take() {
+            assert!(self.transaction.is_none(), "a batch of reads is its only transaction");
+            let ReadBatch { now, view_reads, workspace, .. } = *batch;
+            self.resume(workspace.expect("it has a snapshot"), view_reads, now);
+        }
+        Ok(())
+    }
+
+    /// Ends a batch that has only read, and so has nothing to commit.
+    pub fn end_reads(&mut self) {
+        self.batch = None;
+    }
+}
