@@ -24,7 +24,7 @@ pub enum Plan {
     View {
         /// The view.
         id: ViewId,
-        /// Its number of visible columns.
+        /// How many of its columns are read: the visible ones, and perhaps those it sorts by.
         width: usize,
     },
     /// Rows written out in the query.

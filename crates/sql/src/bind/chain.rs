@@ -12,6 +12,7 @@ use weir_types::{Error, Result};
 
 use super::Binder;
 use super::expr::MAX_PARAMS;
+use super::order::Order;
 use super::query::Rows;
 use crate::{Statement, ast};
 
@@ -57,9 +58,10 @@ impl Binder<'_> {
         let rows = write.columns().map(|columns| {
             let args = (MAX_PARAMS + earlier..).take(columns.len()).map(Expr::Param).collect();
             let function =
-                TableFunction { kind: TableFunctionKind::Unnest, args, ordinality: false };
+                TableFunction { kind: TableFunctionKind::Unnest, args, ordinality: true };
             let plan = Plan::FlatMap { input: Box::new(Plan::unit()), function };
-            Rows::new(plan, columns.iter().map(|column| (&*column.name, column.ty.clone())))
+            let outputs = columns.iter().map(|column| (&*column.name, column.ty.clone()));
+            Rows { order: Order::position(columns.len()), ..Rows::new(plan, outputs) }
         });
         self.writes.push(write);
         Ok(rows)

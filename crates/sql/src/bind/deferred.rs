@@ -7,9 +7,10 @@
 
 use weir_expr::{Aggregate, Expr};
 use weir_plan::{Plan, TableFunction, TableFunctionKind};
-use weir_types::{Error, HashMap, Result, SqlState};
+use weir_types::{Error, HashMap, Result};
 
 use super::Binder;
+use super::order::Order;
 use super::subquery::Subquery;
 use super::window::WindowFunction;
 use crate::algebra::extend;
@@ -56,6 +57,7 @@ impl Kind {
 /// A plan being given the columns that some expressions need. Its existing columns stay put.
 pub(super) struct Stage {
     pub plan: Plan,
+    pub order: Order,
     /// The plan as it was before the first subquery was joined to it.
     pub base: Option<Plan>,
     realized: HashMap<usize, Expr>,
@@ -63,7 +65,19 @@ pub(super) struct Stage {
 
 impl Stage {
     pub fn new(plan: Plan) -> Stage {
-        Stage { plan, base: None, realized: HashMap::default() }
+        Stage::ordered(plan, Order::default())
+    }
+
+    pub fn ordered(plan: Plan, order: Order) -> Stage {
+        Stage { plan, order, base: None, realized: HashMap::default() }
+    }
+
+    /// Follows each row by what a function yields for it, in order. Returns the first new column.
+    fn expand(&mut self, kind: TableFunctionKind, args: Vec<Expr>) -> Result<usize> {
+        let (first, function) = (self.plan.width(), TableFunction { kind, args, ordinality: true });
+        self.then(|plan| Ok(Plan::FlatMap { input: Box::new(plan), function }))?;
+        self.order = std::mem::take(&mut self.order).then(Order::position(self.plan.width() - 1));
+        Ok(first)
     }
 
     /// Replaces the plan by what `step` makes of it.
@@ -189,34 +203,29 @@ impl Binder<'_> {
             refuse(series, "generate_series beside another set-returning function")?;
             arrays.extend(self.realize_all(stage, args)?);
         }
-        let first = stage.plan.width();
+        let first = stage.expand(TableFunctionKind::Unnest, arrays)?;
         stage.realized.extend(calls.into_iter().zip((first..).map(Expr::Column)));
-        let function =
-            TableFunction { kind: TableFunctionKind::Unnest, args: arrays, ordinality: false };
-        stage.then(|plan| Ok(Plan::FlatMap { input: Box::new(plan), function }))
+        Ok(())
     }
 
     fn compute(&mut self, stage: &mut Stage, Deferred { args, kind }: Deferred) -> Result<Expr> {
         let args = self.realize_all(stage, args)?;
         match kind {
             Kind::Aggregate(_) => {
-                let message = "aggregate functions are not allowed here";
-                return Err(Error::new(SqlState::GROUPING_ERROR, message));
+                bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
             }
             Kind::Subquery(subquery) => {
                 let columns = stage.columns(args);
-                return self.subquery_value(stage, subquery, &columns);
+                self.subquery_value(stage, subquery, &columns)
             }
-            Kind::SetFunction(kind) => {
-                let function = TableFunction { kind, args, ordinality: false };
-                stage.then(|plan| Ok(Plan::FlatMap { input: Box::new(plan), function }))?;
-            }
+            Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
                 let columns = stage.columns(args);
                 let partition = partition.iter().map(|&arg| columns[arg]).collect();
-                stage.then(|plan| self.window(plan, partition, function, &columns))?;
+                let given = stage.order.clone();
+                stage.then(|plan| self.window(plan, partition, function, &columns, &given))?;
+                Ok(Expr::Column(stage.plan.width() - 1))
             }
         }
-        Ok(Expr::Column(stage.plan.width() - 1))
     }
 }

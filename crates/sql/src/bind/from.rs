@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
-use weir_expr::{Expr, SortKey};
+use weir_expr::Expr;
 use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind, View};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::deferred::Stage;
+use super::order::{Order, Origin};
 use super::query::Rows;
 use super::scope::{Relation, Scope};
 use crate::ast::{self, bail, cast, refuse};
@@ -18,14 +19,13 @@ use crate::ast::{self, bail, cast, refuse};
 pub(super) struct Source {
     pub plan: Plan,
     pub scope: Scope,
-    /// The order that a subquery or view asked for. SQL does not promise that it carries over to a
-    /// query with no order of its own, but in PostgreSQL it does, and applications rely on that.
-    pub order: Vec<SortKey>,
+    pub order: Order,
 }
 
 impl Source {
+    /// Rows in no particular order.
     pub fn new(plan: Plan, scope: Scope) -> Source {
-        Source { plan, scope, order: Vec::new() }
+        Source { order: Order::arbitrary(0..plan.width()), plan, scope }
     }
 
     fn of_rows(
@@ -141,22 +141,24 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
         let key = self.catalog.primary_key(table).columns.clone();
+        let order = Order::arbitrary(key.iter().copied());
         let named =
             Relation { key, ..Relation::of_table(table) }.aliased(relation.alias.as_ref())?;
-        Ok(Source::new(Plan::Table { id: table.id, width: table.columns.len() }, Scope::of(named)))
+        let plan = Plan::Table { id: table.id, width: table.columns.len() };
+        Ok(Source { plan, scope: Scope::of(named), order })
     }
 
     fn view_rows(&mut self, view: &View) -> Result<Rows> {
         let width = view.query.columns.len();
-        let mut order = view.query.order.clone();
-        let plan = if view.materialized {
-            if order.iter().any(|key| key.column >= width) {
-                order.clear();
-            }
-            Plan::View { id: view.id, width }
+        let keys = view.query.order.iter().copied();
+        let (plan, order) = if view.materialized {
+            // A view's rows end with what it only sorts by. A definition outlives those columns.
+            let width = if self.environment.is_some() { view.query.plan.width() } else { width };
+            (Plan::View { id: view.id, width }, Order::new(keys, Origin::ViewClause).within(width))
         } else {
-            self.budget.copy(&view.query.plan)?
+            (self.budget.copy(&view.query.plan)?, Order::new(keys, Origin::Clause))
         };
+        let order = order.then(Order::arbitrary(0..width));
         let columns = view.query.columns.iter().map(|column| (&*column.name, column.ty.clone()));
         Ok(Rows { order, ..Rows::new(plan, columns) })
     }
@@ -180,13 +182,15 @@ impl<'a> Binder<'a> {
         let mut args = self.realize_all(&mut stage, args)?;
         let (width, ordinality) = (stage.plan.width(), item.ordinality);
         let plan = if let Some(kind) = kind {
-            let function = TableFunction { kind, args, ordinality };
+            let function = TableFunction { kind, args, ordinality: true };
             let added = width..width + function.width();
             Plan::FlatMap { input: Box::new(stage.plan), function }.select(added)
         } else {
             args.extend(ordinality.then(|| Expr::literal(1)));
             stage.plan.project(args)
         };
+
+        let order = kind.map_or_else(Order::default, |_| Order::position(types.len()));
 
         let alias = item.alias.as_ref();
         let heading = match alias {
@@ -198,7 +202,7 @@ impl<'a> Binder<'a> {
         let columns = types.into_iter().map(|ty| (heading.to_owned(), ty));
         let columns = columns.chain(ordinality.then(|| ("ordinality".to_owned(), Type::Int8)));
         let relation = Relation { scalar, ..Relation::new(name, columns) };
-        Ok(Source::new(plan, Scope::of(relation.aliased(alias)?)))
+        Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 
     /// The function that `node` calls, its arguments, and the types of its columns. An ordinary

@@ -4,11 +4,12 @@
 //! over its groups. A column that is left over after that is an error, unless its table's primary key
 //! is grouped by: then grouping by the column too changes nothing, and makes it available.
 
-use weir_expr::{Aggregate, Expr, SortKey};
+use weir_expr::{Aggregate, Expr};
 use weir_types::Result;
 
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
+use super::order::Order;
 use crate::ast::bail;
 use crate::limits::size;
 use crate::symbol::as_deferred;
@@ -21,14 +22,12 @@ struct Grouping {
 }
 
 impl Binder<'_> {
-    /// Groups the rows of `stage` by `keys`, and rewrites `exprs` to be over the groups. `given` is the
-    /// order that the rows come in.
+    /// Groups the rows of `stage` by `keys`, and rewrites `exprs` to be over the groups.
     pub(super) fn group(
         &mut self,
         mut stage: Stage,
         keys: Vec<Expr>,
         exprs: &mut [Expr],
-        given: &[SortKey],
     ) -> Result<Stage> {
         let mut grouping = Grouping { keys: Vec::new(), aggregates: Vec::new() };
         keys.into_iter().for_each(|key| add(&mut grouping.keys, key));
@@ -62,13 +61,9 @@ impl Binder<'_> {
         let mut places = stage.columns(needed);
         let sort_keys = aggregates.iter_mut().flat_map(|aggregate| &mut aggregate.order);
         sort_keys.zip(places.drain(key_count..)).for_each(|(key, column)| key.column = column);
-        for aggregate in &mut aggregates {
-            if aggregate.function.is_ordered() && aggregate.order.is_empty() && !aggregate.distinct
-            {
-                aggregate.order = given.to_vec();
-            }
-        }
-        Ok(Stage::new(stage.plan.aggregate(places, aggregates)))
+        let aggregates = aggregates.into_iter().map(|aggregate| stage.order.feed(aggregate));
+        let groups = stage.plan.aggregate(places, aggregates.collect());
+        Ok(Stage::ordered(groups, Order::arbitrary(0..key_count)))
     }
 
     /// Adds to `grouping` what `expr` needs.

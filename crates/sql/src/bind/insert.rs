@@ -146,7 +146,8 @@ impl Binder<'_> {
             let value = self.assign(value, &destination.table.columns[column])?;
             destination.set(&mut row, column, value)?;
         }
-        optimize(rows.plan.project(row), &self.budget)
+        // The order shows in the values of a serial column, in `RETURNING`, and in which row conflicts.
+        optimize(self.in_order(rows.plan, &rows.order)?.project(row), &self.budget)
     }
 
     fn on_conflict(

@@ -9,6 +9,7 @@ use weir_types::{Result, Type};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
+use super::order::Order;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
 use crate::ast::{self, bail};
@@ -27,13 +28,15 @@ struct Shared {
 impl Binder<'_> {
     pub(super) fn cross_join(&mut self, left: Source, item: &Node, base: usize) -> Result<Source> {
         let right = self.right_side(&left, item, base)?;
+        let order = self.order_of_join(JoinType::JoinInner, &left, &right);
         let plan = self.join_plans(JoinType::JoinInner, left.plan, right.plan, Expr::TRUE)?;
-        Ok(Source::new(plan, left.scope.merged(right.scope)?))
+        Ok(Source { plan, scope: left.scope.merged(right.scope)?, order })
     }
 
     pub(super) fn join(&mut self, join: &JoinExpr, base: usize) -> Result<Source> {
         let mut left = self.item(ast::required(&join.larg)?, base)?;
         let mut right = self.right_side(&left, ast::required(&join.rarg)?, base)?;
+        let order = self.order_of_join(join.jointype(), &left, &right);
         let names: Vec<String> = if join.is_natural {
             let in_both = |name: &String| right.scope.fields.iter().any(|f| f.name == *name);
             left.scope.fields.iter().map(|field| field.name.clone()).filter(in_both).collect()
@@ -81,14 +84,23 @@ impl Binder<'_> {
             let whole = Relation { fields: scope.fields, ..Relation::default() };
             scope = Scope::of(whole.aliased(Some(alias))?);
         }
-        Ok(Source::new(plan, scope))
+        Ok(Source { plan, scope, order })
+    }
+
+    fn order_of_join(&self, kind: JoinType, left: &Source, right: &Source) -> Order {
+        let is_lateral = Level(self.scopes.len()).is_in_plan(&right.plan);
+        let (outer, inner) =
+            if kind == JoinType::JoinRight { (right, left) } else { (left, right) };
+        outer.order.clone().joined(inner.order.clone(), is_lateral)
     }
 
     /// The item to the right of `left`, with its names numbered for `left ++ right`.
     fn right_side(&mut self, left: &Source, item: &Node, base: usize) -> Result<Source> {
         let scope = Scope { hidden: true, ..left.scope.clone() };
         let right = self.within(scope, |binder| binder.item(item, base))?;
-        Ok(Source::new(right.plan, right.scope.shifted(left.plan.width())))
+        let width = left.plan.width();
+        let order = right.order.map_columns(|column| width + column);
+        Ok(Source { plan: right.plan, scope: right.scope.shifted(width), order })
     }
 
     fn join_plans(&mut self, kind: JoinType, left: Plan, right: Plan, on: Expr) -> Result<Plan> {

@@ -14,6 +14,7 @@ mod introspect;
 mod join;
 mod name;
 mod operator;
+mod order;
 mod query;
 mod scope;
 mod select;
@@ -133,7 +134,11 @@ pub(crate) fn view(node: &Node, catalog: &Catalog) -> Result<ViewQuery> {
     let mut binder = Binder::new(catalog, None);
     let rows = binder.query(cast!(node, SelectStmt))?;
     ast::refuse(binder.locking, "FOR UPDATE or FOR SHARE in a view")?;
-    Ok(ViewQuery { query: binder.finish(rows)?, uses: binder.uses.into_iter().collect() })
+    let order = rows.order.written();
+    Ok(ViewQuery {
+        query: binder.sorted_query(rows, order)?,
+        uses: binder.uses.into_iter().collect(),
+    })
 }
 
 /// A view's query, and what it depends on.

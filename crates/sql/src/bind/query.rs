@@ -8,9 +8,10 @@ use weir_types::{Result, Type};
 
 use super::Binder;
 use super::deferred::Stage;
+use super::order::{Branches, Order, Origin};
 use super::scope::{Relation, Scope};
 use super::select::Targets;
-use crate::algebra::{distinct, same_prefix};
+use crate::algebra::{columns, distinct, same_prefix};
 use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
 use crate::optimize::optimize;
@@ -21,7 +22,7 @@ const MAX_CTES: usize = 1024;
 #[derive(Clone)]
 pub(super) struct Rows {
     pub plan: Plan,
-    pub order: Vec<SortKey>,
+    pub order: Order,
     pub columns: Vec<Output>,
 }
 
@@ -34,9 +35,11 @@ pub(super) struct Output {
 }
 
 impl Rows {
+    /// Rows in no particular order.
     pub fn new<'a>(plan: Plan, columns: impl IntoIterator<Item = (&'a str, Type)>) -> Rows {
         let output = |(name, ty): (&str, _)| Output { name: name.to_owned(), ty, open: None };
-        Rows { plan, order: Vec::new(), columns: columns.into_iter().map(output).collect() }
+        let columns: Vec<Output> = columns.into_iter().map(output).collect();
+        Rows { plan, order: Order::arbitrary(0..columns.len()), columns }
     }
 
     /// Each visible column, as an expression over the plan.
@@ -62,14 +65,14 @@ impl Binder<'_> {
         self.with(&select.with_clause, |binder| {
             let rows = if select.op() != SetOperation::SetopNone {
                 let rows = binder.set_operation(select)?;
-                let rows = binder.sort_result(rows, &select.sort_clause)?;
-                if rows.plan.width() > rows.columns.len() {
+                let (rows, sorts_by_expression) = binder.sort_result(rows, &select.sort_clause)?;
+                if sorts_by_expression {
                     bail!(FEATURE_NOT_SUPPORTED, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
                 }
                 rows
             } else if !select.values_lists.is_empty() {
                 let rows = binder.values(&select.values_lists)?;
-                binder.sort_result(rows, &select.sort_clause)?
+                binder.sort_result(rows, &select.sort_clause)?.0
             } else {
                 binder.select(select)?
             };
@@ -98,14 +101,11 @@ impl Binder<'_> {
     /// `rows` with each `regclass` as its name, which the protocol could not look up.
     pub(super) fn with_names_for_oids(&mut self, mut rows: Rows) -> Result<Rows> {
         let width = rows.plan.width();
-        let mut exprs = crate::algebra::columns(0..width);
+        let mut exprs = columns(0..width);
         for (at, column) in rows.columns.iter_mut().enumerate().filter(|(_, c)| c.ty.names_object())
         {
             // The order is still the oids'.
-            rows.order
-                .iter_mut()
-                .filter(|key| key.column == at)
-                .for_each(|key| key.column = exprs.len());
+            rows.order = rows.order.map_columns(|c| if c == at { exprs.len() } else { c });
             exprs.push(Expr::Column(at));
             exprs[at] =
                 self.name_of((Expr::Column(at), std::mem::replace(&mut column.ty, Type::Text)))?;
@@ -117,8 +117,26 @@ impl Binder<'_> {
     }
 
     /// The outermost query, ready to run.
-    pub(super) fn finish(&mut self, rows: Rows) -> Result<Query> {
-        let Rows { plan, order, columns } = self.settle(rows)?;
+    pub(super) fn finish(&mut self, mut rows: Rows) -> Result<Query> {
+        let order = match &mut rows.plan {
+            // A limit on rows that stream in order can stop early.
+            Plan::TopK { input, top }
+                if top.partition.is_empty() && top.order == rows.order.expected() =>
+            {
+                top.order = self.keys_to_sort(input, &rows.order)?;
+                top.order.clone()
+            }
+            plan => self.keys_to_sort(plan, &rows.order)?,
+        };
+        self.sorted_query(rows, order)
+    }
+
+    /// `rows` with no hidden columns but those that `order` needs.
+    pub(super) fn sorted_query(&mut self, rows: Rows, order: Vec<SortKey>) -> Result<Query> {
+        let Rows { plan, columns: outputs, .. } = self.settle(rows)?;
+        let mut exprs = columns(0..outputs.len());
+        let order = Order::new(order, Origin::Clause).through(&mut exprs).all();
+        let (plan, columns) = (plan.project(exprs), outputs);
         let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
         Ok(Query { plan: optimize(plan, &self.budget)?, order, columns: columns.collect() })
     }
@@ -203,11 +221,23 @@ impl Binder<'_> {
             of_left.extend(both.pop());
             types.push(ty);
         }
-        let is_as_it_is = of_left.iter().map(Expr::as_column).eq((0..left.plan.width()).map(Some));
+        let outputs = left.columns.iter().map(|column| &*column.name).zip(types);
+        let is_as_it_is = of_left == columns(0..width);
+        if kind.is_none() && select.all {
+            let mut branches = Branches::new(width);
+            if is_as_it_is && is_bare_union_all(ast::required(&select.larg)?) {
+                branches = Branches::resume(left.plan, left.order);
+            } else {
+                branches.push(left.plan, of_left, left.order);
+            }
+            branches.push(right.plan, of_right, right.order);
+            let (plan, order) = branches.finish();
+            return Ok(Rows { order, ..Rows::new(plan, outputs) });
+        }
+        let is_as_it_is = is_as_it_is && left.plan.width() == width;
         let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
         let b = right.plan.project(of_right);
         let plan = match kind {
-            None if select.all => union(a, b),
             None => distinct(union(with_duplicates(a), b)),
             // With its copies numbered, a bag is a set.
             Some(kind) if select.all => {
@@ -216,7 +246,7 @@ impl Binder<'_> {
             }
             Some(kind) => distinct(a).join(kind, b, same_prefix(width), None),
         };
-        Ok(Rows::new(plan, left.columns.iter().map(|column| &*column.name).zip(types)))
+        Ok(Rows::new(plan, outputs))
     }
 
     fn values(&mut self, lists: &[Node]) -> Result<Rows> {
@@ -232,13 +262,15 @@ impl Binder<'_> {
         let common = |c: usize| Resolver::common_type("VALUES", rows.iter().map(|row| &row[c].1));
         let types = (0..width).map(common).collect::<Result<Vec<Type>>>()?;
         let mut converted = Vec::new();
-        for row in rows {
+        for (row, position) in rows.into_iter().zip(0_i64..) {
             let row = row.into_iter().zip(&types);
             let row = row.map(|(value, ty)| self.resolver.cast(value, ty, CastContext::Implicit));
-            converted.push(row.collect::<Result<_>>()?);
+            converted.push(row.chain([Ok(Expr::literal(position))]).collect::<Result<_>>()?);
         }
         let names: Vec<String> = (1..=width).map(|number| format!("column{number}")).collect();
-        Ok(Rows::new(self.constant(converted, width)?, names.iter().map(|name| &**name).zip(types)))
+        let order = if lists.len() > 1 { Order::position(width) } else { Order::default() };
+        let plan = self.constant(converted, width + 1)?;
+        Ok(Rows { order, ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)) })
     }
 
     /// Rows that are written out, in that order, though they may hold subqueries.
@@ -258,18 +290,21 @@ impl Binder<'_> {
     }
 
     /// The `ORDER BY` of a set operation or of `VALUES`, which sees only the result's columns.
-    fn sort_result(&mut self, rows: Rows, clause: &[Node]) -> Result<Rows> {
+    /// Also says whether it sorts by anything but those as they are.
+    fn sort_result(&mut self, rows: Rows, clause: &[Node]) -> Result<(Rows, bool)> {
         if clause.is_empty() {
-            return Ok(rows);
+            return Ok((rows, false));
         }
         let names = rows.columns.iter().map(|column| column.name.clone());
         let types = rows.columns.iter().map(|column| column.ty.clone());
         let scope = Scope::of(Relation::new("", names.clone().zip(types)));
         let mut targets = Targets::new(names.zip(rows.values()).collect());
         let order = self.within(scope, |binder| binder.order_by(clause, &mut targets))?;
-        let exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
+        let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
         exprs.iter().try_for_each(|expr| self.require_simple(expr, "ORDER BY"))?;
-        Ok(Rows { plan: rows.plan.project(exprs), order, columns: rows.columns })
+        let is_computed = exprs.len() > rows.columns.len();
+        let order = rows.order.through(&mut exprs).sorted_by(&order);
+        Ok((Rows { plan: rows.plan.project(exprs), order, columns: rows.columns }, is_computed))
     }
 
     fn limit(&mut self, rows: Rows, select: &SelectStmt) -> Result<Rows> {
@@ -279,7 +314,8 @@ impl Binder<'_> {
             return Ok(rows);
         }
         let with_ties = select.limit_option() == LimitOption::WithTies;
-        let top = Top { order: rows.order.clone(), offset, limit, with_ties, ..Top::default() };
+        let order = if with_ties { rows.order.latest_clause() } else { rows.order.expected() };
+        let top = Top { order, offset, limit, with_ties, ..Top::default() };
         Ok(Rows { plan: rows.plan.top_k(top), ..rows })
     }
 
@@ -300,6 +336,15 @@ impl Binder<'_> {
         let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
         Ok((!idle).then_some(count))
     }
+}
+
+/// Whether nothing was done to the rows of `select` after they were put together by `UNION ALL`.
+fn is_bare_union_all(select: &SelectStmt) -> bool {
+    select.op() == SetOperation::SetopUnion
+        && select.all
+        && select.sort_clause.is_empty()
+        && select.limit_count.is_none()
+        && select.limit_offset.is_none()
 }
 
 /// Each row, followed by how many equal rows there are up to it.

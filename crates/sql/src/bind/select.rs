@@ -9,6 +9,7 @@ use weir_types::{Result, Type};
 use super::call::sort_key;
 use super::deferred::{Kind, Stage};
 use super::expr::star_qualifier;
+use super::order::{Order, Origin};
 use super::query::{Output, Rows};
 use super::window::named_windows;
 use super::{Binder, name, scope};
@@ -67,32 +68,24 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &SelectStmt) -> Result<Rows> {
         let source = self.product_of(None, &select.from_clause)?;
         let outer = std::mem::replace(&mut self.windows, named_windows(&select.window_clause)?);
-        let rows =
-            self.within(source.scope, |binder| binder.clauses(select, source.plan, source.order));
+        let stage = Stage::ordered(source.plan, source.order);
+        let rows = self.within(source.scope, |binder| binder.clauses(select, stage));
         self.windows = outer;
         rows
     }
 
-    fn clauses(&mut self, select: &SelectStmt, plan: Plan, given: Vec<SortKey>) -> Result<Rows> {
-        let mut stage = Stage::new(plan);
+    fn clauses(&mut self, select: &SelectStmt, mut stage: Stage) -> Result<Rows> {
         let mut targets = Targets::new(self.target_list(&select.target_list)?);
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
         let having = select.having_clause.as_deref();
         let having = having.map(|node| self.condition(node, "HAVING")).transpose()?;
-        let mut order = self.order_by(&select.sort_clause, &mut targets)?;
+        let order = self.order_by(&select.sort_clause, &mut targets)?;
         let distinct = self.distinct_clause(&select.distinct_clause, &mut targets, &order)?;
         let group = self.group_by(&select.group_clause, &targets)?;
 
         let grouped = !group.is_empty()
             || having.is_some()
             || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_aggregate));
-        let windowed = targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_window));
-        if order.is_empty() && !grouped && !windowed && matches!(distinct, Distinct::No) {
-            for key in &given {
-                let column = targets.place((Expr::Column(key.column), Type::Unknown))?;
-                order.push(SortKey { column, ..*key });
-            }
-        }
         let output = |(name, (expr, ty)): (String, &Typed)| Output {
             name,
             ty: ty.clone(),
@@ -104,10 +97,10 @@ impl Binder<'_> {
             let having = having.unwrap_or(Expr::TRUE);
             self.require_per_group(&having, "HAVING")?;
             exprs.push(having);
-            stage = self.group(stage, group, &mut exprs, &given)?;
+            stage = self.group(stage, group, &mut exprs)?;
             self.restrict(&mut stage, exprs.pop().expect("it was pushed above"))?;
         }
-        let plan = distinct.apply(self.project(stage, exprs)?, &order);
+        let (plan, order) = self.project(stage, exprs, distinct, &order)?;
         Ok(Rows { plan, order, columns })
     }
 
@@ -137,17 +130,40 @@ impl Binder<'_> {
         Ok(targets)
     }
 
-    /// Windows see the rows before a set-returning function multiplies them.
-    fn project(&mut self, mut stage: Stage, exprs: Vec<Expr>) -> Result<Plan> {
+    /// Computes the targets, and drops duplicates. `sorted` is the `ORDER BY`, over the targets.
+    fn project(
+        &mut self,
+        mut stage: Stage,
+        exprs: Vec<Expr>,
+        distinct: Distinct,
+        sorted: &[SortKey],
+    ) -> Result<(Plan, Order)> {
+        // Windows see the rows before a set-returning function multiplies them.
         let all = Expr::Array(exprs);
-        for window in self.deferred_in(&all, Kind::is_window) {
+        let windows = self.deferred_in(&all, Kind::is_window);
+        for &window in &windows {
             self.realize(&mut stage, Symbol::Deferred(window).expr())?;
         }
+        if sorted.is_empty() {
+            self.leave_in_window_order(&mut stage, &windows)?;
+        }
         self.realize_in_step(&mut stage, &all)?;
-        let Expr::Array(exprs) = self.realize(&mut stage, all)? else {
+        let Expr::Array(mut exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };
-        Ok(stage.plan.project(exprs))
+        let draws = |expr: &Expr| expr.contains(&|node| matches!(node, Expr::NextValue(_)));
+        if exprs.iter().any(draws) && !sorted.iter().any(|key| exprs[key.column].is_volatile()) {
+            // PostgreSQL draws from a sequence after it has sorted.
+            let columns = stage.columns(sorted.iter().map(|k| exprs[k.column].clone()).collect());
+            let keys = sorted.iter().zip(columns).map(|(key, column)| SortKey { column, ..*key });
+            let order = stage.order.clone().sorted_by(&Vec::from_iter(keys));
+            stage.then(|plan| self.in_order(plan, &order))?;
+        }
+        let given = match distinct {
+            Distinct::Rows => Order::arbitrary(0..exprs.len()),
+            _ => stage.order.through(&mut exprs),
+        };
+        Ok(distinct.apply(stage.plan.project(exprs), given, sorted))
     }
 
     pub(super) fn order_by(
@@ -247,18 +263,19 @@ impl Binder<'_> {
 }
 
 impl Distinct {
-    fn apply(self, plan: Plan, order: &[SortKey]) -> Plan {
+    fn apply(self, plan: Plan, given: Order, sorted: &[SortKey]) -> (Plan, Order) {
+        let order = given.sorted_by(sorted);
         match self {
-            Distinct::No => plan,
-            Distinct::Rows => distinct(plan),
+            Distinct::No => (plan, order),
+            Distinct::Rows => (distinct(plan), order),
             Distinct::On(partition) => {
-                let order = order.iter().skip(partition.len()).copied().collect();
-                plan.top_k(Top {
-                    partition,
-                    order,
-                    limit: Some(Expr::literal(1)),
-                    ..Top::default()
-                })
+                let mut within = order.expected();
+                within.retain(|key| !partition.contains(&key.column));
+                // PostgreSQL sorts by the expressions to find the first row for each.
+                let by_expressions = partition.iter().copied().map(SortKey::ascending);
+                let order = Order::new(by_expressions, Origin::Position).sorted_by(sorted);
+                let limit = Some(Expr::literal(1));
+                (plan.top_k(Top { partition, order: within, limit, ..Top::default() }), order)
             }
         }
     }

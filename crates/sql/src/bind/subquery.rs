@@ -85,7 +85,7 @@ impl Binder<'_> {
         let Rows { plan, order, columns } = self.single_column(select)?;
         let element = (Expr::Column(0), columns[0].ty.clone());
         let (aggregate, ty) = self.resolver.aggregate("array_agg", vec![element])?;
-        let plan = plan.aggregate(Vec::new(), vec![Aggregate { order, ..aggregate }]);
+        let plan = plan.aggregate(Vec::new(), vec![order.feed(aggregate)]);
         let array = self.defer_subquery(plan, Question::Value, Vec::new())?;
         Ok((Expr::Coalesce(vec![array, Expr::literal(Vec::<Value>::new())]), ty))
     }

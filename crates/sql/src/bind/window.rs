@@ -11,7 +11,8 @@ use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
 use super::call::reject_aggregate_syntax;
-use super::deferred::Kind;
+use super::deferred::{Deferred, Kind, Stage};
+use super::order::{Order, Origin};
 use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
 
@@ -164,17 +165,61 @@ impl Binder<'_> {
         self.defer(Kind::Window { partition, function }, args)
     }
 
-    /// `plan` with the function's value as its last column. `args` are the columns of its arguments.
+    /// PostgreSQL sorts rows for a window, and leaves them so. Of several windows, that of the
+    /// first one written is computed last.
+    pub(super) fn leave_in_window_order(
+        &mut self,
+        stage: &mut Stage,
+        windows: &[usize],
+    ) -> Result<()> {
+        for &window in windows.iter().rev() {
+            let Deferred { args, kind: Kind::Window { partition, function } } =
+                self.deferred[window].clone()
+            else {
+                unreachable!("only windows were collected")
+            };
+            let mut keys: Vec<SortKey> = partition.into_iter().map(SortKey::ascending).collect();
+            keys.extend(match function {
+                WindowFunction::Numbering(_, order)
+                | WindowFunction::Neighbour(_, order)
+                | WindowFunction::First(order) => order,
+                WindowFunction::Aggregate(_) => Vec::new(),
+            });
+            let exprs =
+                self.realize_all(stage, keys.iter().map(|k| args[k.column].clone()).collect())?;
+            // A volatile key would not have the value that the window saw.
+            if !exprs.iter().any(Expr::is_volatile) {
+                let columns = stage.columns(exprs);
+                keys.iter_mut().zip(columns).for_each(|(key, column)| key.column = column);
+                stage.order =
+                    Order::new(keys, Origin::Position).then(std::mem::take(&mut stage.order));
+            }
+        }
+        Ok(())
+    }
+
+    /// `plan` with the function's value as its last column. `args` are the columns of its arguments,
+    /// and `given` is the order that the rows come in.
     pub(super) fn window(
         &mut self,
         plan: Plan,
         partition: Vec<usize>,
         function: WindowFunction,
         args: &[usize],
+        given: &Order,
     ) -> Result<Plan> {
+        let is_rank =
+            matches!(function, WindowFunction::Numbering(n, _) if n != Numbering::RowNumber);
         let top = |order: Vec<SortKey>| {
-            let order = order.into_iter().map(|key| SortKey { column: args[key.column], ..key });
-            Top { partition: partition.clone(), order: order.collect(), ..Top::default() }
+            let own = order.into_iter().map(|key| SortKey { column: args[key.column], ..key });
+            let own: Vec<SortKey> = own.collect();
+            let order = match own.as_slice() {
+                // A rank is about ties, so they are left as they are.
+                _ if is_rank => own,
+                [] => given.all(),
+                _ => given.clone().sorted_by(&own).expected(),
+            };
+            Top { partition: partition.clone(), order, ..Top::default() }
         };
         let key = |(right, &left)| JoinKey { left, right, null_safe: true };
         let mut on: Vec<_> = partition.iter().enumerate().map(key).collect();
@@ -184,7 +229,7 @@ impl Binder<'_> {
                 plan.top_k(Top { numbering: Some(numbering), ..top(order) })
             }
             WindowFunction::Aggregate(aggregate) => {
-                let aggregate = aggregate.map_columns(|arg| args[arg]);
+                let aggregate = given.feed(aggregate.map_columns(|arg| args[arg]));
                 let totals = self.budget.repeat(&plan)?.aggregate(partition, vec![aggregate]);
                 plan.join(JoinKind::Inner, totals, on, None)
             }

@@ -98,7 +98,8 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             read.extend(function.args.iter().flat_map(Expr::columns));
             let mut input = exactly(*input, &read, ties);
             function.args.iter_mut().for_each(|arg| *arg = arg.map_columns(|c| input.place(c)));
-            input.kept.extend(input_width..width);
+            function.ordinality &= needed.contains(&(width - 1));
+            input.kept.extend(input_width..input_width + function.width());
             Pruned { plan: Plan::FlatMap { input: Box::new(input.plan), function }, ..input }
         }
     }

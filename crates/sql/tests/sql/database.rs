@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use futures::TryStreamExt;
+use pg_query::{NodeEnum, ParserOptions};
 use weir_exec::{MemorySnapshot, Written};
 use weir_expr::Context;
 use weir_plan::{Catalog, OutputColumn, Query};
@@ -59,8 +60,11 @@ impl Database {
             rows: rows.iter().map(|row| as_text(row, columns)).collect(),
             count,
         };
+        let parsed = pg_query::parse(sql, ParserOptions::DEFAULT)
+            .ok()
+            .and_then(|mut all| all.protobuf.stmts.remove(0).stmt?.node);
         let ordered =
-            matches!(&statement, Statement::Query { query, .. } if !query.order.is_empty());
+            matches!(parsed, Some(NodeEnum::SelectStmt(select)) if !select.sort_clause.is_empty());
         Ok((outcome, ordered))
     }
 

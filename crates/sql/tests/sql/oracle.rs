@@ -10,20 +10,28 @@ pub struct Pair {
     client: Client,
     _server: Postgres,
     differences: Vec<String>,
+    /// Whether rows must come in PostgreSQL's order even where the statement asks for none.
+    pub always_ordered: bool,
 }
 
 impl Pair {
     pub fn start() -> Pair {
         let server = Postgres::start_with(&["fsync=off", "jit=off"], None).unwrap();
         let client = server.connect().unwrap();
-        Pair { weir: Database::default(), client, _server: server, differences: Vec::new() }
+        Pair {
+            weir: Database::default(),
+            client,
+            _server: server,
+            differences: Vec::new(),
+            always_ordered: false,
+        }
     }
 
     /// Compares the types, names and rows, or else the error's code and message. Returns the number
     /// of rows, if PostgreSQL accepted the statement.
     pub fn compare(&mut self, sql: &str) -> Option<usize> {
         let ours = self.weir.run(sql).map_err(|error| error.to_string());
-        let ordered = matches!(ours, Ok((_, true)));
+        let ordered = self.always_ordered || matches!(ours, Ok((_, true)));
         let mut ours = ours.map(|(outcome, _)| outcome);
         let mut theirs = self.ask(sql).map_err(|error| {
             let error = error.as_db_error().expect("PostgreSQL is reachable");

@@ -14,6 +14,7 @@ macro_rules! scripts {
         #[test]
         fn $name() {
             let mut pair = Pair::start();
+            pair.always_ordered = stringify!($name) == "sequence";
             let script = include_str!(concat!("answers/", stringify!($name), ".sql"));
             for statement in statements(SCHEMA).chain(statements(script)) {
                 pair.compare(statement);
@@ -23,4 +24,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(select, joins, groups, subqueries, writes, parameters, errors, catalog);
+scripts!(select, joins, groups, subqueries, writes, parameters, errors, catalog, sequence);

@@ -1,0 +1,242 @@
+//! The order that rows come in, where a query does not say or leaves ties.
+//!
+//! A plan yields a bag, but PostgreSQL passes rows along in sequence, and applications rely on it:
+//! an array's elements stay in order, and two `array_agg`s of one query line up. So the binder keeps,
+//! beside each plan, the columns that would sort its rows into that sequence: a table's primary key,
+//! an element's position, a branch's number. Aggregates, windows, limits and the client's result
+//! sort by them. They are ordinary columns, so a view stays a function of its tables, and the
+//! optimizer prunes them wherever nothing asked.
+
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{JoinKind, Plan, Top};
+use weir_types::Result;
+
+use super::Binder;
+use crate::optimize::optimize;
+
+/// Why a key is part of an order, which says how much sorting it is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// The latest `ORDER BY`.
+    Clause,
+    /// An `ORDER BY` whose rows another has sorted since.
+    EarlierClause,
+    /// The `ORDER BY` of a materialized view.
+    ViewClause,
+    /// A place in an array, a series, `VALUES` or `UNION ALL`, or in a sort that the query implies.
+    Position,
+    /// PostgreSQL's order is arbitrary here, as in a table. The key only makes everyone see the same.
+    Arbitrary,
+}
+
+/// Keys that leave no tie between rows that differ.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Order(Vec<(SortKey, Origin)>);
+
+impl Order {
+    pub fn new(keys: impl IntoIterator<Item = SortKey>, origin: Origin) -> Order {
+        Order::default().then(Order(keys.into_iter().map(|key| (key, origin)).collect()))
+    }
+
+    pub fn position(column: usize) -> Order {
+        Order::new([SortKey::ascending(column)], Origin::Position)
+    }
+
+    pub fn arbitrary(columns: impl IntoIterator<Item = usize>) -> Order {
+        Order::new(columns.into_iter().map(SortKey::ascending), Origin::Arbitrary)
+    }
+
+    /// This order, with its ties broken by `next`.
+    pub fn then(mut self, next: Order) -> Order {
+        let mut seen: weir_types::HashSet<usize> = self.0.iter().map(|(k, _)| k.column).collect();
+        self.0.extend(next.0.into_iter().filter(|(key, _)| seen.insert(key.column)));
+        self
+    }
+
+    /// The order of these rows once an `ORDER BY` has sorted them by `keys`.
+    pub fn sorted_by(mut self, keys: &[SortKey]) -> Order {
+        for (_, origin) in self.0.iter_mut().filter(|_| !keys.is_empty()) {
+            *origin = match *origin {
+                Origin::Clause => Origin::EarlierClause,
+                // Were it to break ties, a page in the view's reverse order could not be read backward.
+                Origin::ViewClause => Origin::Arbitrary,
+                other => other,
+            };
+        }
+        Order::new(keys.iter().copied(), Origin::Clause).then(self)
+    }
+
+    /// The order of a join that takes each of these rows in turn, and finds its partners in `inner`.
+    /// Unless the join is lateral, PostgreSQL may as well take them the other way about.
+    pub fn joined(self, mut inner: Order, is_lateral: bool) -> Order {
+        if !is_lateral && self.0.last().is_some_and(|(_, origin)| *origin == Origin::Arbitrary) {
+            inner.0.iter_mut().for_each(|(_, origin)| *origin = Origin::Arbitrary);
+        }
+        self.then(inner)
+    }
+
+    /// The same order over renumbered columns.
+    pub fn map_columns(mut self, mut f: impl FnMut(usize) -> usize) -> Order {
+        self.0.iter_mut().for_each(|(key, _)| key.column = f(key.column));
+        Order::default().then(self)
+    }
+
+    /// The same order over a projection, which gains the columns that it lacks.
+    pub fn through(self, exprs: &mut Vec<Expr>) -> Order {
+        self.map_columns(|column| {
+            exprs.iter().position(|expr| expr.as_column() == Some(column)).unwrap_or_else(|| {
+                exprs.push(Expr::Column(column));
+                exprs.len() - 1
+            })
+        })
+    }
+
+    /// Every key, for those who must agree with each other on one sequence.
+    pub fn all(&self) -> Vec<SortKey> {
+        self.up_to_last(|_| true)
+    }
+
+    /// `aggregate`, taking rows in this order wherever its own leaves a choice.
+    pub fn feed(&self, mut aggregate: Aggregate) -> Aggregate {
+        // PostgreSQL sorts by the arguments to find the distinct ones.
+        if aggregate.function.is_ordered() && !aggregate.distinct {
+            aggregate.order = self.clone().sorted_by(&aggregate.order).all();
+        }
+        aggregate
+    }
+
+    /// The keys that a client could tell were not followed.
+    pub fn expected(&self) -> Vec<SortKey> {
+        self.up_to_last(|origin| origin != Origin::Arbitrary)
+    }
+
+    /// The keys that some `ORDER BY` asked for.
+    pub fn written(&self) -> Vec<SortKey> {
+        self.up_to_last(|origin| !matches!(origin, Origin::Position | Origin::Arbitrary))
+    }
+
+    /// The keys of the latest `ORDER BY`.
+    pub fn latest_clause(&self) -> Vec<SortKey> {
+        self.up_to_last(|origin| origin == Origin::Clause)
+    }
+
+    fn up_to_last(&self, test: impl Fn(Origin) -> bool) -> Vec<SortKey> {
+        let count = self.0.iter().rposition(|(_, origin)| test(*origin)).map_or(0, |last| last + 1);
+        self.0[..count].iter().map(|(key, _)| *key).collect()
+    }
+
+    /// The leading keys that are among the first `width` columns.
+    pub fn within(self, width: usize) -> Order {
+        Order(self.0.into_iter().take_while(|(key, _)| key.column < width).collect())
+    }
+}
+
+/// The branches of a `UNION ALL`. Each row is the visible columns, the branch's number, and the
+/// branch's own keys. Keys are only compared within a branch, so branches share their columns.
+pub(super) struct Branches {
+    /// Each is a projection.
+    inputs: Vec<Plan>,
+    order: Order,
+}
+
+impl Branches {
+    pub fn new(width: usize) -> Branches {
+        Branches { inputs: Vec::new(), order: Order::position(width) }
+    }
+
+    /// Takes apart what [`finish`](Self::finish) gave, so that a chain of unions is one operator.
+    pub fn resume(plan: Plan, order: Order) -> Branches {
+        let Plan::Union(inputs) = plan else { unreachable!("the branches were left as a union") };
+        Branches { inputs, order }
+    }
+
+    /// Adds `exprs` of each row of `plan`, whose rows come in `order`.
+    pub fn push(&mut self, plan: Plan, mut exprs: Vec<Expr>, order: Order) {
+        let first = exprs.len();
+        exprs.push(Expr::literal(self.inputs.len() as i64));
+        for (key, origin) in order.0 {
+            // The next column that sorts as this key does, or else a new one.
+            let wanted = |column| (SortKey { column, ..key }, origin);
+            let fits = |at: usize| self.order.0.get(at - first).is_none_or(|k| *k == wanted(at));
+            while !fits(exprs.len()) {
+                exprs.push(Expr::NULL);
+            }
+            if exprs.len() == first + self.order.0.len() {
+                self.order.0.push(wanted(exprs.len()));
+            }
+            exprs.push(Expr::Column(key.column));
+        }
+        self.inputs.push(plan.project(exprs));
+        for input in &mut self.inputs {
+            let Plan::Project { exprs, .. } = input else { unreachable!("a branch is projected") };
+            exprs.resize(first + self.order.0.len(), Expr::NULL);
+        }
+    }
+
+    pub fn finish(self) -> (Plan, Order) {
+        (Plan::Union(self.inputs), self.order)
+    }
+}
+
+impl Binder<'_> {
+    /// The keys that the rows of `plan` must be sorted by, to come in `order` when it is run once.
+    /// There are none if they stream in that order anyway, as a series too long for memory must.
+    pub(super) fn keys_to_sort(&self, plan: &Plan, order: &Order) -> Result<Vec<SortKey>> {
+        let expected = order.expected();
+        if expected.is_empty() || !order.written().is_empty() {
+            return Ok(expected);
+        }
+        let positions = order.0.iter().filter(|(_, origin)| *origin == Origin::Position);
+        let positions: Vec<usize> = positions.map(|(key, _)| key.column).collect();
+        let streams = streams_in_order(&optimize(plan.clone(), &self.budget)?, &positions);
+        Ok(if streams { Vec::new() } else { expected })
+    }
+
+    /// `plan`, made to yield its rows in `order` when it is run once.
+    pub(super) fn in_order(&self, plan: Plan, order: &Order) -> Result<Plan> {
+        let order = self.keys_to_sort(&plan, order)?;
+        // The executor sorts for a top-k. The offset keeps the optimizer from dropping this one.
+        let top = Top { order, offset: Some(Expr::literal(0_i64)), ..Top::default() };
+        Ok(if top.order.is_empty() { plan } else { plan.top_k(top) })
+    }
+}
+
+/// Whether the executor yields the rows of `plan` in the order of these columns of positions.
+fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
+    match plan {
+        _ if positions.is_empty() => true,
+        Plan::Constant { .. } => true,
+        Plan::Filter { input, .. } => streams_in_order(input, positions),
+        Plan::Project { input, exprs } => {
+            let varying = positions.iter().map(|&c| &exprs[c]).filter(|expr| !expr.is_constant());
+            let below: Option<Vec<usize>> = varying.map(Expr::as_column).collect();
+            below.is_some_and(|below| streams_in_order(input, &below))
+        }
+        Plan::Union(inputs) => inputs.iter().all(|input| streams_in_order(input, positions)),
+        Plan::FlatMap { input, function } => {
+            let (below, own) = split_at_column(positions, input.width());
+            let is_number = |&column: &usize| function.ordinality && column + 1 == function.width();
+            own.is_some_and(|own| own.iter().all(is_number)) && streams_in_order(input, below)
+        }
+        Plan::Join { kind, left, right, on, .. } => {
+            // The left side drives, unless the right's keys could be looked up in a table of the left.
+            let is_stored = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
+            let left_drives = matches!(kind, JoinKind::Left | JoinKind::Anti)
+                || on.is_empty()
+                || !left.operators().any(is_stored);
+            let (of_left, of_right) = split_at_column(positions, left.width());
+            left_drives
+                && streams_in_order(left, of_left)
+                && of_right.is_some_and(|of_right| streams_in_order(right, &of_right))
+        }
+        Plan::Table { .. } | Plan::View { .. } | Plan::Aggregate { .. } | Plan::TopK { .. } => {
+            false
+        }
+    }
+}
+
+/// The leading `columns` that are below `width`, and the rest counted from there, if none is below.
+fn split_at_column(columns: &[usize], width: usize) -> (&[usize], Option<Vec<usize>>) {
+    let (below, rest) = columns.split_at(columns.iter().take_while(|&&c| c < width).count());
+    (below, rest.iter().map(|column| column.checked_sub(width)).collect())
+}
