@@ -66,7 +66,7 @@ impl Ballast {
                 self.0.borrow_mut()[batch] = low + 1..=high + 1
             }
             Err(Failure::Unknown) => return self.0.borrow_mut()[batch] = low..=high + 1,
-            Err(Failure::Refused) => {}
+            Err(Failure::Refused(_)) => {}
             other => run.violated(Kind::Unserializable, format!("{other:?} for {raise}")),
         }
         if connection.command("SET weir.consistency = 'strict'").await.is_ok() {
@@ -91,7 +91,7 @@ impl Ballast {
         let select = format!("SELECT n, low, high FROM {from} WHERE batch = {batch}");
         match connection.command(&select).await {
             Ok(reply) if self.allows(batch, &reply) => run.count(|counts| &mut counts.reads),
-            Err(Failure::Unknown | Failure::Refused) => {}
+            Err(Failure::Unknown | Failure::Refused(_)) => {}
             other => {
                 let detail =
                     format!("{other:?} for {select}, at a version in {:?}", self.0.borrow()[batch]);
@@ -115,7 +115,7 @@ impl Ballast {
                 }
                 format!("{runs:?}")
             }
-            Err(Failure::Unknown | Failure::Refused) => return,
+            Err(Failure::Unknown | Failure::Refused(_)) => return,
             other => format!("{other:?}"),
         };
         run.violated(Kind::WrongAnswer, format!("{detail} for {select}, at {:?}", self.0.borrow()));

@@ -219,8 +219,12 @@ impl<'a, C: Connect> Client<'a, C> {
     /// refused mostly stays, since a worker that is cut off is the likeliest to answer wrongly.
     fn survives(&mut self, failure: &Failure, session: Session, of: &impl std::fmt::Debug) -> bool {
         match failure {
-            Failure::Refused => {
+            Failure::Refused(reason) => {
                 self.run.count(|counts| &mut counts.refusals);
+                let now = self.run.now();
+                self.run.report.borrow_mut().first_refusal.get_or_insert_with(|| {
+                    format!("{reason:?} at {now:.1?} on worker {} for {of:?}", session.worker)
+                });
                 self.rng.random_ratio(3, 4)
             }
             Failure::Unknown => false,

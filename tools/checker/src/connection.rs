@@ -39,8 +39,8 @@ pub trait Connect {
 pub enum Failure {
     /// `40001`: no effect.
     Conflict,
-    /// `57P03`: no effect.
-    Refused,
+    /// `57P03`: no effect. It holds the error's message.
+    Refused(String),
     /// `40003`, a lost connection or a timeout.
     Unknown,
     /// `42P01`.
@@ -57,7 +57,7 @@ fn sort_error(error: &tokio_postgres::Error) -> Outcome {
         "23505" => Ok(Reply::Duplicate),
         "23514" => Ok(Reply::Overdrawn),
         "40001" => Err(Failure::Conflict),
-        "57P03" => Err(Failure::Refused),
+        "57P03" => Err(Failure::Refused(error.message().to_owned())),
         "40003" | "57P01" => Err(Failure::Unknown),
         "42P01" => Err(Failure::NoSuchView),
         code => Err(Failure::Other(format!("{code} {}", error.message()))),

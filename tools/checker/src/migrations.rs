@@ -146,14 +146,14 @@ async fn apply<C: Connect>(run: &Run<C>, text: &str, stop: &impl Fn() -> bool) -
     while !stop() {
         let outcome = match run.connect(None, DDL_TIMEOUT).await {
             Some(connection) => connection.command(text).await,
-            None => Err(Failure::Refused),
+            None => Err(Failure::Refused("no connection".to_owned())),
         };
         match outcome {
             Ok(Reply::Rows(_)) => {
                 run.count(|counts| &mut counts.migrations);
                 return Applied::Once;
             }
-            Err(Failure::Refused) => tokio::time::sleep(Duration::from_millis(100)).await,
+            Err(Failure::Refused(_)) => tokio::time::sleep(Duration::from_millis(100)).await,
             Err(Failure::Unknown) => break,
             other => {
                 run.violated(Kind::UnexpectedError, format!("{other:?} for {text}"));

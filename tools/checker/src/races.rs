@@ -162,7 +162,7 @@ impl Move {
             Ok(Reply::Duplicate) => Told::Barred,
             Err(Failure::Other(error)) if error.starts_with("23503") => Told::Barred,
             Err(Failure::Unknown) => Told::Nothing,
-            Err(Failure::Refused) => return Ok(None),
+            Err(Failure::Refused(_)) => return Ok(None),
             Err(Failure::Conflict) if matches!(self, Move::ClaimEarly | Move::Cancel) => {
                 return Ok(None);
             }
@@ -205,7 +205,7 @@ impl Races {
         );
         match judge.command(&found).await {
             Ok(reply) if reply == Reply::count(1) => self.0.borrow_mut()[race] = Some(Vec::new()),
-            Err(Failure::Unknown | Failure::Refused) => return,
+            Err(Failure::Unknown | Failure::Refused(_)) => return,
             other => return run.violated(Kind::UnexpectedError, format!("{other:?} for {found}")),
         }
         // This leaves the key held, and its rows cached, for the race to make stale.
@@ -231,7 +231,7 @@ impl Races {
         let select = format!("SELECT runner, n FROM {from} WHERE race = {race}");
         let verdict = match connection.command(&select).await {
             Ok(Reply::Rows(rows)) => self.judge(race, &rows),
-            Err(Failure::Unknown | Failure::Refused) => return,
+            Err(Failure::Unknown | Failure::Refused(_)) => return,
             other => Err(format!("{other:?}")),
         };
         match verdict {

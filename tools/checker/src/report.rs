@@ -73,6 +73,8 @@ pub struct Report {
     pub counts: Counts,
     /// The first few violations.
     pub violations: Vec<Violation>,
+    /// The first statement that got `57P03`: why, when and where.
+    pub first_refusal: Option<String>,
 }
 
 impl Report {

@@ -66,7 +66,7 @@ impl Tickets {
             None => self.replace_queue(&connection).await,
         };
         if let Err((statement, outcome)) = outcome
-            && !matches!(outcome, Err(Failure::Unknown | Failure::Refused))
+            && !matches!(outcome, Err(Failure::Unknown | Failure::Refused(_)))
         {
             run.violated(Kind::UnexpectedError, format!("{outcome:?} for {statement}"));
         }

@@ -51,7 +51,7 @@ pub async fn watch<C: Connect>(run: &Run<C>, timeout: Duration) {
             run.count(|counts| &mut counts.reads);
         }
         Ok(reply) if !is_read && reply == Reply::count(MARKS as usize) => {}
-        Err(Failure::Unknown | Failure::Refused) => {}
+        Err(Failure::Unknown | Failure::Refused(_)) => {}
         other => run.violated(Kind::WrongAnswer, format!("{other:?} for {statement}")),
     }
 }

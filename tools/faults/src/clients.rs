@@ -41,7 +41,7 @@ impl Connect for Workers {
 #[derive(Default)]
 struct Shared {
     stop: AtomicBool,
-    counts: Mutex<Counts>,
+    report: Mutex<Report>,
 }
 
 pub struct Clients {
@@ -62,7 +62,7 @@ impl Clients {
             workload.set_up().await?;
             set_up.send(())?;
             let stop = || {
-                *inside.counts.lock() = workload.report().counts;
+                *inside.report.lock() = workload.report();
                 inside.stop.load(Ordering::Relaxed)
             };
             workload.run(stop).await;
@@ -85,7 +85,11 @@ impl Clients {
     }
 
     pub fn counts(&self) -> Counts {
-        *self.shared.counts.lock()
+        self.shared.report.lock().counts
+    }
+
+    pub fn first_refusal(&self) -> Option<String> {
+        self.shared.report.lock().first_refusal.clone()
     }
 
     pub fn progress(&self) -> String {

@@ -11,7 +11,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use weir_checker::Config;
 use weir_harness::{Cluster, Options};
@@ -163,7 +163,9 @@ fn inject_faults(run: &Run) -> Result<()> {
 fn play(run: &Run, config: Config, mut schedule: Schedule, stage: &mut Stage) -> Result<()> {
     let clients = Clients::start(stage.workers(), config)?;
     std::thread::sleep(Duration::from_secs(run.calm_seconds));
-    ensure!(clients.counts().refusals == 0, "a healthy cluster refused: {}", clients.progress());
+    if let Some(refusal) = clients.first_refusal() {
+        bail!("a healthy cluster refused: {}; first {refusal}", clients.progress());
+    }
     let end = Instant::now() + Duration::from_secs(run.load.seconds);
     while clients.is_running() && Instant::now() < end {
         schedule.episode(stage, &|what| println!("{}  {what}", clients.progress()))?;

@@ -219,18 +219,18 @@ impl Schedule {
 
     fn cut(&mut self, stage: &mut Stage, kind: Kind, side: &[Id]) -> Result<()> {
         let (outward, percent) = (self.rng.random_bool(0.5), self.rng.random_range(5..40));
+        let mut links = Vec::new();
         for other in stage.nodes().into_iter().filter(|id| !side.contains(id)) {
             for &inner in side {
                 for (from, to) in [(inner, other), (other, inner)] {
                     match kind {
                         Kind::OneWay if (from == inner) != outward => {}
                         Kind::Partial if self.rng.random_ratio(2, 3) => {}
-                        Kind::Lossy => stage.cut(from, to, percent)?,
-                        _ => stage.cut(from, to, 100)?,
+                        _ => links.push((from, to)),
                     }
                 }
             }
         }
-        Ok(())
+        stage.cut(&links, if kind == Kind::Lossy { percent } else { 100 })
     }
 }

@@ -1,7 +1,8 @@
 //! A cluster that can be harmed and mended. It knows how to inject each fault, not when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -94,10 +95,16 @@ impl Stage {
         self.node(id).pause()
     }
 
-    /// Makes `to` lose `percent` of what `from` sends it. Clients are not affected.
-    pub fn cut(&mut self, from: Id, to: Id, percent: u8) -> Result<()> {
-        self.deaf.insert(to);
-        self.node(to).lose_packets_from(self.node(from).listen(), percent)
+    /// For each link `(from, to)`, makes `to` lose `percent` of what `from` sends it. Clients are not
+    /// affected.
+    pub fn cut(&mut self, links: &[(Id, Id)], percent: u8) -> Result<()> {
+        // One command for each receiver: a split of 200 workers has 20,000 links.
+        let mut senders: BTreeMap<Id, Vec<SocketAddr>> = BTreeMap::new();
+        for &(from, to) in links {
+            senders.entry(to).or_default().push(self.node(from).listen());
+        }
+        self.deaf.extend(senders.keys());
+        side_by_side(senders, |(to, senders)| self.node(to).lose_packets_from(&senders, percent))
     }
 
     /// Kills a node, and leaves its disk empty.
@@ -176,9 +183,7 @@ impl Stage {
     /// Ends every fault: links are whole again, and every member runs.
     pub fn mend(&mut self) -> Result<()> {
         self.check_alive()?;
-        for id in std::mem::take(&mut self.deaf) {
-            self.node(id).hear_everyone()?;
-        }
+        side_by_side(std::mem::take(&mut self.deaf), |id| self.node(id).hear_everyone())?;
         for id in std::mem::take(&mut self.paused) {
             self.node(id).resume()?;
         }
@@ -207,6 +212,18 @@ impl Stage {
         }
         Ok(fs::write(folder.join("status.json"), self.cluster.status()?.to_string())?)
     }
+}
+
+/// Does `work` for all `items` at once, so that a fault lasts as long as its schedule says, and not
+/// as long as it takes to visit every node.
+fn side_by_side<T: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| work(item))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("the work does not panic"))
+    })
 }
 
 fn remove(folder: &Path) -> Result<()> {

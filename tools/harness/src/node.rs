@@ -144,12 +144,13 @@ impl Node {
         self.signal(Signal::CONT)
     }
 
-    /// Drops `percent` of the packets that reach it from `peer`. This needs [`Options::namespaces`].
-    pub fn lose_packets_from(&self, peer: SocketAddr, percent: u8) -> Result<()> {
+    /// Drops `percent` of the packets that reach it from any of `peers`, of which there must be some.
+    /// This needs [`Options::namespaces`].
+    pub fn lose_packets_from(&self, peers: &[SocketAddr], percent: u8) -> Result<()> {
+        let peers = Vec::from_iter(peers.iter().map(|peer| peer.ip().to_string())).join(", ");
         self.machine()?.filter(&format!(
             "add table ip faults; add chain ip faults in {{ type filter hook input priority 0; }}; \
-             add rule ip faults in ip saddr {} numgen random mod 101 <= {percent} drop",
-            peer.ip()
+             add rule ip faults in ip saddr {{ {peers} }} numgen random mod 101 <= {percent} drop"
         ))
     }
 
