@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use weir_log::LogStatus;
 use weir_net::{Address, Endpoint};
 
+use crate::output::{err, out};
 use crate::security::Security;
 
 const POLL: Duration = Duration::from_millis(50);
@@ -83,7 +84,7 @@ impl Client<'_> {
                 let moving = cluster.map(|cluster| cluster.moving_shards).filter(|n| *n > 0);
                 problems.extend(moving.map(|shards| format!("{shards} shards are moving")));
                 if !problems.is_empty() {
-                    eprintln!("waiting: {}", problems.join("; "));
+                    err!("waiting: {}", problems.join("; "));
                 }
             }
         };
@@ -106,7 +107,7 @@ pub struct Init {
 impl Init {
     pub async fn run(self) -> Result<()> {
         self.voters.client()?.init(self.workers).await?;
-        println!("the cluster is serving");
+        out!("the cluster is serving")?;
         Ok(())
     }
 }
@@ -125,8 +126,8 @@ impl Status {
     pub async fn run(self) -> Result<()> {
         let status = self.voters.client()?.status().await;
         match self.json {
-            true => println!("{}", serde_json::to_string_pretty(&status)?),
-            false => print!("{}", Overview(&status)),
+            true => out!("{}", serde_json::to_string_pretty(&status)?)?,
+            false => out!("{}", Overview(&status).to_string().trim_end())?,
         }
         // Whoever asks for JSON reads the verdict there, and may take failure to mean no answer.
         ensure!(self.json || status.healthy, "the cluster is not healthy");
@@ -148,7 +149,7 @@ impl ForceRecovery {
         let client = self.voters.client()?;
         ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
         weir_log::force_recovery(&client.endpoint, &self.voter).await?;
-        println!("{} will go ahead with the voters that answer", self.voter);
+        out!("{} will go ahead with the voters that answer", self.voter)?;
         Ok(())
     }
 }
@@ -171,7 +172,7 @@ impl ReplaceVoter {
         weir_log::replace_voter(&client.endpoint, client.voters, old.clone(), new.clone()).await?;
         let voters = client.status().await.voters;
         let voters: Vec<_> = voters.iter().map(|voter| voter.address.as_str()).collect();
-        println!("{new} has the seat of {old}. Start it with --log {}", voters.join(","));
+        out!("{new} has the seat of {old}. Start it with --log {}", voters.join(","))?;
         Ok(())
     }
 }
@@ -190,7 +191,7 @@ impl Drain {
         let client = self.voters.client()?;
         let drain = weir_log::drain(&client.endpoint, client.voters, self.worker.clone());
         client.explaining(async { Ok(drain.await?) }).await?;
-        println!("{} holds no shards, and can be stopped", self.worker);
+        out!("{} holds no shards, and can be stopped", self.worker)?;
         Ok(())
     }
 }

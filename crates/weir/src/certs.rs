@@ -14,6 +14,8 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use weir_net::Tls;
 
+use crate::output::out;
+
 const AUTHORITY_KEY: &str = "ca.key";
 const OPERATOR: &str = "operator";
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -62,7 +64,7 @@ impl Certs {
             let key = KeyPair::generate()?;
             write(&key_file, &key.serialize_pem())?;
             write(&file, &params.self_signed(&key)?.pem())?;
-            println!("made {}: keep it off the nodes", key_file.display());
+            out!("made {}: keep it off the nodes", key_file.display())?;
         }
         let key = fs::read_to_string(&key_file)
             .with_context(|| format!("cannot read {}", key_file.display()))?;
@@ -74,7 +76,7 @@ impl Certs {
     fn issue(&self, authority: &Issuer<KeyPair>, name: &str, hosts: Vec<String>) -> Result<()> {
         let folder = self.dir.join(name);
         if folder.join(Tls::CERTIFICATE).exists() {
-            println!("kept {}", folder.display());
+            out!("kept {}", folder.display())?;
             return Ok(());
         }
         let usages = if hosts.is_empty() { vec![ClientAuth] } else { vec![ClientAuth, ServerAuth] };
@@ -86,7 +88,7 @@ impl Certs {
         write(&folder.join(Tls::AUTHORITY), &fs::read_to_string(self.dir.join(Tls::AUTHORITY))?)?;
         write(&folder.join(Tls::KEY), &key.serialize_pem())?;
         write(&folder.join(Tls::CERTIFICATE), &params.signed_by(&key, authority)?.pem())?;
-        println!("made {}", folder.display());
+        out!("made {}", folder.display())?;
         Ok(())
     }
 }

@@ -3,6 +3,9 @@
 //! Flags, folders, signals, threads and HTTP end here. Nothing below this crate knows of them, which is
 //! what lets the simulator run the same node.
 
+// Those macros panic if the reader has left: see `output`.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod admin;
 mod backup;
 mod certs;
@@ -13,6 +16,7 @@ mod http;
 mod logging;
 mod migrate;
 mod node;
+mod output;
 mod resources;
 mod security;
 mod up;
@@ -23,6 +27,8 @@ use anyhow::Result;
 use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use weir_worker::STACK_BYTES;
+
+use crate::output::err;
 
 const _: () = assert!(!weir_planted::ENABLED, "planted bugs are for the simulator alone");
 
@@ -84,7 +90,7 @@ fn run(command: Command) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            err!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

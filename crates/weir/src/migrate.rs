@@ -11,6 +11,7 @@ use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressS
 use tokio_postgres::{Client, NoTls};
 
 use crate::client::{Gateway, LOCAL_URL, explain};
+use crate::output::out;
 
 const POLL: Duration = Duration::from_millis(250);
 const PROGRESS: &str = "SELECT id, objects, phase, rows_done, rows_expected, rows_per_second, \
@@ -54,7 +55,7 @@ impl Migrate {
                 }
             };
             outcome.map_err(explain).context(name.clone())?;
-            println!("{name} ({:.1?})", began.elapsed());
+            out!("{name} ({:.1?})", began.elapsed())?;
             ensure!(!interrupted, "interrupted");
         }
         // Only a transaction can have a savepoint.

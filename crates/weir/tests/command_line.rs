@@ -1,5 +1,6 @@
 //! The command line, as scripts rely on it.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
@@ -164,6 +165,27 @@ fn status_does_not_trust_the_last_word_of_a_worker_that_has_just_died() {
     cluster.wait_healthy().unwrap();
     cluster.workers[1].kill().unwrap();
     assert_eq!(cluster.status().unwrap()["healthy"], false);
+}
+
+#[test]
+fn a_command_runs_to_its_end_when_its_reader_has_left() {
+    let exit_code = |command: &mut Command| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        command.stdout(writer.try_clone().unwrap()).stderr(writer).status().unwrap().code()
+    };
+    // Nothing listens there, so the verdict is "not healthy", and JSON leaves it out of the exit code.
+    let ports = Ports::claim(1).unwrap();
+    let status = ["status", "--log", &ports.address(0).to_string()].map(str::to_owned);
+    assert_eq!(exit_code(Command::new(WEIR).args(&status).arg("--json")), Some(0));
+    let text = Command::new(WEIR).args(&status).stdout(File::create("/dev/full").unwrap()).output();
+    assert!(String::from_utf8_lossy(&text.unwrap().stderr).contains("error: cannot write"));
+    assert_eq!(exit_code(Command::new(WEIR).args(&status)), Some(1));
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut certs = Command::new(WEIR);
+    assert_eq!(exit_code(certs.args(["certs", "--dir"]).arg(dir.path()).arg("last")), Some(0));
+    assert!(dir.path().join("last").exists());
 }
 
 #[test]

@@ -22,6 +22,7 @@ use tokio_postgres::Client;
 use self::archive::{Archive, Manifest, Part};
 pub use self::restore::Restore;
 use crate::client::{Gateway, LOCAL_URL, explain};
+use crate::output::out;
 
 const SNAPSHOT: &str = "SELECT position, image, tables, statements FROM weir_backup";
 /// Each part is restored by one load, and loads are best few and large.
@@ -61,7 +62,7 @@ impl Backup {
 
     async fn fill(&self, client: &Client, archive: Archive, mut manifest: Manifest) -> Result<()> {
         let (position, count) = (manifest.position, manifest.tables.len());
-        println!("Backing up {count} tables at position {position}");
+        out!("Backing up {count} tables at position {position}")?;
         let mut reader = Reader {
             client,
             archive: &archive,
@@ -74,14 +75,14 @@ impl Backup {
             let name = format!("[{number}/{count}] {table}");
             reader.bar.set_prefix(name.clone());
             let rows = reader.copy(table, &mut manifest.parts).await.context(name.clone())?;
-            reader.bar.suspend(|| println!("{name}: {} rows", HumanCount(rows)));
+            reader.bar.suspend(|| out!("{name}: {} rows", HumanCount(rows)))?;
         }
         reader.bar.finish_and_clear();
         // A pooler between here and the worker could have spread the statements over sessions.
         ensure!(describe(client).await?.position == position, "the transaction did not last");
         let summary = summary(&manifest);
         archive.seal(manifest)?;
-        println!("Backed up {summary}");
+        out!("Backed up {summary}")?;
         Ok(())
     }
 }

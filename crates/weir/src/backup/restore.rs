@@ -17,6 +17,7 @@ use super::archive::{Archive, Manifest, Part};
 use super::{bar, summary, unless_stopped};
 use crate::client::{Gateway, LOCAL_URL, explain};
 use crate::migrate::show_progress;
+use crate::output::out;
 
 const BEGIN: &str = "weir_begin_restore";
 pub(super) const FINISH: &str = "weir_finish_restore";
@@ -47,7 +48,7 @@ impl Restore {
     pub async fn run(self) -> Result<()> {
         let (archive, manifest) = Archive::open(&self.dir)?;
         verify(&archive, &manifest).await?;
-        println!("Checked {}", summary(&manifest));
+        out!("Checked {}", summary(&manifest))?;
         if self.check {
             return Ok(());
         }
@@ -65,7 +66,7 @@ impl Restore {
             finish(&clients[0], &watcher, &manifest).await
         };
         unless_stopped(work).await.context(UNFINISHED)?;
-        println!("Restored {}", summary(&manifest));
+        out!("Restored {}", summary(&manifest))?;
         Ok(())
     }
 }
@@ -103,7 +104,7 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest) -> Res
         while let Some(part) = next() {
             let name = format!("{} from {}", part.table, part.file);
             send(client, archive, part, &bar).await.context(name.clone())?;
-            bar.suspend(|| println!("{name}: {} rows", HumanCount(part.rows)));
+            bar.suspend(|| out!("{name}: {} rows", HumanCount(part.rows)))?;
         }
         anyhow::Ok(())
     };
@@ -131,7 +132,7 @@ async fn finish(client: &Client, watcher: &Client, manifest: &Manifest) -> Resul
     for statement in &manifest.statements {
         execute(client, statement).await.context(statement.clone())?;
     }
-    println!("Adding foreign keys, views and roles");
+    out!("Adding foreign keys, views and roles")?;
     let call = call(FINISH, manifest);
     let mut work = pin!(execute(client, &call));
     tokio::select! {

@@ -16,6 +16,7 @@ use self::layout::{Layout, Shape};
 use self::process::Process;
 use crate::admin::Voters;
 use crate::folder::Folder;
+use crate::output::{err, out};
 use crate::resources::Limits;
 use crate::security::Security;
 
@@ -68,10 +69,10 @@ async fn supervise(nodes: &mut [Process], layout: &Layout, folder: &Folder) -> R
     folder.write(CLUSTER_FILE, format!("{listing:#}\n").as_bytes())?;
     let first = layout.members().find(|member| member.is_worker).expect("there is a worker");
     let (port, http) = (first.sql.port(), first.http);
-    println!("ready: psql -h 127.0.0.1 -p {port} -U weir weir   (dashboard at http://{http}/)");
+    out!("ready: psql -h 127.0.0.1 -p {port} -U weir weir   (dashboard at http://{http}/)")?;
     loop {
         let (node, status) = next_exit(nodes).await;
-        eprintln!("{} has exited ({status}); see {}", node.member.name, node.log.display());
+        err!("{} has exited ({status}); see {}", node.member.name, node.log.display());
     }
 }
 
