@@ -31,7 +31,7 @@ And nodes that were dropped before their listener had run were never freed, whic
 | disk, in its seeds | RocksDB reads a manifest for ever if a record's type has become that of a recycled log. One flipped bit can do it. | The records are walked first, and the store is set aside and rebuilt. |
 | disk | A record with a right checksum that does not follow the last one panicked the voter at its start. | It is reported as damage, with the remedy. |
 | node | A worker that had joined no cluster panicked on malformed staged rows from another. | Rows for an unknown load are not looked into. |
-| reading | Decoding nested values or plans could overflow the stack, and reserved memory at every level. | `weir_net::decode` bounds both. |
+| reading | Decoding nested values or plans could overflow the stack, and reserved memory at every level. | `weir_types::decode` bounds both. |
 | by hand | `SELECT repeat('x', 5000000 + g) FROM generate_series(1, 300) g` held 1.5 GB on a worker of 64 MiB: a batch was bounded in rows alone. | A computed batch ends after 4 MiB. |
 | by hand | One row of forty values of 60 MB took over 3 GB. | A row and its operands may take 128 MiB. |
 | reading | The same went for what the store, a view's leaf, a summary's scan and a page of a view compute from many rows, and for a JSON text of tiny items. | Each counts what it makes, and ends its page, blows its fuse or refuses. |

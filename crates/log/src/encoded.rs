@@ -26,7 +26,7 @@ impl Encoded {
     /// The value, unless it was damaged.
     pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
         let intact = crc32fast::hash(&self.bytes) == self.checksum;
-        intact.then(|| weir_net::decode(&self.bytes).ok())?
+        intact.then(|| weir_types::decode(&self.bytes).ok())?
     }
 
     pub fn size(&self) -> usize {

@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, io, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use weir_types::decode;
 
-use crate::{Address, Host, caller::Caller, decode, server::Server};
+use crate::{Address, Host, caller::Caller, server::Server};
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {

@@ -8,7 +8,6 @@
 
 mod address;
 mod caller;
-mod decode;
 mod endpoint;
 mod frame;
 mod host;
@@ -21,7 +20,6 @@ mod tls;
 mod traffic;
 
 pub use address::Address;
-pub use decode::decode;
 pub use endpoint::{CallError, Endpoint, Method, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use host::{Host, Listener, Machine, Socket};

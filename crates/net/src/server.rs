@@ -13,9 +13,10 @@ use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
+use weir_types::decode;
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Listener, Method, Request, Socket, Tls, decode, outbox::Outbox, traffic::Traffic};
+use crate::{Listener, Method, Request, Socket, Tls, outbox::Outbox, traffic::Traffic};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.

@@ -42,7 +42,7 @@ impl Record {
     }
 
     fn read<T: DeserializeOwned>(self, snapshot: &dyn Snapshot) -> Result<T, EngineError> {
-        weir_net::decode(&snapshot.get(&self.key())?.unwrap_or_default())
+        weir_types::decode(&snapshot.get(&self.key())?.unwrap_or_default())
             .map_err(|error| EngineError::Corrupt(format!("a record is unreadable: {error}")))
     }
 }

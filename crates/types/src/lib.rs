@@ -4,6 +4,7 @@
 //! needed again only where values meet a client.
 
 pub mod datetime;
+mod decode;
 mod error;
 mod format;
 mod ids;
@@ -17,6 +18,7 @@ mod ty;
 mod value;
 
 pub use datetime::Interval;
+pub use decode::decode;
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::utf8;
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};

@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Submission};
-use weir_net::{Address, Endpoint, GREETING, Method, Request, decode};
+use weir_net::{Address, Endpoint, GREETING, Method, Request};
+use weir_types::decode;
 
 use crate::cluster::{Cluster, Fixture, Image, Machines};
 use crate::network::exchange;

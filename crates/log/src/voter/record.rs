@@ -49,7 +49,7 @@ impl Record {
             (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
         };
         let Some(body) = intact_body() else { return Ok(None) };
-        let record = weir_net::decode(body).map_err(|_| unknown_format())?;
+        let record = weir_types::decode(body).map_err(|_| unknown_format())?;
         Ok(Some((record, PREFIX_BYTES + body.len())))
     }
 }

@@ -82,7 +82,7 @@ impl Image {
         let (checksum, body) = rest.split_once(':').ok_or_else(damaged)?;
         let bytes = BASE64_STANDARD.decode(body).ok();
         let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or_else(damaged)
+        bytes.and_then(|bytes| weir_types::decode(&bytes).ok()).ok_or_else(damaged)
     }
 
     /// Whether `catalog` is as the first call left it, but for the ids that loads give to indexes.

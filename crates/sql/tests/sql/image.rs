@@ -5,6 +5,8 @@
 
 use std::fs;
 
+use base64::{Engine, prelude::BASE64_STANDARD};
+
 use crate::database::Database;
 
 const SCHEMA: &[&str] = &[
@@ -56,4 +58,25 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
     for statement in USES {
         assert_eq!(restored.run(statement).unwrap(), made.run(statement).unwrap(), "{statement}");
     }
+}
+
+#[test]
+fn an_image_that_is_nested_without_end_is_refused() {
+    let bytes_with_check = |check: &str| {
+        let mut database = Database::default();
+        database.run(&format!("CREATE TABLE t (a bool PRIMARY KEY, CONSTRAINT c CHECK ({check}))")).unwrap();
+        let image = weir_sql::ddl::image(database.catalog()).unwrap();
+        let (format, rest) = image.split_once(':').unwrap();
+        (format.to_owned(), BASE64_STANDARD.decode(rest.split_once(':').unwrap().1).unwrap())
+    };
+    // The two differ first in the tag of the check's outermost expression, which is here repeated.
+    let ((format, mut bytes), (_, plain)) = (bytes_with_check("a IS NULL"), bytes_with_check("a"));
+    let tag = bytes.iter().zip(&plain).position(|(a, b)| a != b).unwrap();
+    bytes.splice(tag..tag, vec![bytes[tag]; 5_000_000]);
+    let image = format!("{format}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes));
+
+    let restore =
+        move || Database::default().run(&format!("CALL weir_begin_restore('{image}')")).err();
+    let error = std::thread::Builder::new().stack_size(32 << 20).spawn(restore).unwrap().join();
+    assert_eq!(error.unwrap().unwrap().message, "the schema is damaged");
 }
