@@ -22,7 +22,8 @@ was down for a while. It assumes of clocks what freshness already does: that the
 rate. The argument is at the top of `voter/recovery.rs`.
 
 **Cost.** With three voters, one that restarts while another is down must wait for it, or for the
-operator's override. Five voters do not have this problem.
+operator's override. Five voters can have one away and one restarting. With a second restart only two take part, which is no majority,
+so all wait for the one that is away, though four are running. Letting those four go ahead is option 2.
 
 **`init` falls out of it.** It gives one voter a position zero, only if all say that they are blank, and
 the others recover from that one. Any real log beats position zero.

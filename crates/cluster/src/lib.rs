@@ -21,7 +21,7 @@ pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
 pub use migration::{Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration};
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
-pub use report::{Progress, Report};
+pub use report::{Connectivity, Progress, Report};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};

@@ -31,8 +31,25 @@ pub struct Report {
     pub warming: bool,
     /// It has been drained in this life, and must get no shards if it has to join again.
     pub drained: bool,
+    /// Its store is waiting for space.
+    pub disk_full: bool,
+    /// Whether other workers answer it.
+    pub connectivity: Connectivity,
     /// How far its store has come.
     pub progress: Progress,
+}
+
+/// What a worker has found by probing other workers. A report cannot show this by arriving, since
+/// a worker that reaches no other sends it straight to the voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Connectivity {
+    /// The worker that it watches answers, or there is none to watch.
+    #[default]
+    Good,
+    /// This worker has not answered for some seconds, though another does.
+    Lost(Address),
+    /// None that it has tried answers.
+    CutOff,
 }
 
 /// How far a worker's store has come.

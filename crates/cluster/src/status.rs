@@ -8,12 +8,13 @@ use weir_net::Address;
 use weir_types::Position;
 
 use crate::report::Reports;
-use crate::{ClusterState, Placement, WorkerId};
+use crate::{ClusterState, Connectivity, Placement, WorkerId};
 
 /// What `weir status` shows of the workers and shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// Every member is up and caught up, and every shard is fully replicated.
+    /// Every member is up, caught up, in touch with the others and able to write to its disk, and every
+    /// shard is fully replicated.
     pub healthy: bool,
     /// Why the cluster is not healthy.
     pub problems: Vec<String>,
@@ -44,6 +45,12 @@ pub struct WorkerStatus {
     pub up: bool,
     /// Whether its shards are to move elsewhere. It may be stopped once it has none.
     pub draining: bool,
+    /// Whether its store is waiting for space.
+    pub disk_full: bool,
+    /// Whether it reaches the voters, but no other worker.
+    pub cut_off: bool,
+    /// A worker that is up and does not answer it, unless one of the two is cut off.
+    pub cannot_reach: Option<Address>,
     /// The last position that it said it had applied.
     pub applied: Position,
     /// The last position that it said was durable.
@@ -52,6 +59,18 @@ pub struct WorkerStatus {
     pub serving: usize,
     /// How many shards it is copying.
     pub copying: usize,
+}
+
+impl WorkerStatus {
+    /// What it has said is wrong with its machine or its network.
+    fn faults(&self) -> impl Iterator<Item = String> {
+        let faults = [
+            self.disk_full.then(|| "has a full disk".to_owned()),
+            self.cut_off.then(|| "is cut off from the other workers".to_owned()),
+            self.cannot_reach.as_ref().map(|peer| format!("cannot reach worker {peer}")),
+        ];
+        faults.into_iter().flatten().map(|fault| format!("worker {} {fault}", self.address))
+    }
 }
 
 impl Status {
@@ -80,7 +99,7 @@ impl Status {
             moving_shards: moving.count(),
             replicas: 0,
             replicas_wanted: 0,
-            workers: workers(placement, reports),
+            workers: workers(placement, reports, now),
         };
         if state.id.is_none() {
             status.add_problem("the cluster has not been created: run `weir init`");
@@ -88,6 +107,8 @@ impl Status {
             let (up, wanted) = (placement.up_workers().len(), placement.initial_workers);
             status.add_problem(format!("waiting for workers: {up} of {wanted} are up"));
         }
+        status.problems.extend(status.workers.iter().flat_map(WorkerStatus::faults));
+        status.healthy = status.problems.is_empty();
         status.check_workers(placement, reports, expected, now);
         status.check_shards(placement, reports, now);
         status
@@ -141,19 +162,32 @@ impl Status {
     }
 }
 
-fn workers(placement: &Placement, reports: &Reports) -> Vec<WorkerStatus> {
+fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<WorkerStatus> {
     let mut counts: BTreeMap<(WorkerId, bool), usize> = BTreeMap::new();
     for replica in placement.shards().flat_map(|(_, replicas)| replicas) {
         *counts.entry((replica.worker, replica.serving)).or_default() += 1;
     }
     let count = |worker, serving| counts.get(&(worker, serving)).copied().unwrap_or(0);
+    let connectivity = |address| reports.recent(address, now).map(|report| &report.connectivity);
     let statuses = placement.workers.iter().map(|(&worker, member)| {
         let progress = reports.last(&member.address);
+        // A peer that is silent or cut off is a problem of its own, and not of those that miss it.
+        let cannot_reach = match connectivity(&member.address) {
+            Some(Connectivity::Lost(peer))
+                if connectivity(peer).is_some_and(|theirs| *theirs != Connectivity::CutOff) =>
+            {
+                Some(peer.clone())
+            }
+            _ => None,
+        };
         WorkerStatus {
             address: member.address.clone(),
             zone: member.zone.clone(),
             up: member.up,
             draining: member.draining,
+            disk_full: reports.recent(&member.address, now).is_some_and(|report| report.disk_full),
+            cut_off: connectivity(&member.address) == Some(&Connectivity::CutOff),
+            cannot_reach,
             applied: progress.map_or(Position(0), |progress| progress.applied),
             durable: progress.map_or(Position(0), |progress| progress.durable),
             serving: count(worker, true),

@@ -23,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The state of the whole cluster, as far as it can be found out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogStatus {
-    /// Every voter and worker is up and caught up, and every shard is fully replicated.
+    /// Every voter and worker is up and caught up, every shard is fully replicated, no disk is full,
+    /// and the workers reach each other.
     pub healthy: bool,
     /// All that is wrong, with voters and workers alike.
     pub problems: Vec<String>,
@@ -44,6 +45,8 @@ pub struct VoterStatus {
     pub address: Address,
     /// What it is doing.
     pub role: VoterRole,
+    /// Whether its log is waiting for space.
+    pub disk_full: bool,
     /// Its Raft term.
     pub term: u64,
     /// The last position that it knows to be committed.
@@ -60,6 +63,8 @@ pub enum VoterRole {
     Follower,
     /// It is up, but neither votes nor counts yet.
     Recovering,
+    /// It does not answer, and yet another voter follows it.
+    Unreachable,
     /// It does not answer.
     Down,
 }
@@ -81,14 +86,15 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         voters: Vec::new(),
         cluster,
     };
-    if status.leader.is_none() {
+    let unreachable = unreachable_leader(&voters, &before).filter(|_| status.leader.is_none());
+    if status.leader.is_none() && unreachable.is_none() {
         status.problems.push("the log has no leader".into());
     }
     let voters = join_all(voters.iter().zip(before).map(async |(voter, standing)| {
         let committed = status.cluster.as_ref().map(|cluster| cluster.position);
         describe(
             voter,
-            status.leader.as_ref(),
+            status.leader.as_ref().or(unreachable.as_ref()),
             committed,
             settle(endpoint, voter, standing, committed).await,
         )
@@ -96,6 +102,8 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     let (voters, problems): (Vec<_>, Vec<_>) = voters.await.into_iter().unzip();
     status.voters = voters;
     status.problems.extend(problems.into_iter().flatten());
+    let full = status.voters.iter().filter(|voter| voter.disk_full);
+    status.problems.extend(full.map(|voter| format!("voter {} has a full disk", voter.address)));
     status.problems.extend(status.cluster.iter().flat_map(|cluster| cluster.problems.clone()));
     status.healthy = status.problems.is_empty();
     status.advice = advise(&status);
@@ -150,6 +158,14 @@ async fn find_leader(
     join_all(calls).await.into_iter().flatten().max_by_key(|(_, status)| status.position)
 }
 
+/// A voter that gave no answer, although another has just heard from it as the leader.
+fn unreachable_leader(voters: &[Address], answers: &[Answer]) -> Option<Address> {
+    let is_followed =
+        |voter: &Address| answers.iter().flatten().any(|s| s.follows.as_ref() == Some(voter));
+    let silent = voters.iter().zip(answers).filter(|(_, answer)| answer.is_err());
+    silent.map(|(voter, _)| voter).find(|voter| is_followed(voter)).cloned()
+}
+
 fn is_behind(answer: &Answer, committed: Option<Position>) -> bool {
     answer.as_ref().is_ok_and(|standing| standing.applied.is_some() && standing.applied < committed)
 }
@@ -176,6 +192,9 @@ fn describe(
     answer: Answer,
 ) -> (VoterStatus, Option<String>) {
     let (role, problem) = match &answer {
+        Err(error) if leader == Some(voter) => {
+            (VoterRole::Unreachable, Some(format!("leads, but does not answer from here: {error}")))
+        }
         Err(error) => (VoterRole::Down, Some(format!("is down: {error}"))),
         Ok(Standing { applied: None, obstacle, .. }) => {
             (VoterRole::Recovering, Some(format!("takes no part yet: {obstacle}")))
@@ -189,7 +208,8 @@ fn describe(
     let standing = answer.as_ref().ok();
     let term = standing.and_then(|standing| standing.vote).map_or(0, |vote| vote.leader_id.term);
     let position = standing.and_then(|standing| standing.applied).unwrap_or_default();
-    let status = VoterStatus { address: voter.clone(), role, term, position };
+    let disk_full = standing.is_some_and(|standing| standing.disk_full);
+    let status = VoterStatus { address: voter.clone(), role, disk_full, term, position };
     (status, problem.map(|problem| format!("voter {voter} {problem}")))
 }
 
@@ -308,9 +328,10 @@ pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {
     let id = SubmissionId { origin: endpoint.host().random(), sequence: 0 };
     let submission = Submission { commands: vec![command], ..Submission::new(id, Position(0)) };
-    let (deadline, mut sent) = (Instant::now() + PATIENCE, None);
+    let (deadline, mut sent, mut unreachable) = (Instant::now() + PATIENCE, None, None);
     while Instant::now() < deadline {
-        let (_, answers) = inquire_of_present(endpoint, voters).await;
+        let (present, answers) = inquire_of_present(endpoint, voters).await;
+        unreachable = unreachable_leader(&present, &answers);
         let answering = answers.iter().flatten().map(|standing| &standing.address);
         if let Some((leader, status)) = find_leader(endpoint, answering).await {
             let envelope = sent.get_or_insert_with(|| Envelope::new(&submission, status.position));
@@ -321,8 +342,15 @@ async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> R
         }
         sleep(POLL_INTERVAL).await;
     }
-    Err(match sent {
-        Some(_) => Refusal::Unknown.into(),
-        None => Error::new(SqlState::CANNOT_CONNECT_NOW, "the log has no leader"),
+    Err(match (sent, unreachable) {
+        (Some(_), _) => Refusal::Unknown.into(),
+        (None, Some(leader)) => Error::new(
+            SqlState::CANNOT_CONNECT_NOW,
+            format!(
+                "voter {leader} is running and leads the log, but does not answer from here: \
+                 run this where it can be reached, or stop it first"
+            ),
+        ),
+        (None, None) => Error::new(SqlState::CANNOT_CONNECT_NOW, "the log has no leader"),
     })
 }

@@ -1,6 +1,6 @@
 //! What an operator should do about a cluster that is not healthy, most urgent first.
 
-use weir_cluster::Status;
+use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
 use crate::{LogStatus, VoterRole};
@@ -10,6 +10,7 @@ const NAMES_SHOWN: usize = 5;
 
 pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
     let mut advice = about_voters(status);
+    advice.extend(about_disks(status));
     advice.extend(status.cluster.iter().flat_map(about_workers));
     if advice.is_empty() && !status.healthy {
         advice.push(
@@ -30,11 +31,19 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
     if down.len() == status.voters.len() {
         return vec!["No voter answers. Check --log and the network, and start the voters.".into()];
     }
+    let unreachable = having(VoterRole::Unreachable);
+    let has_leader = status.leader.is_some() || !unreachable.is_empty();
     let mut advice = Vec::new();
+    if !unreachable.is_empty() {
+        advice.push(format!(
+            "Check the network between here and voter {}. Only it knows how the workers are.",
+            list(&unreachable)
+        ));
+    }
     if !down.is_empty() {
-        let stakes = match status.leader {
-            Some(_) => "Writes go on meanwhile, but restart no other voter.",
-            None => "Nothing can be written until there is a leader.",
+        let stakes = match has_leader {
+            true => "Writes go on meanwhile, but restart no other voter.",
+            false => "Nothing can be written until there is a leader.",
         };
         advice.push(format!(
             "Start voter {} with its usual command line. If its disk or machine is lost, start it at \
@@ -42,7 +51,15 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             list(&down)
         ));
     }
-    if !down.is_empty() && !recovering.is_empty() && status.leader.is_none() {
+    if !down.is_empty() && !recovering.is_empty() && !has_leader {
+        advice.push(format!(
+            "A voter that restarts cannot tell whether its disk is up to date. It takes part again \
+             once it has heard from all the others, or from a majority that take part and have a \
+             leader. Only {} of {} take part, so the log waits for {}.",
+            having(VoterRole::Follower).len(),
+            status.voters.len(),
+            list(&down)
+        ));
         advice.push(format!(
             "Only if nothing can be started there, run `weir force-recovery` on {}. That can lose \
              acknowledged writes: read docs/operations.md first.",
@@ -55,13 +72,37 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
     advice
 }
 
+fn about_disks(status: &LogStatus) -> Option<String> {
+    let voters = status.voters.iter().filter(|voter| voter.disk_full).map(|voter| &voter.address);
+    let workers = status.cluster.iter().flat_map(|cluster| &cluster.workers);
+    let workers = workers.filter(|worker| worker.disk_full).map(|worker| &worker.address);
+    let full = Vec::from_iter(voters.chain(workers));
+    (!full.is_empty()).then(|| {
+        format!(
+            "Make room on the disk of {}, but delete no file of Weir's. Nothing is lost, and a node \
+             goes on by itself once there is room.",
+            list(&full)
+        )
+    })
+}
+
 fn about_workers(cluster: &Status) -> Vec<String> {
     if cluster.shards == 0 {
         return vec!["Run `weir init`, and start as many workers as its --workers says.".into()];
     }
-    let down = cluster.workers.iter().filter(|worker| !worker.up);
-    let down: Vec<_> = down.map(|worker| &worker.address).collect();
+    let having = |condition: fn(&WorkerStatus) -> bool| {
+        Vec::from_iter(cluster.workers.iter().filter(|w| condition(w)).map(|w| &w.address))
+    };
+    let down = having(|worker| !worker.up && !worker.disk_full);
+    let isolated = having(|worker| worker.cut_off || worker.cannot_reach.is_some());
     let mut advice = Vec::new();
+    if !isolated.is_empty() {
+        advice.push(format!(
+            "Check the network and the firewalls between worker {} and the other workers: each must \
+             reach every other's --listen port. Until then, its clients' reads can fail.",
+            list(&isolated)
+        ));
+    }
     if !down.is_empty() {
         advice.push(format!(
             "Start worker {} with its usual command line, or read its log if it is running. If it is \
@@ -95,7 +136,7 @@ mod tests {
     fn advice(roles: [VoterRole; 3]) -> String {
         let voter = |(n, role)| {
             let address = format!("v{n}:1").parse().unwrap();
-            VoterStatus { address, role, term: 1, position: Position(0) }
+            VoterStatus { address, role, disk_full: false, term: 1, position: Position(0) }
         };
         let voters: Vec<_> = (0..).zip(roles).map(voter).collect();
         let leader = voters.iter().find(|v| v.role == Leader).map(|v| v.address.clone());

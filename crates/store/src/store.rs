@@ -92,6 +92,7 @@ impl Store {
         tokio::spawn(replica.clone().keep_durable(server.clone()));
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
+        tokio::spawn(replica.clone().report_disk_space());
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
@@ -213,6 +214,14 @@ impl Replica {
                     self.write(move |writer| writer.suffer(&error, Condition::Stale)).await
                 }
             }
+        }
+    }
+
+    /// A task of its own, since on a full disk the writer and the flushes stand still.
+    async fn report_disk_space(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            self.stream.report_disk_full(self.engine.is_full());
         }
     }
 

@@ -116,8 +116,8 @@ impl Init {
 pub struct Status {
     #[command(flatten)]
     voters: Voters,
-    /// Prints JSON, in which "healthy" is true only if every member is up and caught up and every
-    /// shard is fully replicated.
+    /// Prints JSON, in which "healthy" is true only if every member is up and caught up, every shard
+    /// is fully replicated, no disk is full, and the workers reach each other.
     #[arg(long)]
     json: bool,
 }
@@ -212,13 +212,14 @@ impl fmt::Display for Overview<'_> {
         for voter in &status.voters {
             let role = format!("{:?}", voter.role).to_lowercase();
             let (address, term, position) = (&voter.address, voter.term, voter.position.0);
-            writeln!(f, "{address:<24} {role:<10} {term:>9} {position:>10}")?;
+            writeln!(f, "{address:<24} {role:<11} {term:>8} {position:>10}")?;
         }
         let Some(cluster) = &status.cluster else { return Ok(()) };
         writeln!(f, "\n{:<24} STATE     ZONE          APPLIED  SHARDS  COPYING", "WORKER")?;
         for worker in &cluster.workers {
             let state = match (worker.up, worker.draining) {
                 (false, _) => "down",
+                _ if worker.cut_off => "cut off",
                 (true, true) => "draining",
                 (true, false) => "up",
             };

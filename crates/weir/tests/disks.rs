@@ -115,6 +115,44 @@ fn full_disks_lose_nothing_and_heal_when_space_returns() {
     cluster.workers[1..].iter().for_each(|worker| assert_notes(worker, 6000));
 }
 
+#[test]
+fn status_names_a_full_disk() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can mount a small disk");
+    }
+    let mut cluster = Cluster::launch(Options::new(WEIR)).unwrap();
+    let nodes = cluster.voters.iter_mut().chain(&mut cluster.workers[..1]);
+    let disks: Vec<_> = nodes.map(SmallDisk::mount).collect();
+    cluster.init().unwrap();
+    let mut client = cluster.workers[1].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+
+    // The leader commits with the disks of its followers, so nothing else shows that its own is full.
+    let leader = cluster.leader().unwrap();
+    let full = [
+        (&disks[leader], "voter", &cluster.voters[leader]),
+        (&disks[3], "worker", &cluster.workers[0]),
+    ];
+    full.iter().for_each(|(disk, ..)| disk.fill());
+    client.batch_execute(&insert(1, 2000)).unwrap();
+    for (_, role, node) in full {
+        let problem = format!("{role} {} has a full disk", node.listen());
+        wait_for(&problem, || {
+            let status = cluster.status()?;
+            ensure!(status["problems"].to_string().contains(&problem), "{status}");
+            assert!(
+                status["healthy"] == false && status["advice"].to_string().contains("Make room")
+            );
+            let text = cluster.command("status").output()?;
+            ensure!(!text.status.success() && String::from_utf8(text.stdout)?.contains(&problem));
+            Ok(())
+        })
+        .unwrap();
+    }
+    full.iter().for_each(|(disk, ..)| disk.free());
+    cluster.wait_healthy().unwrap();
+}
+
 /// Writes to `/dev/null` succeed, and its fsync fails.
 #[test]
 fn a_failed_fsync_stops_the_voter_and_acknowledges_nothing() {

@@ -79,3 +79,35 @@ fn a_forced_recovery_loses_nothing_of_intact_disks_and_lets_the_lost_voter_be_re
     cluster.wait_healthy().unwrap();
     write(&cluster, 3);
 }
+
+#[test]
+fn five_voters_wait_for_one_that_is_away_once_two_more_have_restarted_and_status_says_why() {
+    let options = Options { voters: 5, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let mut cluster = Cluster::start(options).unwrap();
+    let create = "CREATE TABLE t (id int PRIMARY KEY)";
+    cluster.workers[0].connect().unwrap().batch_execute(create).unwrap();
+    let has_role =
+        |status: &serde_json::Value, index: usize, role| status["voters"][index]["role"] == role;
+
+    // With one away, a single restart leaves three that take part, and that is enough for it.
+    cluster.voters[..2].iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[1].start().unwrap();
+    cluster.voters[1].wait_ready().unwrap();
+    write(&cluster, 1);
+
+    cluster.voters[1..3].iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[1..3].iter_mut().for_each(|voter| voter.start().unwrap());
+    let why =
+        format!("Only 2 of 5 take part, so the log waits for {}.", cluster.voters[0].listen());
+    wait_for("the explanation", || {
+        let status = cluster.status()?;
+        ensure!(
+            has_role(&status, 1, "recovering") && has_role(&status, 2, "recovering"),
+            "{status}"
+        );
+        status["advice"].to_string().find(&why).with_context(|| status.to_string())
+    })
+    .unwrap();
+    cluster.voters[0].start().unwrap();
+    write(&cluster, 2);
+}

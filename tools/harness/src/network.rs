@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 
 const BRIDGE: &str = "weir";
-const BRIDGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 211, 0, 1);
+pub(crate) const BRIDGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 211, 0, 1);
 
 /// Each machine is told the hardware addresses of the first so many. Those that the kernel learns
 /// share one table of about a thousand entries, which all pairs of 33 machines would overflow.

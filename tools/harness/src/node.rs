@@ -8,7 +8,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::network::{Machine, Network};
+use crate::network::{BRIDGE_ADDRESS, Machine, Network};
 use crate::{Metrics, Options, Ports, connect, http_get, on_cores, wait_for};
 
 /// Where a node runs, which must be known before the first one starts.
@@ -152,6 +152,12 @@ impl Node {
             "add table ip faults; add chain ip faults in {{ type filter hook input priority 0; }}; \
              add rule ip faults in ip saddr {{ {peers} }} numgen random mod 101 <= {percent} drop"
         ))
+    }
+
+    /// The address from which this process and its commands reach it, for
+    /// [`Node::lose_packets_from`]. This needs [`Options::namespaces`].
+    pub fn operator(&self) -> Result<SocketAddr> {
+        self.machine().map(|_| (BRIDGE_ADDRESS, 0).into())
     }
 
     /// Undoes every [`Node::lose_packets_from`].

@@ -253,6 +253,8 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         stopping: false,
         warming: false,
         drained: false,
+        disk_full: false,
+        connectivity: Default::default(),
         progress,
     };
     rig.controller.observe(late, rig.now);

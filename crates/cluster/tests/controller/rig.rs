@@ -146,6 +146,8 @@ impl Rig {
                     stopping: worker.stopping,
                     warming: worker.warming,
                     drained: worker.drained,
+                    disk_full: false,
+                    connectivity: Default::default(),
                     progress,
                 },
                 self.now,

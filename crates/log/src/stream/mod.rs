@@ -4,6 +4,7 @@
 //! serves the workers below it in the tree, exactly as a voter serves those at the top.
 
 mod downlink;
+mod probes;
 mod route;
 mod uplink;
 mod window;
@@ -16,7 +17,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ClusterState, Placement, Progress, Report, Submission, SubmissionId};
+use weir_cluster::{
+    ClusterState, Connectivity, Placement, Progress, Report, Submission, SubmissionId,
+};
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -123,6 +126,8 @@ impl Stream {
             stopping: false,
             warming: false,
             drained: false,
+            disk_full: false,
+            connectivity: Connectivity::Good,
             progress,
         };
         let meter = Meter::new(host.busy_time());
@@ -148,10 +153,12 @@ impl Stream {
         });
         shared.note_head();
         shared.serve_children();
+        shared.serve_probes();
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
         tokio::spawn(shared.clone().fetch_entries());
         tokio::spawn(shared.clone().level_with_peers());
+        tokio::spawn(shared.clone().probe_periodically());
         tokio::spawn(shared.clone().forward_submissions(queue));
         Self(shared)
     }
@@ -246,6 +253,16 @@ impl Stream {
     /// Sets what this worker tells the leader about its store, from now on.
     pub fn report(&self, progress: Progress) {
         self.0.news.lock().own.progress = progress;
+    }
+
+    /// Sets whether the leader is told that this worker's store is waiting for space.
+    pub fn report_disk_full(&self, is_full: bool) {
+        self.0.news.lock().own.disk_full = is_full;
+    }
+
+    /// Whether other workers are up, and for some seconds none has answered this one.
+    pub fn is_cut_off(&self) -> bool {
+        self.0.news.lock().own.connectivity == Connectivity::CutOff
     }
 
     /// Keeps this worker from being marked up, or called healthy, until the result is dropped.

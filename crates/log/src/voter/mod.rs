@@ -269,12 +269,17 @@ impl Shared {
             if let Some(leadership) = self.leadership() {
                 return Ok(leadership);
             }
-            let heard = self.leader_heard.lock().filter(|(_, at)| at.elapsed() < LEADER_ALIVE);
-            if let Some((leader, _)) = heard {
-                return Err(self.voters().seats()[leader as usize].clone());
+            if let Some(leader) = self.live_leader() {
+                return Err(leader);
             }
             sleep(LEADER_POLL).await;
         }
+    }
+
+    /// The other voter that leads, if it has just been heard from.
+    fn live_leader(&self) -> Option<Address> {
+        let heard = self.leader_heard.lock().filter(|(_, at)| at.elapsed() < LEADER_ALIVE);
+        heard.map(|(leader, _)| self.voters().seats()[leader as usize].clone())
     }
 }
 

@@ -27,6 +27,10 @@ pub struct Standing {
     pub applied: Option<Position>,
     /// Why it has not caught up, if it has not.
     pub obstacle: String,
+    /// Whether its log is waiting for space.
+    pub disk_full: bool,
+    /// The other voter that leads, if it has just heard from one.
+    pub follows: Option<Address>,
 }
 
 impl Request for Inquire {
@@ -85,6 +89,7 @@ impl Shared {
     pub(super) fn standing(&self) -> Standing {
         let applied = self.member.get().map(|member| member.ledger.applied().position());
         let obstacle = self.obstacle.lock().clone();
+        let (disk_full, follows) = (self.storage.is_full(), self.live_leader());
         let contents = self.storage.contents();
         Standing {
             address: self.endpoint.address().clone(),
@@ -94,6 +99,8 @@ impl Shared {
             last: contents.last(),
             applied,
             obstacle,
+            disk_full,
+            follows,
         }
     }
 }

@@ -48,6 +48,8 @@ struct State {
     jobs: Vec<Job>,
     /// To be called once the jobs are done.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    /// Whether an append is waiting for space.
+    is_full: bool,
 }
 
 enum Job {
@@ -74,6 +76,11 @@ impl Storage {
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
         MutexGuard::map(self.0.state.lock(), |state| &mut state.contents)
+    }
+
+    /// Whether an append has found the disk full, and is waiting for space.
+    pub fn is_full(&self) -> bool {
+        self.0.state.lock().is_full
     }
 
     pub fn write(&self, record: Record) {
@@ -191,9 +198,13 @@ impl Storage {
             match self.0.disk.append(place.segment, place.offset, bytes.clone()).await {
                 Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                     tracing::error!("the log's disk is full; waiting for space");
+                    self.0.state.lock().is_full = true;
                     tokio::time::sleep(FULL_DISK_PAUSE).await;
                 }
-                done => return done,
+                done => {
+                    self.0.state.lock().is_full = false;
+                    return done;
+                }
             }
         }
     }

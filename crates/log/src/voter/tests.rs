@@ -187,6 +187,8 @@ fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
         last: None,
         applied: caught_up.then_some(Position(1)),
         obstacle: String::new(),
+        disk_full: false,
+        follows: None,
     };
     let led = Vote::new_committed(3, 1);
     let followers = |ids: &[u64]| ids.iter().map(|&id| answer(id, led, true)).collect::<Vec<_>>();

@@ -35,6 +35,10 @@ pub trait Engine: Send + Sync {
     fn is_backlogged(&self) -> bool {
         self.is_congested()
     }
+    /// Whether a write or a flush has found the disk full, and is waiting for space.
+    fn is_full(&self) -> bool {
+        false
+    }
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.

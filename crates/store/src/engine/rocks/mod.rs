@@ -55,6 +55,7 @@ struct Generation {
     deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
     /// How many files of parcels there have been.
     parcel_files: AtomicU64,
+    space: SpaceWaiters,
     /// Declared after `db`, so that the database is closed first.
     directory: Directory,
 }
@@ -113,7 +114,8 @@ impl Generation {
             return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
         }
         manifest::check(&path)?;
-        let db = until_there_is_space(|| DB::open(options, &path));
+        let space = SpaceWaiters::default();
+        let db = space.until_there_is_space(|| DB::open(options, &path));
         let db = db.map_err(|error| match error.as_ref() {
             message if message.contains("No such file") => EngineError::Corrupt(message.into()),
             _ => error.into(),
@@ -126,6 +128,7 @@ impl Generation {
             db,
             deleted: Mutex::default(),
             parcel_files: AtomicU64::new(0),
+            space,
             directory: Directory { path, number, wiped: false.into() },
         });
         let snapshot =
@@ -221,7 +224,7 @@ impl Engine for RocksEngine {
             }
         }
         let generation = self.generation();
-        until_there_is_space(|| generation.db.write_without_wal(&writes))?;
+        generation.space.until_there_is_space(|| generation.db.write_without_wal(&writes))?;
         prefixes.into_iter().for_each(|prefix| generation.note_deleted(prefix));
         Ok(())
     }
@@ -250,13 +253,17 @@ impl Engine for RocksEngine {
             || reaches(&properties::num_files_at_level(0), BACKLOG_FILES)
     }
 
+    fn is_full(&self) -> bool {
+        self.generation().space.0.load(Ordering::Relaxed) > 0
+    }
+
     fn snapshot(&self) -> Box<dyn Snapshot> {
         Box::new(RocksSnapshot::new(self.generation(), |generation| generation.db.snapshot()))
     }
 
     fn flush(&self) -> Result<(), EngineError> {
         let generation = self.generation();
-        Ok(until_there_is_space(|| generation.db.flush())?)
+        Ok(generation.space.until_there_is_space(|| generation.db.flush())?)
     }
 
     fn reclaim(&self) {
@@ -300,19 +307,30 @@ impl Engine for RocksEngine {
     }
 }
 
-/// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
-/// worker falls behind, and the others take over its work.
-fn until_there_is_space<T>(
-    attempt: impl Fn() -> Result<T, rust_rocksdb::Error>,
-) -> Result<T, rust_rocksdb::Error> {
-    loop {
-        match attempt() {
-            Err(error) if error.as_ref().contains("No space left on device") => {
+/// How many calls are waiting for space on the disk.
+#[derive(Default)]
+struct SpaceWaiters(AtomicU64);
+
+impl SpaceWaiters {
+    /// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
+    /// worker falls behind, and the others take over its work.
+    fn until_there_is_space<T>(
+        &self,
+        attempt: impl Fn() -> Result<T, rust_rocksdb::Error>,
+    ) -> Result<T, rust_rocksdb::Error> {
+        let is_full =
+            |error: &&rust_rocksdb::Error| error.as_ref().contains("No space left on device");
+        let mut result = attempt();
+        if result.as_ref().err().filter(is_full).is_some() {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            while let Some(error) = result.as_ref().err().filter(is_full) {
                 tracing::error!(%error, "the disk is full; waiting for space");
                 std::thread::sleep(FULL_DISK_RETRY);
+                result = attempt();
             }
-            result => return result,
+            self.0.fetch_sub(1, Ordering::Relaxed);
         }
+        result
     }
 }
 

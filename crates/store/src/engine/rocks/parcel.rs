@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 
-use super::{Generation, MIB, end_of, until_there_is_space};
+use super::{Generation, MIB, end_of};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
@@ -94,12 +94,13 @@ impl Parcel for RocksParcel {
         }
         self.seal()?;
 
-        let Generation { db, .. } = &*self.generation;
+        let Generation { db, space, .. } = &*self.generation;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         // The files are durable at once, and a crash must leave a prefix of the batches.
-        until_there_is_space(|| db.flush())?;
-        until_there_is_space(|| db.ingest_external_file_opts(&options, self.files.clone()))?;
+        space.until_there_is_space(|| db.flush())?;
+        space
+            .until_there_is_space(|| db.ingest_external_file_opts(&options, self.files.clone()))?;
         prefixes.into_iter().for_each(|prefix| self.generation.note_deleted(prefix));
         Ok(())
     }

@@ -1,0 +1,95 @@
+//! Finds out whether this worker can reach the other workers.
+//!
+//! The stream does not show that, because a worker that loses its parent turns to the voters. It then
+//! looks fresh to all, while its clients' reads of other workers' shards fail.
+//!
+//! The workers that are up form a ring, and each probes only the next. That is one call a second for
+//! each worker in a cluster of any size. However the network splits the workers in two, the ring
+//! crosses the split, so some worker finds it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+use weir_cluster::{Connectivity, Placement};
+use weir_net::{Address, Request};
+
+use super::Shared;
+
+/// How often the next worker is probed, and how long it has to answer.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// So many probes in a row must fail. A worker that has merely died is marked down sooner than that.
+/// Counting probes rather than time means that a pause of this process is not blamed on the network.
+const FAILURES: u32 = 3;
+
+/// How many others are then tried, to tell one broken link from being cut off.
+const OTHERS_TRIED: usize = 8;
+
+/// Asks a worker for a sign of life.
+#[derive(Serialize, Deserialize)]
+struct Probe;
+
+impl Request for Probe {
+    const METHOD: &'static str = "log.probe";
+    const CONTROL: bool = true;
+    type Reply = ();
+}
+
+impl Shared {
+    pub(super) fn serve_probes(&self) {
+        self.endpoint.serve(|Probe| std::future::ready(()));
+    }
+
+    pub(super) async fn probe_periodically(self: Arc<Self>) {
+        let mut failures = 0;
+        loop {
+            let due = Instant::now() + PROBE_INTERVAL;
+            let placement = self.window.head().state.placement.clone();
+            let mut peers = ring_after(&placement, self.endpoint.address());
+            let next = peers.next();
+            failures = match next {
+                Some(next) if !self.answers(next).await => FAILURES.min(failures + 1),
+                _ => 0,
+            };
+            let connectivity = match next.filter(|_| failures == FAILURES) {
+                Some(next) if self.any_answers(peers.collect()).await => {
+                    Connectivity::Lost(next.clone())
+                }
+                Some(_) => Connectivity::CutOff,
+                None => Connectivity::Good,
+            };
+            self.note_connectivity(connectivity);
+            sleep_until(due).await;
+        }
+    }
+
+    async fn answers(&self, peer: &Address) -> bool {
+        self.endpoint.call(peer, Probe, PROBE_INTERVAL).await.is_ok()
+    }
+
+    /// Tries a few of `peers`, from all round the ring.
+    async fn any_answers(&self, peers: Vec<&Address>) -> bool {
+        let tried = peers.iter().step_by(peers.len().div_ceil(OTHERS_TRIED).max(1));
+        join_all(tried.map(|peer| self.answers(peer))).await.contains(&true)
+    }
+
+    fn note_connectivity(&self, found: Connectivity) {
+        let before = std::mem::replace(&mut self.news.lock().own.connectivity, found.clone());
+        match found {
+            _ if found == before => {}
+            Connectivity::Good => tracing::info!("this worker reaches the other workers again"),
+            Connectivity::Lost(peer) => tracing::warn!("this worker cannot reach worker {peer}"),
+            Connectivity::CutOff => tracing::warn!("this worker is cut off from the other workers"),
+        }
+    }
+}
+
+/// The other workers that are up, in the order of their ids, starting after `me`.
+fn ring_after<'a>(placement: &'a Placement, me: &'a Address) -> impl Iterator<Item = &'a Address> {
+    let members = placement.workers.values();
+    let after = members.clone().skip_while(move |member| member.address != *me).skip(1);
+    let before = members.take_while(move |member| member.address != *me);
+    after.chain(before).filter(|member| member.up).map(|member| &member.address)
+}

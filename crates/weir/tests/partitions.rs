@@ -1,0 +1,111 @@
+//! What an operator is told when the network fails between real processes.
+
+use std::net::SocketAddr;
+use std::process::Command;
+
+use anyhow::ensure;
+use serde_json::{Value, json};
+use weir_harness::{Cluster, Node, Options, http_get, wait_for};
+
+/// Gives a cluster whose links can be cut. That adds a bridge to this process's network, so `test`
+/// is run again in a network namespace of its own, and the caller out here gets `None` once that has passed.
+fn cluster_in_namespaces(test: &str, workers: usize) -> Option<Cluster> {
+    const INSIDE: &str = "WEIR_TEST_ISOLATED";
+    if std::env::var_os(INSIDE).is_some() {
+        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+        return Some(Cluster::start(Options { workers, namespaces: true, ..options }).unwrap());
+    }
+    let mut trial = Command::new("unshare");
+    trial.args(["--net", "sh", "-c", "ip link add trial type bridge && nft add table ip trial"]);
+    if !trial.output().is_ok_and(|output| output.status.success()) {
+        eprintln!("not run: partitions need root, iproute2 and nftables");
+        return None;
+    }
+    let mut again = Command::new("unshare");
+    again.arg("--net").arg(std::env::current_exe().unwrap()).args(["--exact", test]);
+    let output = again.env(INSIDE, "1").output().unwrap();
+    let printed = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && printed.contains(" 1 passed"), "{printed}");
+    None
+}
+
+fn addresses(nodes: &[Node]) -> Vec<SocketAddr> {
+    nodes.iter().map(Node::listen).collect()
+}
+
+/// Waits until `weir status --json` finds these problems and no others, and gives all that it says.
+fn wait_for_problems(cluster: &Cluster, problems: &[String]) -> Value {
+    let status = wait_for("the status to name the problems", || {
+        let status = cluster.status()?;
+        ensure!(status["problems"] == json!(problems), "{status}");
+        Ok(status)
+    });
+    status.inspect(|status| assert_eq!(status["healthy"], false)).unwrap()
+}
+
+#[test]
+fn workers_that_cannot_reach_each_other_are_named() {
+    let test = "workers_that_cannot_reach_each_other_are_named";
+    let Some(cluster) = cluster_in_namespaces(test, 4) else { return };
+    let (victim, others) = cluster.workers.split_first().unwrap();
+
+    // It loses all other workers, and goes on reporting to the voters.
+    victim.lose_packets_from(&addresses(others), 100).unwrap();
+    let problem = format!("worker {} is cut off from the other workers", victim.listen());
+    wait_for_problems(&cluster, std::slice::from_ref(&problem));
+    let text = cluster.command("status").output().unwrap();
+    assert!(!text.status.success() && String::from_utf8(text.stdout).unwrap().contains(&problem));
+    assert!(format!("{:#}", http_get(victim.http(), "/ready").unwrap_err()).contains("503"));
+    others.iter().for_each(|worker| worker.wait_ready().unwrap());
+    victim.hear_everyone().unwrap();
+    cluster.wait_healthy().unwrap();
+
+    // In two halves no worker is alone, so all stay ready. The cluster is not healthy all the same.
+    let (left, right) = cluster.workers.split_at(2);
+    left.iter().for_each(|worker| worker.lose_packets_from(&addresses(right), 100).unwrap());
+    wait_for("a broken link in each direction", || {
+        let status = cluster.status()?;
+        let names = |from: &[Node], to: &[Node]| {
+            let link =
+                |a: &Node, b: &Node| format!("{} cannot reach worker {}", a.listen(), b.listen());
+            let problems = status["problems"].to_string();
+            from.iter().any(|a| to.iter().any(|b| problems.contains(&link(a, b))))
+        };
+        ensure!(status["healthy"] == false && names(left, right) && names(right, left), "{status}");
+        Ok(())
+    })
+    .unwrap();
+    cluster.workers.iter().for_each(|worker| worker.wait_ready().unwrap());
+    left.iter().for_each(|worker| worker.hear_everyone().unwrap());
+    cluster.wait_healthy().unwrap();
+}
+
+#[test]
+fn a_leader_out_of_the_operators_reach_is_not_taken_for_none() {
+    let test = "a_leader_out_of_the_operators_reach_is_not_taken_for_none";
+    let Some(cluster) = cluster_in_namespaces(test, 3) else { return };
+    let operator = cluster.workers[0].operator().unwrap();
+    // On a busy machine the lead can pass to another voter meanwhile.
+    wait_for("one leader to last", || {
+        cluster.voters.iter().try_for_each(Node::hear_everyone)?;
+        let index = cluster.leader()?;
+        let (leader, heir) = (&cluster.voters[index], "heir.invalid:1");
+        leader.lose_packets_from(&[operator], 100)?;
+        let status = cluster.status()?;
+        ensure!(status["voters"][index]["role"] == "unreachable", "{status}");
+        assert!(
+            status["healthy"] == false && !status.to_string().contains("no leader"),
+            "{status}"
+        );
+
+        let mut replace = cluster.command("replace-voter");
+        let output = replace.args([&leader.listen().to_string(), heir]).output()?;
+        let complaint = String::from_utf8(output.stderr)?;
+        ensure!(
+            complaint.contains(&format!("{} is running and leads", leader.listen())),
+            "{complaint}"
+        );
+        Ok(())
+    })
+    .unwrap();
+}
