@@ -43,4 +43,10 @@ The second run, whose log output was kept, had no election after the first.
 A bad record in the last segment was always taken for a torn tail, and cut off with all after it. With other voters that is safe. A lone
 voter lost acknowledged writes without a word. Intact records further on prove nothing, since the pages of one append can reach the disk in any
 order. So each append now begins with a mark of 17 bytes, which is written only once the last is durable. A mark beyond the damage means that
-it is damage, and a lone voter then refuses to start. Only damage to the very last append still looks like a tear.
+it is damage, and a lone voter then refuses to start. That left damage to the very last append looking like a tear, though its
+writes had been acknowledged.
+
+Telling the two apart by the bytes was rejected: a tear leaves zeros, but most records end in a zero anyway, and some file systems leave old data instead.
+So a lone voter now acknowledges an append only once the mark after it is durable too. That doubles the wait for a lone voter's commit, and costs nothing to a
+voter with peers. Under load the mark is the start of the next append. Damage that also takes the last mark, such as the loss of the file's end, cannot be
+told from a tear by anything in the file.

@@ -76,7 +76,8 @@ impl Contents {
         if is_whole { Ok(contents) } else { Err(damaged(first_segment.saturating_sub(1))) }
     }
 
-    fn has_peers(&self) -> bool {
+    /// Whether there are other voters, from which lost records can be got back.
+    pub fn has_peers(&self) -> bool {
         self.base.as_ref().is_some_and(|base| base.voters.seats().len() > 1)
     }
 

@@ -3,6 +3,10 @@
 //! A change shows at once in memory and reaches the disk later, in order. One task writes, and
 //! whatever gathers during one fsync shares the next. A full disk delays it. Any other failure
 //! stops the node, because what the disk holds is then unknown.
+//!
+//! Each append begins with a mark that all before it is durable, by which damage can be told from a
+//! write that a crash has torn. A lone voter has nobody to get a record back from, so it calls nothing
+//! durable until such a mark follows it on the disk. That takes one more fsync.
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::{collections::VecDeque, fmt::Debug, io, sync::Arc, time::Duration};
@@ -48,6 +52,8 @@ struct State {
     jobs: Vec<Job>,
     /// To be called once the jobs are done.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    /// Whether the jobs hold any record other than a mark.
+    has_records: bool,
     /// Whether an append is waiting for space.
     is_full: bool,
 }
@@ -170,13 +176,15 @@ impl Storage {
     }
 
     async fn write_behind(self) {
+        let mut awaiting_mark = Vec::new();
         loop {
             self.0.has_work.notified().await;
-            let (jobs, callbacks, end) = {
+            let (jobs, callbacks, needs_mark, end) = {
                 let state = &mut *self.0.state.lock();
                 (
                     std::mem::take(&mut state.jobs),
                     std::mem::take(&mut state.callbacks),
+                    std::mem::take(&mut state.has_records) && !state.contents.has_peers(),
                     state.contents.end,
                 )
             };
@@ -187,7 +195,16 @@ impl Storage {
                 };
                 done.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
             }
-            callbacks.into_iter().for_each(|callback| callback());
+            // These jobs began with the mark that the last round's callbacks were waiting for.
+            let mut due = std::mem::take(&mut awaiting_mark);
+            if needs_mark {
+                awaiting_mark = callbacks;
+                self.0.state.lock().begin_append();
+                self.0.has_work.notify_one();
+            } else {
+                due.extend(callbacks);
+            }
+            due.into_iter().for_each(|callback| callback());
             self.0.state.lock().trim_cache(end);
         }
     }
@@ -219,13 +236,9 @@ impl State {
         if end.offset == 0 {
             self.queue(HEADER.to_vec());
             self.contents.end.offset = HEADER.len() as u64;
-        } else if self.jobs.is_empty() {
-            // This begins an append, which is made only once the last is durable.
-            let mark = Record::Synced(end.offset.to_le_bytes()).encode();
-            let length = mark.len() as u64;
-            self.queue(mark);
-            self.contents.end.offset += length;
         }
+        self.begin_append();
+        self.has_records = true;
         let (place, length) = (self.contents.end, bytes.len());
         self.queue(bytes);
         self.contents.apply(&record, length);
@@ -240,6 +253,16 @@ impl State {
                 self.push(Record::Vote(vote), Record::Vote(vote).encode(), segment_bytes);
             }
             _ => {}
+        }
+    }
+
+    /// Queues a mark, unless the next append has begun. It is written only once the last is durable.
+    fn begin_append(&mut self) {
+        if !self.jobs.iter().any(|job| matches!(job, Job::Append(..))) {
+            let mark = Record::Synced(self.contents.end.offset.to_le_bytes()).encode();
+            let length = mark.len() as u64;
+            self.queue(mark);
+            self.contents.end.offset += length;
         }
     }
 

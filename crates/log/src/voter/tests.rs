@@ -152,16 +152,17 @@ async fn a_lone_voter_does_not_take_damage_for_a_torn_tail() {
             storage.flush().await;
             ends.push(disk.bytes());
         }
-        let kept_after_damage_at = async |offset: usize| {
-            let mut bytes = disk.read(0, 0..disk.bytes() as u64).await.unwrap();
+        let kept_after_damage_at = async |offset: usize, length: usize| {
+            let mut bytes = disk.read(0, 0..length as u64).await.unwrap();
             bytes[offset] ^= 1;
             let damaged = SimulatedDisk::new(0);
             damaged.append(0, 0, bytes.into()).await.unwrap();
             Some(ids(&Storage::open(Box::new(damaged)).await.ok()?).await.len())
         };
-        assert_eq!(kept_after_damage_at(ends[0] + 100).await, (voters > 1).then_some(2));
-        // The pages of the last append may have reached the disk in any order.
-        assert_eq!(kept_after_damage_at(ends[1] + 100).await, Some(4));
+        assert_eq!(kept_after_damage_at(ends[0] + 100, ends[2]).await, (voters > 1).then_some(2));
+        assert_eq!(kept_after_damage_at(ends[1] + 100, ends[2]).await, (voters > 1).then_some(4));
+        // Before the last append was acknowledged, its pages may have reached the disk in any order.
+        assert_eq!(kept_after_damage_at(ends[1] + 100, ends[2] - 1).await, Some(4));
     }
 }
 
