@@ -35,6 +35,10 @@ const TURNS_PER_READER: usize = 120;
 /// How many clients issue tickets.
 const CLERKS: usize = 3;
 
+/// How many workers a group questions at a time when a run settles. Some of the queries scan every
+/// worker, so asking all at once is work that grows with the square of the cluster, within one timeout.
+const SURVEYED_AT_ONCE: usize = 10;
+
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The size and pace of a run.
@@ -197,7 +201,10 @@ impl<C: Connect> Workload<C> {
         for group in &self.groups {
             rounds.extend(group.kept.borrow().iter().map(|history| history.round));
         }
-        join_all(self.groups.iter().map(|group| self.settle_group(group))).await;
+        let histories = join_all(self.groups.iter().map(|group| self.settle_group(group))).await;
+        // Only now, since checking the answers of hundreds of workers keeps this thread for seconds,
+        // and statements that were in flight would time out.
+        histories.iter().flatten().for_each(|history| self.check(history));
         if !self.has_failed()
             && let Err(violation) = self.check_remains(&rounds).await
         {
@@ -206,14 +213,22 @@ impl<C: Connect> Workload<C> {
         self.report()
     }
 
-    async fn settle_group(&self, group: &Group) {
+    /// Gives the group's rounds, each with the answers of every worker added.
+    async fn settle_group(&self, group: &Group) -> Vec<History> {
         let client = |worker| Client::new(&self.run, Some(worker), self.config.timeout);
         let mut clients = self.run.cluster.workers().into_iter().map(client).collect_vec();
+        let mut histories = Vec::new();
         for mut history in group.kept.take().into_iter().take_while(|_| !self.has_failed()) {
-            join_all(clients.iter_mut().map(|client| self.survey(client, history.round))).await;
+            // One deadline for all, so that a worker gains no time by being asked late.
+            let deadline = Instant::now() + self.config.patience;
+            for some in clients.chunks_mut(SURVEYED_AT_ONCE).take_while(|_| !self.has_failed()) {
+                let survey = |client| self.survey(client, history.round, deadline);
+                join_all(some.iter_mut().map(survey)).await;
+            }
             history.events.extend(clients.iter_mut().flat_map(|client| client.events.drain(..)));
-            self.check(&history);
+            histories.push(history);
         }
+        histories
     }
 
     /// Checks that the tables hold no other rounds than these, and all of the races and the ballast.
@@ -264,10 +279,9 @@ impl<C: Connect> Workload<C> {
         Err(Violation { kind: Kind::NoConvergence, detail: format!("{last:?} for {text}") })
     }
 
-    async fn survey(&self, client: &mut Client<'_, C>, round: i64) {
-        let started = Instant::now();
+    async fn survey(&self, client: &mut Client<'_, C>, round: i64, deadline: Instant) {
         while !client.pipeline(round, self.every_query()).await && !self.has_failed() {
-            if started.elapsed() > self.config.patience {
+            if Instant::now() > deadline {
                 let detail = format!("a worker does not answer for round {round}");
                 return self.run.violated(Kind::NoConvergence, detail);
             }

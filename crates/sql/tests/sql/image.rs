@@ -64,7 +64,9 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
 fn an_image_that_is_nested_without_end_is_refused() {
     let bytes_with_check = |check: &str| {
         let mut database = Database::default();
-        database.run(&format!("CREATE TABLE t (a bool PRIMARY KEY, CONSTRAINT c CHECK ({check}))")).unwrap();
+        database
+            .run(&format!("CREATE TABLE t (a bool PRIMARY KEY, CONSTRAINT c CHECK ({check}))"))
+            .unwrap();
         let image = weir_sql::ddl::image(database.catalog()).unwrap();
         let (format, rest) = image.split_once(':').unwrap();
         (format.to_owned(), BASE64_STANDARD.decode(rest.split_once(':').unwrap().1).unwrap())
