@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
-use weir_types::{Error, Json, Key, Result, Row, SqlState, Type, Value, check_size};
+use weir_types::{Error, Json, Key, Result, Row, SqlState, Type, Value, check_size, fuel};
 
 use crate::aggregate::division;
 use crate::cast::{Method, convert};
@@ -117,7 +117,11 @@ impl Accumulator {
                 let sorted_by = aggregate.order.iter().map(|key| Ok(row[key.column].clone()));
                 rows.add(args.chain(sorted_by).collect::<Result<_>>()?, diff, Row::heap_size);
             }
-            (_, Some(arg)) => self.add(&*arg.operand(row, context)?, diff),
+            (_, Some(arg)) => {
+                let value = arg.operand(row, context)?;
+                // What adding costs depends on the other rows, so it must not make this one fail.
+                fuel::exempt(|| self.add(&value, diff));
+            }
             (_, None) => self.add(&Value::Bool(true), diff),
         }
         Ok(())

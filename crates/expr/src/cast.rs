@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use weir_types::datetime::{self, DAY, Zone};
-use weir_types::{Error, Json, Numeric, Result, SqlState, Type, Value, check_size};
+use weir_types::{Error, Json, Numeric, Result, SqlState, Type, Value, check_size, fuel};
 
 use crate::builtins::checked_float;
+use crate::function::{CALL_FUEL, USUAL_RATE};
 
 /// Where a cast happens. Each allows all that those before it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -113,10 +114,14 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
 
 impl Cast {
     pub(crate) fn apply(&self, value: Value) -> Result<Value> {
-        match &self.zone {
+        let rate = if self.from.is_string() && self.to.is_string() { 1 } else { USUAL_RATE };
+        fuel::spend(CALL_FUEL + rate * value.fuel())?;
+        let result = match &self.zone {
             Some(zone) => convert_in(value, &self.from, &self.to, self.method, zone),
             None => convert(value, &self.from, &self.to, self.method),
-        }
+        }?;
+        fuel::spend(result.fuel())?;
+        Ok(result)
     }
 }
 

@@ -1,14 +1,21 @@
 //! Evaluating an expression over a row. Bad data gives an error, never a panic.
+//!
+//! Every step spends [fuel](weir_types::fuel), and one row has only so much.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 
 use smallvec::SmallVec;
-use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value, fuel};
 
 use crate::{Comparison, Expr};
 
 /// What a row may take, together with the operands that are held while it is computed.
 const MAX_HELD_BYTES: usize = 128 << 20;
+/// The fuel for one node of an expression, apart from the size of its operands.
+const NODE_FUEL: u64 = 8;
+/// The fuel for an error that evaluation goes on from.
+const ERROR_FUEL: u64 = 256;
 
 /// Where volatile expressions get what a row cannot give them.
 pub trait Effects: Send + Sync {
@@ -61,7 +68,7 @@ pub fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Result<Ro
             Value::Null
         })
     });
-    let row = values.collect();
+    let row = fuel::for_row(|| values.collect());
     failure.map_or(Ok(row), Err)
 }
 
@@ -73,7 +80,14 @@ impl Room {
     const FULL: Room = Room(MAX_HELD_BYTES);
 
     fn hold(&mut self, value: Value) -> Result<Value> {
-        self.0 = self.0.checked_sub(value.heap_size()).ok_or_else(too_much)?;
+        let bytes = value.heap_size();
+        if bytes > 0 {
+            self.0 = self.0.checked_sub(bytes).ok_or_else(too_much)?;
+            // To measure an array or a document is to walk it.
+            let is_walked = matches!(value, Value::Array(_) | Value::Json(_));
+            fuel::spend(if is_walked { bytes as u64 / 8 } else { 0 })?;
+            fuel::hold(MAX_HELD_BYTES - self.0)?;
+        }
         Ok(value)
     }
 }
@@ -81,11 +95,12 @@ impl Room {
 impl Expr {
     /// The value for this row.
     pub fn eval(&self, row: &[Value], context: &Context) -> Result<Value> {
-        self.eval_in(row, context, Room::FULL)
+        fuel::for_row(|| self.eval_in(row, context, Room::FULL))
     }
 
     fn eval_in(&self, row: &[Value], context: &Context, mut room: Room) -> Result<Value> {
         let eval = move |expr: &Expr| expr.eval_in(row, context, room);
+        fuel::count(NODE_FUEL);
         Ok(match self {
             Self::Column(column) => row[*column].clone(),
             Self::Literal(value) => value.clone(),
@@ -97,17 +112,25 @@ impl Expr {
             Self::Fail(error) => return Err(error.clone()),
             Self::Compare(comparison, a, b) => {
                 let a = a.held(row, context, &mut room)?;
-                compare(*comparison, &a, &*b.held(row, context, &mut room)?).into()
+                compare(*comparison, &a, &*b.held(row, context, &mut room)?)?.into()
             }
             Self::NotDistinct(a, b) => {
                 let a = a.held(row, context, &mut room)?;
-                a.sql_cmp(&*b.held(row, context, &mut room)?).is_eq().into()
+                order(&a, &*b.held(row, context, &mut room)?)?.is_eq().into()
             }
             Self::Any(comparison, value, array) => {
                 let value = value.held(row, context, &mut room)?;
                 let array = array.held(row, context, &mut room)?;
                 let Some(elements) = array.as_array() else { return Ok(Value::Null) };
-                decide(true, elements.iter().map(|e| Ok(compare(*comparison, &value, e).into())))?
+                let mut verdict = Some(false);
+                for element in elements {
+                    match compare(*comparison, &value, element)? {
+                        Some(true) => return Ok(Value::Bool(true)),
+                        Some(false) => {}
+                        None => verdict = None,
+                    }
+                }
+                verdict.into()
             }
             Self::IsNull(operand) => {
                 Value::is_null(&*operand.held(row, context, &mut room)?).into()
@@ -157,7 +180,7 @@ impl Expr {
         row: &'a [Value],
         context: &Context,
     ) -> Result<Cow<'a, Value>> {
-        self.held(row, context, &mut { Room::FULL })
+        fuel::for_row(|| self.held(row, context, &mut { Room::FULL }))
     }
 
     /// The same, taking `room` for a value that had to be computed.
@@ -184,8 +207,22 @@ fn too_much() -> Error {
         .with_detail("That includes the operands that are held while it is computed.")
 }
 
-fn compare(comparison: Comparison, a: &Value, b: &Value) -> Option<bool> {
-    (!a.is_null() && !b.is_null()).then(|| comparison.holds(a.sql_cmp(b)))
+fn compare(comparison: Comparison, a: &Value, b: &Value) -> Result<Option<bool>> {
+    let order = order(a, b)?;
+    Ok((!a.is_null() && !b.is_null()).then(|| comparison.holds(order)))
+}
+
+/// [`Value::sql_cmp`], paid for.
+#[inline]
+pub(crate) fn order(a: &Value, b: &Value) -> Result<Ordering> {
+    let size = match (a, b) {
+        (Value::Text(a), Value::Text(b)) => a.len().min(b.len()) as u64 / 8,
+        (Value::Bytes(a), Value::Bytes(b)) => a.len().min(b.len()) as u64 / 8,
+        (Value::Null, _) | (_, Value::Null) => 0,
+        _ => a.fuel() + b.fuel(),
+    };
+    fuel::spend(NODE_FUEL + size)?;
+    Ok(a.sql_cmp(b))
 }
 
 /// `OR` if `decisive` is true, and `AND` if it is false.
@@ -198,6 +235,8 @@ pub(crate) fn decide(
         match operand {
             Ok(Value::Bool(bool)) if bool == decisive => return operand,
             Ok(Value::Bool(_)) => {}
+            // With no fuel left, the operands that follow cannot be trusted to be quick.
+            Err(_) if let Err(exhausted) = fuel::spend(ERROR_FUEL) => return Err(exhausted),
             _ if otherwise.is_ok() => otherwise = operand,
             _ => {}
         }

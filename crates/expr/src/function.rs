@@ -7,10 +7,13 @@ use std::fmt;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use weir_types::{HashMap, Result, Type, Value};
+use weir_types::{HashMap, Result, Type, Value, fuel};
 
 use crate::Context;
 use crate::builtins::{self, Args};
+
+/// The fuel for a call or a cast, apart from the size of its arguments and its result.
+pub(crate) const CALL_FUEL: u64 = 32;
 
 type Body = fn(Args) -> Result<Value>;
 
@@ -108,13 +111,36 @@ struct Overload {
     signature: Signature,
     kind: Kind,
     body: Body,
+    /// The fuel that it spends for each unit of its arguments' size.
+    rate: u64,
+}
+
+/// The rate of a function or a cast that works a character or an element at a time. One that takes
+/// more than a constant time for each must spend the rest itself.
+pub(crate) const USUAL_RATE: u64 = 8;
+
+fn rate(signature: &Signature) -> u64 {
+    let of_jsonb =
+        *signature.params.first().unwrap_or(&Slot::Element) == Slot::Exactly(Type::Jsonb);
+    match signature.name {
+        // These look at one part of a value, however large it is.
+        "array element" | "cardinality" | "array_length" | "array_upper" | "array_lower"
+        | "array_ndims" | "octet_length" | "jsonb_typeof" | "jsonb_array_length" => 0,
+        "->" | "->>" if of_jsonb => 0,
+        // These copy or scan many bytes at a time.
+        "||" | "concat" | "length" | "char_length" | "lower" | "upper" | "repeat" | "left"
+        | "right" | "substr" | "starts_with" | "~~" | "!~~" | "~~*" | "!~~*" => 1,
+        "md5" | "sha256" | "strpos" | "position" => 2,
+        _ => USUAL_RATE,
+    }
 }
 
 static BY_NAME: LazyLock<HashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
     let mut by_name = HashMap::<_, Vec<_>>::default();
     for &Builtin(declaration, kind, body) in builtins::all() {
         let signature = Signature::parse(declaration);
-        by_name.entry(signature.name).or_default().push(Overload { signature, kind, body });
+        let (name, rate) = (signature.name, rate(&signature));
+        by_name.entry(name).or_default().push(Overload { signature, kind, body, rate });
     }
     by_name
 });
@@ -173,7 +199,11 @@ impl Function {
         if self.is_strict() && values.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        (self.0.body)(Args { values, context })
+        let size = if self.0.rate == 0 { 0 } else { values.iter().map(Value::fuel).sum() };
+        fuel::spend(CALL_FUEL + self.0.rate * size)?;
+        let result = (self.0.body)(Args { values, context })?;
+        fuel::spend(result.fuel())?;
+        Ok(result)
     }
 }
 

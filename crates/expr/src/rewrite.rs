@@ -4,9 +4,15 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::Value;
+use weir_types::{Value, fuel};
 
 use crate::{Comparison, Context, Expr};
+
+/// The fuel for folding one node of a plan, besides a multiple of its operands' size.
+const FOLDING_FUEL: u64 = 1 << 20;
+const FOLDING_RATE: u64 = 16;
+/// A constant in a plan may have this size, even if its operands were smaller.
+const SMALL_CONSTANT_BYTES: usize = 256;
 
 /// The operands of an expression, by whichever kind of reference it was given.
 macro_rules! operands {
@@ -84,25 +90,45 @@ impl Expr {
     }
 
     /// The same expression with the context's parameters and time written in, so that it can be
-    /// evaluated elsewhere.
+    /// evaluated elsewhere. Its constant parts are computed, on the fuel of one row, and
+    /// [kept](fuel::keep) for as long as the statement runs.
     #[must_use]
     pub fn bind(&self, context: &Context) -> Self {
         let mut copy = self.clone();
-        copy.visit_mut(&mut |expr| match *expr {
+        let compute = |expr: &Expr| {
+            let value = expr.eval(&[], context).ok()?;
+            fuel::keep(value.heap_size()).ok().map(|()| value)
+        };
+        let mut close = |expr: &mut Expr| match *expr {
             Self::Param(_) | Self::Now => {
                 *expr = expr.eval(&[], context).map_or_else(Self::Fail, Self::Literal)
             }
-            _ => expr.fold_node(),
-        });
+            _ => expr.fold_node_by(compute),
+        };
+        fuel::for_row(|| copy.visit_mut(&mut close));
         copy
     }
 
     /// Computes the constant parts. Those that fail stay, to fail only if they are reached.
+    ///
+    /// So do those that are costly or large, until the statement [runs](Self::bind). Plans are kept
+    /// in caches that count only their text, so a plan must stay in proportion to that.
     pub fn fold(&mut self) {
         self.visit_mut(&mut Self::fold_node);
     }
 
     pub(crate) fn fold_node(&mut self) {
+        self.fold_node_by(|expr| {
+            let operands = || expr.children().filter_map(Self::as_literal);
+            let allowed = FOLDING_FUEL + FOLDING_RATE * operands().map(Value::fuel).sum::<u64>();
+            let value = fuel::attempt(allowed, || expr.eval(&[], &Context::default()))?.ok()?;
+            let replaced: usize = operands().map(|v| size_of::<Self>() + v.heap_size()).sum();
+            (value.heap_size() <= replaced.max(SMALL_CONSTANT_BYTES)).then_some(value)
+        });
+    }
+
+    /// Replaces a node whose operands are constants with what `compute` gives for it, if anything.
+    fn fold_node_by(&mut self, compute: impl FnOnce(&Expr) -> Option<Value>) {
         match self {
             Self::Column(_)
             | Self::Literal(_)
@@ -114,7 +140,7 @@ impl Expr {
             Self::Call(function, _) if function.is_volatile() => {}
             _ => {
                 if self.children().all(|child| child.as_literal().is_some())
-                    && let Ok(value) = self.eval(&[], &Context::default())
+                    && let Some(value) = compute(self)
                 {
                     *self = Self::Literal(value);
                 }
@@ -178,7 +204,7 @@ impl Expr {
         !self.contains(&|expr| matches!(expr, Self::Column(_))) && !self.is_volatile()
     }
 
-    /// Whether evaluating it may give an error.
+    /// Whether evaluating it may give an error, apart from the limits on a row's size and fuel.
     pub fn can_fail(&self) -> bool {
         self.contains(&|expr| {
             matches!(expr, Self::Fail(_) | Self::NextValue(_) | Self::Cast(..) | Self::Call(..))

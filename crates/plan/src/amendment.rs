@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr};
-use weir_types::{Key, Row, TableId, Value};
+use weir_types::{Key, Row, TableId, Value, fuel};
 
 use crate::Table;
 
@@ -15,6 +15,8 @@ use crate::Table;
 const CHEAP_FUNCTIONS: [&str; 9] = ["+", "-", "*", "/", "%", "abs", "greatest", "least", "length"];
 const MAX_NODES: usize = 64;
 const MAX_VALUE_BYTES: usize = 256;
+/// The row itself may hold anything, so the work of a revision is bounded too.
+const REVISION_FUEL: u64 = 1 << 16;
 
 /// All that a transaction did to one row, and all that it learned of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,10 @@ fn is_cheap(expr: &Expr) -> bool {
 impl Amendment {
     /// What `row` becomes, provided that each statement ends as its client was told.
     pub fn redo(&self, table: &Table, row: &[Value]) -> Option<Row> {
+        fuel::attempt(REVISION_FUEL * self.revisions.len() as u64, || self.revise(table, row))?
+    }
+
+    fn revise(&self, table: &Table, row: &[Value]) -> Option<Row> {
         let (context, mut row) = (Context::default(), row.to_vec());
         for Revision { filter, assignments } in &self.revisions {
             if filter.holds(&row, &context).ok()? != assignments.is_some() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Accumulator, Aggregate, Context, Expr, SortKey, compare_rows};
-use weir_types::{Error, HashMap, IndexId, Key, Result, Row, ShardId, Value};
+use weir_types::{Error, HashMap, IndexId, Key, Result, Row, ShardId, Value, fuel};
 
 /// A question for one shard of one index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -129,11 +129,12 @@ impl Group {
     ) -> Result<()> {
         self.spell(by.iter().map(|&column| &row[column]), diff);
         self.rows += diff;
-        let mut outcome = Ok(());
-        for (accumulator, aggregate) in self.accumulators.iter_mut().zip(aggregates) {
-            outcome = outcome.and(accumulator.update(aggregate, row, diff, &Context::default()));
-        }
-        outcome
+        let accumulators = self.accumulators.iter_mut().zip(aggregates);
+        fuel::for_row(|| {
+            accumulators.fold(Ok(()), |outcome, (accumulator, aggregate)| {
+                outcome.and(accumulator.update(aggregate, row, diff, &Context::default()))
+            })
+        })
     }
 
     /// Adds the rows of `other`.

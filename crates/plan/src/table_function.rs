@@ -53,8 +53,7 @@ impl TableFunction {
         input: &[Value],
         context: &Context,
     ) -> Result<impl Iterator<Item = Vec<Value>> + Send + use<>> {
-        let args: Vec<Value> =
-            self.args.iter().map(|arg| arg.eval(input, context)).collect::<Result<_>>()?;
+        let args = weir_expr::evaluate(&self.args, input, context)?.to_vec();
         let rows: Rows = match (self.kind, args.as_slice()) {
             (TableFunctionKind::Unnest, _) => Box::new(side_by_side(args)),
             _ if args.contains(&Value::Null) => Box::new(std::iter::empty()),

@@ -7,6 +7,7 @@ pub mod datetime;
 mod decode;
 mod error;
 mod format;
+pub mod fuel;
 mod ids;
 mod json;
 mod key;

@@ -18,13 +18,17 @@ pub type Text = smol_str::SmolStr;
 /// The two counts at the head of an `Arc`'s allocation.
 pub(crate) const ARC_HEADER: usize = 2 * size_of::<usize>();
 
+/// The fuel for going over an element of an array or a document, apart from what it points to.
+pub(crate) const ELEMENT_FUEL: u64 = 16;
+
 /// The most that an expression may build, so that no statement can exhaust a node's memory with one.
 const MAX_VALUE_BYTES: usize = 64 << 20;
 
-/// Refuses to build a value of this many bytes if that is too many.
+/// Refuses to build a value of this many bytes if that is too many, or if the row at hand has no
+/// [fuel](crate::fuel) or memory left for it.
 pub fn check_size(bytes: usize) -> Result<()> {
     if bytes <= MAX_VALUE_BYTES {
-        return Ok(());
+        return crate::fuel::build(bytes);
     }
     Err(Error::new(
         SqlState::PROGRAM_LIMIT_EXCEEDED,
@@ -133,6 +137,26 @@ impl Value {
             Self::Array(elements) => shared_slice_size(elements),
             _ => 0,
         }
+    }
+
+    /// The [fuel](crate::fuel) for going over this value once, as to copy or to print it.
+    #[inline]
+    pub fn fuel(&self) -> u64 {
+        match self {
+            Self::Text(text) => text.len() as u64,
+            Self::Bytes(bytes) => bytes.len() as u64,
+            Self::Numeric(number) => number.fuel(),
+            Self::Json(json) => json.fuel(),
+            Self::Array(elements) => elements.iter().map(|e| ELEMENT_FUEL + e.fuel()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// What it counts for against the limit on an array's size. A number as short as `1e-16383`
+    /// counts for the digits that it is printed with.
+    pub(crate) fn size_as_element(&self) -> usize {
+        let digits = if let Self::Numeric(number) = self { number.scale().into() } else { 0 };
+        size_of::<Value>() + self.heap_size() + digits
     }
 
     fn rank(&self) -> u8 {

@@ -4,6 +4,7 @@ use weir_types::{Error, HashSet, Key, Result, SqlState, Value, check_size};
 
 use super::string::join;
 use super::{Args, count, ok};
+use crate::eval::order;
 use crate::function::{Builtin, lenient, strict};
 
 #[rustfmt::skip]
@@ -24,7 +25,7 @@ pub(super) static TABLE: &[Builtin] = &[
     lenient("array_remove(T[], T) -> T[]", |a| rewrite(a, |_| None)),
     lenient("array_replace(T[], T, T) -> T[]", |a| rewrite(a, |a| Some(a.values[2].clone()))),
     lenient("array_position(T[], T, int4?) -> int4", position),
-    lenient("array_positions(T[], T) -> int4[]", |a| unless_null(a, || collect(positions(a).map(Value::Int)))),
+    lenient("array_positions(T[], T) -> int4[]", |a| unless_null(a, || collect(positions(a)?.into_iter().map(Value::Int)))),
     strict("@>(T[], T[]) -> bool", |a| ok(a.array(1).iter().all(member_of(a.array(0))))),
     strict("<@(T[], T[]) -> bool", |a| ok(a.array(0).iter().all(member_of(a.array(1))))),
     strict("&&(T[], T[]) -> bool", |a| ok(a.array(0).iter().any(member_of(a.array(1))))),
@@ -77,17 +78,21 @@ fn prepend(a: Args) -> Result<Value> {
 
 /// Replaces or removes the elements that equal the second argument.
 fn rewrite(a: Args, replacement: fn(Args) -> Option<Value>) -> Result<Value> {
-    let rewrite = |element: Value| {
-        if element.sql_cmp(&a.values[1]).is_eq() { replacement(a) } else { Some(element) }
+    let mut found = positions(a)?.into_iter().peekable();
+    let rewrite = |(element, at)| match found.next_if_eq(&at) {
+        Some(_) => replacement(a),
+        None => Some(element),
     };
-    unless_null(a, || collect(elements(a, 0).filter_map(rewrite)))
+    unless_null(a, || collect(elements(a, 0).zip(1..).filter_map(rewrite)))
 }
 
-fn positions(a: Args) -> impl Iterator<Item = i64> {
-    elements(a, 0)
-        .zip(1..)
-        .filter(move |(element, _)| element.sql_cmp(&a.values[1]).is_eq())
-        .map(|(_, at)| at)
+/// Where the elements are that equal the second argument.
+fn positions(a: Args) -> Result<Vec<i64>> {
+    let mut positions = Vec::new();
+    for (element, at) in elements(a, 0).zip(1..) {
+        positions.extend(order(&element, &a.values[1])?.is_eq().then_some(at));
+    }
+    Ok(positions)
 }
 
 fn position(a: Args) -> Result<Value> {
@@ -97,7 +102,7 @@ fn position(a: Args) -> Result<Value> {
             "initial position must not be null",
         ));
     }
-    ok(positions(a).find(|&at| Some(at) >= a.maybe_int(2)))
+    ok(positions(a)?.into_iter().find(|&at| Some(at) >= a.maybe_int(2)))
 }
 
 /// A test for being in an array, which NULL never passes.

@@ -1,6 +1,6 @@
 //! Functions of `jsonb`, and the commonest of `json`, which go by way of `jsonb`.
 
-use weir_types::{Error, Json, Result, SqlState, Text, Value, check_size};
+use weir_types::{Error, HashSet, Json, Result, SqlState, Text, Value, check_size, fuel};
 
 use super::array::collect;
 use super::{Args, count, invalid, ok};
@@ -19,8 +19,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("@>(jsonb, jsonb) -> bool", |a| ok(contains_at_top(a.json(0), a.json(1)))),
     strict("<@(jsonb, jsonb) -> bool", |a| ok(contains_at_top(a.json(1), a.json(0)))),
     strict("?(jsonb, text) -> bool", |a| ok(has(a.json(0), a.text(1)))),
-    strict("?|(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).any(|name| has(a.json(0), name)))),
-    strict("?&(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).all(|name| has(a.json(0), name)))),
+    strict("?|(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).any(has_each(a.json(0))))),
+    strict("?&(jsonb, text[]) -> bool", |a| ok(a.array(1).iter().filter_map(Value::as_str).all(has_each(a.json(0))))),
     strict("||(jsonb, jsonb) -> jsonb", concatenate),
     strict("-(jsonb, text) -> jsonb", |a| without(a.json(0), &a.values[1..])),
     strict("-(jsonb, text[]) -> jsonb", |a| without(a.json(0), a.array(1))),
@@ -93,7 +93,17 @@ fn contains_at_top(whole: &Json, part: &Json) -> bool {
     }
 }
 
+/// Each element of an array may be tried against each of another. If that uses up the row's fuel the
+/// answer is false, and the call fails before anyone sees it.
 fn contains(whole: &Json, part: &Json) -> bool {
+    let size = match part {
+        Json::Object(wanted) => wanted.iter().map(|(name, _)| 16 + name.len() as u64).sum(),
+        Json::Array(_) => 16,
+        _ => part.fuel() + if let Json::Number(_) = whole { whole.fuel() } else { 0 },
+    };
+    if fuel::spend(size.max(16)).is_err() {
+        return false;
+    }
     match (whole, part) {
         (Json::Object(_), Json::Object(wanted)) => wanted
             .iter()
@@ -106,7 +116,7 @@ fn contains(whole: &Json, part: &Json) -> bool {
 }
 
 fn is_string(json: &Json, text: &str) -> bool {
-    matches!(json, Json::String(string) if string == text)
+    as_str(json) == Some(text)
 }
 
 fn has(json: &Json, name: &str) -> bool {
@@ -114,6 +124,17 @@ fn has(json: &Json, name: &str) -> bool {
         Json::Array(elements) => elements.iter().any(|element| is_string(element, name)),
         _ => json.member(name).is_some() || is_string(json, name),
     }
+}
+
+/// Like [`has`], for many names.
+fn has_each(json: &Json) -> impl Fn(&str) -> bool {
+    let elements = if let Json::Array(elements) = json { Some(elements) } else { None };
+    let strings: Option<HashSet<_>> = elements.map(|all| all.iter().filter_map(as_str).collect());
+    move |name| strings.as_ref().map_or_else(|| has(json, name), |strings| strings.contains(name))
+}
+
+fn as_str(json: &Json) -> Option<&str> {
+    if let Json::String(string) = json { Some(string) } else { None }
 }
 
 fn concatenate(a: Args) -> Result<Value> {
@@ -129,12 +150,12 @@ fn concatenate(a: Args) -> Result<Value> {
 }
 
 fn without(json: &Json, names: &[Value]) -> Result<Value> {
-    let names = || names.iter().filter_map(Value::as_str);
+    let names: HashSet<_> = names.iter().filter_map(Value::as_str).collect();
     let mut json = json.clone();
     match &mut json {
-        Json::Object(members) => members.retain(|(own, _)| names().all(|name| own != name)),
+        Json::Object(members) => members.retain(|(own, _)| !names.contains(own.as_str())),
         Json::Array(elements) => {
-            elements.retain(|element| !names().any(|name| is_string(element, name)))
+            elements.retain(|element| !as_str(element).is_some_and(|name| names.contains(name)))
         }
         _ => return Err(invalid("cannot delete from scalar")),
     }

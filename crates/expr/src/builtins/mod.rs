@@ -2,12 +2,15 @@
 //!
 //! A body is called only with arguments of its declared types. It must not panic on any of them,
 //! and must check the size of a result that can be much larger than its arguments before building it.
+//! Its call pays [fuel](weir_types::fuel) for one pass over the arguments and the result. A body that
+//! can do more than that must spend the rest as it goes.
 
 mod array;
 mod calendar;
 mod catalog;
 mod datetime;
 mod json;
+mod matcher;
 mod math;
 mod pattern;
 mod picture;

@@ -1,15 +1,17 @@
 //! `LIKE`, `SIMILAR TO` and regular expressions.
 //!
-//! No pattern takes more time than its length times the text's, so regular expressions have no
-//! backreferences or lookaround.
+//! Regular expressions have no backreferences or lookaround, which can take exponential time. What
+//! can still take a pattern's length times the text's is paid for with fuel.
 
-use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
-use regex::{Captures, Regex, RegexBuilder};
-use weir_types::{Error, HashMap, Result, SqlState, Value, check_size};
+use regex::Captures;
+use regex_automata::util::syntax;
+use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
 use super::array::collect;
+use super::matcher::Matcher;
 use super::{Args, count, invalid, ok};
 use crate::eval::decide;
 use crate::function::{Builtin, lenient, strict};
@@ -29,15 +31,15 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("like_escape(text, text) -> text", like_escape),
     strict("similar_to_escape(text, text?) -> text", similar_to_escape),
 
-    strict("~(text, text) -> bool", |a| ok(regex(a, "")?.is_match(a.text(0)))),
-    strict("!~(text, text) -> bool", |a| ok(!regex(a, "")?.is_match(a.text(0)))),
-    strict("~*(text, text) -> bool", |a| ok(regex(a, "i")?.is_match(a.text(0)))),
-    strict("!~*(text, text) -> bool", |a| ok(!regex(a, "i")?.is_match(a.text(0)))),
-    strict("regexp_like(text, text, text?) -> bool", |a| ok(flagged(a)?.is_match(a.text(0)))),
-    strict("regexp_count(text, text) -> int4", |a| count(regex(a, "")?.find_iter(a.text(0)).count())),
-    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.find(a.text(0)).map(|found| found.as_str()))),
-    strict("regexp_match(text, text, text?) -> text[]", |a| flagged(a)?.captures(a.text(0)).map_or(Ok(Value::Null), |found| collect(groups(&found)))),
-    strict("substring(text, text) -> text", |a| ok(regex(a, "")?.captures(a.text(0)).and_then(|found| groups(&found).next()))),
+    strict("~(text, text) -> bool", |a| ok(regex(a, "")?.is_match(a.text(0))?)),
+    strict("!~(text, text) -> bool", |a| ok(!regex(a, "")?.is_match(a.text(0))?)),
+    strict("~*(text, text) -> bool", |a| ok(regex(a, "i")?.is_match(a.text(0))?)),
+    strict("!~*(text, text) -> bool", |a| ok(!regex(a, "i")?.is_match(a.text(0))?)),
+    strict("regexp_like(text, text, text?) -> bool", |a| ok(flagged(a)?.is_match(a.text(0))?)),
+    strict("regexp_count(text, text) -> int4", |a| count(regex(a, "")?.all(a.text(0)).try_fold(0, |count, found| found.map(|_| count + 1))?)),
+    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.map(|found| found.get_match().as_str()))),
+    strict("regexp_match(text, text, text?) -> text[]", |a| flagged(a)?.first(a.text(0))?.map_or(Ok(Value::Null), |found| collect(groups(&found)))),
+    strict("substring(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.and_then(|found| groups(&found).next()))),
     strict("regexp_replace(text, text, text, text?) -> text", regexp_replace),
     strict("regexp_split_to_array(text, text, text?) -> text[]", regexp_split),
     strict("rows of regexp_split_to_table(text, text, text?) -> text[]", regexp_split),
@@ -47,43 +49,90 @@ fn ilike(text: &str, pattern: &str) -> Result<bool> {
     like(&text.to_ascii_lowercase(), &pattern.to_ascii_lowercase())
 }
 
+/// The pattern is cut at each `%` into segments. The first must match at the start and the last at
+/// the end. Each of the others takes its earliest match, which leaves the most for those after it.
 fn like(text: &str, pattern: &str) -> Result<bool> {
-    let (mut text, mut pattern) = (text.chars(), pattern.chars());
-    // Only the latest `%` ever needs to be given more of the text.
-    let mut latest_wildcard = None;
-    loop {
-        let matched = match pattern.next() {
-            Some('%') if pattern.as_str().is_empty() => return Ok(true),
-            Some('%') => {
-                latest_wildcard = Some((text.clone(), pattern.clone()));
-                true
-            }
-            next if text.as_str().is_empty() => return Ok(next.is_none()),
-            None => false,
-            Some('_') => text.next().is_some(),
-            Some('\\') => {
-                let dangling = || {
-                    Error::new(
-                        SqlState::INVALID_ESCAPE_SEQUENCE,
-                        "LIKE pattern must not end with escape character",
-                    )
-                };
-                text.next() == Some(pattern.next().ok_or_else(dangling)?)
-            }
-            literal => text.next() == literal,
-        };
-        if !matched {
-            let Some((from, after)) = &mut latest_wildcard else { return Ok(false) };
-            from.next();
-            (text, pattern) = (from.clone(), after.clone());
+    let (first, mut rest) = segment(pattern);
+    let Some(mut text) = after_segment(text, first)? else { return Ok(false) };
+    while let Some(pattern) = rest {
+        let (segment, more) = segment(pattern);
+        if more.is_none()
+            && let Some(length) = matched_length(segment)
+        {
+            let start = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth_back(length);
+            return start
+                .map_or(Ok(false), |at| Ok(after_segment(&text[at..], segment)?.is_some()));
         }
+        let Some(after) = after_earliest(text, segment)? else { return Ok(false) };
+        (text, rest) = (after, more);
     }
+    Ok(text.is_empty())
+}
+
+/// What is before the first `%` that is not escaped, and what is after it.
+fn segment(pattern: &str) -> (&str, Option<&str>) {
+    let mut is_escaped = false;
+    let wildcard = pattern.bytes().position(|byte| {
+        let was_escaped = is_escaped;
+        is_escaped = byte == b'\\' && !was_escaped;
+        byte == b'%' && !was_escaped
+    });
+    wildcard.map_or((pattern, None), |at| (&pattern[..at], Some(&pattern[at + 1..])))
+}
+
+/// How many characters a segment matches, unless it ends in the middle of an escape.
+fn matched_length(segment: &str) -> Option<usize> {
+    let (mut chars, mut length) = (segment.chars(), 0);
+    while let Some(c) = chars.next() {
+        if c == '\\' {
+            chars.next()?;
+        }
+        length += 1;
+    }
+    Some(length)
+}
+
+/// What follows a match of `segment` at the very start of `text`.
+fn after_segment<'a>(text: &'a str, segment: &str) -> Result<Option<&'a str>> {
+    let dangling = || {
+        let message = "LIKE pattern must not end with escape character";
+        Error::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+    };
+    let (mut rest, mut wanted, mut matches) = (text.chars(), segment.chars(), true);
+    while matches && let Some(c) = wanted.next() {
+        matches = match (c, rest.next()) {
+            (_, None) => false,
+            ('_', _) => true,
+            ('\\', Some(found)) => found == wanted.next().ok_or_else(dangling)?,
+            (_, Some(found)) => found == c,
+        };
+    }
+    fuel::spend(8 + 2 * (text.len() - rest.as_str().len()) as u64)?;
+    Ok(matches.then_some(rest.as_str()))
+}
+
+/// What follows the earliest match of `segment` in `text`.
+fn after_earliest<'a>(mut text: &'a str, segment: &str) -> Result<Option<&'a str>> {
+    // The library finds plain text in linear time, so only what follows a `_` is ever tried twice.
+    let (plain, rest) = segment.split_at(segment.find(['_', '\\']).unwrap_or(segment.len()));
+    while let Some(at) = text.find(plain) {
+        fuel::spend(32 + at as u64 + 4 * plain.len() as u64)?;
+        if let Some(after) = after_segment(&text[at + plain.len()..], rest)? {
+            return Ok(Some(after));
+        }
+        let Some(skipped) = text[at..].chars().next() else { break };
+        text = &text[at + skipped.len_utf8()..];
+    }
+    Ok(None)
 }
 
 fn quantified(a: Args, any: bool, test: fn(&str, &str) -> Result<bool>) -> Result<Value> {
     let Some(patterns) = a.values[1].as_array() else { return Ok(Value::Null) };
     let pairs = patterns.iter().map(|pattern| a.maybe_text(0).zip(pattern.as_str()));
-    decide(any, pairs.map(|pair| ok(pair.map(|(text, pattern)| test(text, pattern)).transpose()?)))
+    let test = |(text, pattern): (&str, &str)| {
+        fuel::spend(text.len() as u64).and_then(|()| test(text, pattern))
+    };
+    decide(any, pairs.map(|pair| ok(pair.map(test).transpose()?)))
 }
 
 fn escape_character(a: Args) -> Result<Option<char>> {
@@ -132,64 +181,26 @@ fn similar_to_escape(a: Args) -> Result<Value> {
     ok(out + ")$")
 }
 
-/// How many compiled expressions a thread remembers, and how large each may be.
-const REMEMBERED: usize = 32;
-const MAX_COMPILED_BYTES: usize = 1 << 20;
-
-thread_local! {
-    /// Compiling costs far more than matching one row. What is remembered never changes a result.
-    static COMPILED: RefCell<HashMap<(String, String), Rc<Regex>>> = RefCell::default();
-}
-
-fn flagged(a: Args) -> Result<Rc<Regex>> {
+fn flagged(a: Args) -> Result<Rc<Matcher>> {
     regex(a, a.maybe_text(2).unwrap_or(""))
 }
 
 /// The expression in the second argument.
-fn regex(a: Args, flags: &str) -> Result<Rc<Regex>> {
-    COMPILED.with_borrow_mut(|compiled| {
-        let key = (a.text(1).to_owned(), flags.to_owned());
-        if let Some(regex) = compiled.get(&key) {
-            return Ok(regex.clone());
-        }
-        let regex = Rc::new(compile(a.text(1), flags)?);
-        if compiled.len() == REMEMBERED {
-            compiled.clear();
-        }
-        compiled.insert(key, regex.clone());
-        Ok(regex)
-    })
+fn regex(a: Args, flags: &str) -> Result<Rc<Matcher>> {
+    Matcher::cached(a.text(1), flags, || compile(a.text(1), flags))
 }
 
-fn compile(pattern: &str, flags: &str) -> Result<Regex> {
-    let malformed = |why: &str| {
-        Error::new(
-            SqlState::INVALID_REGULAR_EXPRESSION,
-            format!("invalid regular expression: {why}"),
-        )
-    };
-    if pattern.len() > MAX_COMPILED_BYTES / 16 {
-        return Err(malformed("regular expression is too complex"));
-    }
-    let mut builder = RegexBuilder::new(&translate(pattern));
-    builder.size_limit(MAX_COMPILED_BYTES).dot_matches_new_line(true).nest_limit(64);
+fn compile(pattern: &str, flags: &str) -> Result<Matcher> {
+    let mut syntax = syntax::Config::new().dot_matches_new_line(true);
     for flag in flags.chars() {
-        match flag {
-            'i' | 'c' => builder.case_insensitive(flag == 'i'),
-            'n' | 'm' | 's' => builder.multi_line(flag != 's').dot_matches_new_line(flag == 's'),
-            'x' => builder.ignore_whitespace(true),
+        syntax = match flag {
+            'i' | 'c' => syntax.case_insensitive(flag == 'i'),
+            'n' | 'm' | 's' => syntax.multi_line(flag != 's').dot_matches_new_line(flag == 's'),
+            'x' => syntax.ignore_whitespace(true),
             _ => return Err(invalid(format!("invalid regular expression option: \"{flag}\""))),
         };
     }
-    builder.build().map_err(|error| {
-        let error = error.to_string();
-        let why = error.rsplit_once("error: ").map_or(error.as_str(), |(_, why)| why);
-        if why.contains("not supported") {
-            Error::new(SqlState::FEATURE_NOT_SUPPORTED, why)
-        } else {
-            malformed(why)
-        }
-    })
+    Matcher::new(&translate(pattern), syntax)
 }
 
 /// Respells the escapes that mean something else to the regex library.
@@ -229,7 +240,9 @@ fn regexp_replace(a: Args) -> Result<Value> {
     let (text, flags) = (a.text(0), a.maybe_text(3).unwrap_or(""));
     let limit = if flags.contains('g') { usize::MAX } else { 1 };
     let (mut out, mut copied) = (String::new(), 0);
-    for found in regex(a, &flags.replace('g', ""))?.captures_iter(text).take(limit) {
+    for found in regex(a, &flags.replace('g', ""))?.all(text).take(limit) {
+        let found = found?;
+        fuel::spend(4 * a.text(2).len() as u64)?;
         out.push_str(&text[copied..found.get_match().start()]);
         copied = found.get_match().end();
         let mut template = a.text(2).chars();
@@ -250,14 +263,14 @@ fn regexp_replace(a: Args) -> Result<Value> {
 
 fn regexp_split(a: Args) -> Result<Value> {
     let (text, regex) = (a.text(0), flagged(a)?);
-    let delimiters = regex
-        .find_iter(text)
-        .map(|found| found.range())
-        .filter(|at| at.start < text.len() && at.end > 0);
+    let mut delimiters = Vec::new();
+    for found in regex.all(text) {
+        let at = found?.get_match().range();
+        check_size(delimiters.len() * size_of::<Value>())?;
+        delimiters.extend((at.start < text.len() && at.end > 0).then_some(at));
+    }
+    delimiters.push(text.len()..text.len());
     let mut start = 0;
-    collect(
-        delimiters
-            .chain(std::iter::once(text.len()..text.len()))
-            .map(|at| text[std::mem::replace(&mut start, at.end)..at.start].into()),
-    )
+    let part = |at: Range<usize>| text[std::mem::replace(&mut start, at.end)..at.start].into();
+    collect(delimiters.into_iter().map(part))
 }

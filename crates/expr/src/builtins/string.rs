@@ -5,6 +5,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use md5::Md5;
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 use weir_types::{Error, Result, SqlState, Type, Value, check_size, utf8};
 
 use super::{Args, count, invalid, ok};
@@ -130,7 +131,9 @@ fn initcap(a: Args) -> Result<Value> {
 }
 
 fn trimmed(a: Args) -> impl Fn(char) -> bool {
-    move |c| a.maybe_text(1).unwrap_or(" ").contains(c)
+    let mut trimmed: SmallVec<[char; 8]> = a.maybe_text(1).unwrap_or(" ").chars().collect();
+    trimmed.sort_unstable();
+    move |c| trimmed.binary_search(&c).is_ok()
 }
 
 /// What is kept of a string, and what pads it.

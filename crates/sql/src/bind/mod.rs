@@ -78,7 +78,8 @@ pub fn bind(
     let mut binder = Binder::new(catalog, Some(environment));
     (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
     let statement = match parsed.node.as_deref() {
-        Some(node) => binder.statement(node, parsed)?,
+        // Folding its constants cannot pause, so all of them share the fuel of one row.
+        Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed))?,
         None => Statement::Empty,
     };
     let params = binder.resolver.params;

@@ -49,7 +49,7 @@ pub(super) fn parse(ty: &Type, text: &str) -> Result<Vec<Value>> {
             Some(text) => Value::parse_text(ty, &text)?,
             None => Value::Null,
         };
-        size += size_of::<Value>() + element.heap_size();
+        size += element.size_as_element();
         crate::check_size(size)?;
         elements.push(element);
     }

@@ -158,7 +158,7 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
             }
             Err(_) => Value::Null,
         };
-        size += size_of::<Value>() + element.heap_size();
+        size += element.size_as_element();
         crate::check_size(size)?;
         elements.push(element);
     }

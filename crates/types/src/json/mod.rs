@@ -10,7 +10,7 @@ use std::fmt::{self, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::value::ARC_HEADER;
+use crate::value::{ARC_HEADER, ELEMENT_FUEL};
 use crate::{Error, Numeric, Result, SqlState, Text, Type, Value, check_size, datetime};
 
 /// A document. `Ord` is identity: SQL's order is [`sql_cmp`](Self::sql_cmp).
@@ -150,6 +150,18 @@ impl Json {
                 members.iter().map(|m| size_of_val(m) + text_size(&m.0) + m.1.heap_size()).sum()
             }
         }
+    }
+
+    /// The [fuel](crate::fuel) for going over it once.
+    pub fn fuel(&self) -> u64 {
+        let inside = match self {
+            Self::Null | Self::Bool(_) => 0,
+            Self::String(text) => text.len() as u64,
+            Self::Number(number) => number.fuel(),
+            Self::Array(elements) => elements.iter().map(Self::fuel).sum(),
+            Self::Object(members) => members.iter().map(|m| m.0.len() as u64 + m.1.fuel()).sum(),
+        };
+        ELEMENT_FUEL + inside
     }
 
     pub(crate) fn rank(&self) -> u8 {

@@ -126,6 +126,15 @@ impl Numeric {
         }
     }
 
+    /// The [fuel](crate::fuel) for printing it, or for arithmetic on it.
+    #[inline]
+    pub(crate) fn fuel(&self) -> u64 {
+        match &self.0 {
+            Repr::Big { digits, scale } => fuel_for_digits(digits.bits() / 3) + u64::from(*scale),
+            _ => self.scale().into(),
+        }
+    }
+
     /// Orders the kinds of number: -∞, negative, zero, positive, ∞, NaN.
     fn class(&self) -> i64 {
         match self.0 {
@@ -178,7 +187,14 @@ impl Numeric {
 }
 
 fn ten_to(exponent: impl Into<u32>) -> BigInt {
-    BigInt::from(10).pow(exponent.into())
+    let exponent = exponent.into();
+    crate::fuel::count(fuel_for_digits(exponent.into()));
+    BigInt::from(10).pow(exponent)
+}
+
+/// The fuel for multiplying numbers of so many digits, which grows faster than they do.
+fn fuel_for_digits(digits: u64) -> u64 {
+    32 + digits + digits * digits.isqrt() / 8
 }
 
 fn overflow() -> Error {

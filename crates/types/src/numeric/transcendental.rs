@@ -9,8 +9,8 @@ use num_bigint::BigInt;
 use num_traits::{One, Signed, Zero};
 
 use super::arithmetic::{MAX_INEXACT_SCALE, SIGNIFICANT_DIGITS};
-use super::{Numeric, Rounding, overflow, ten_to};
-use crate::{Error, Result, SqlState};
+use super::{Numeric, Rounding, fuel_for_digits, overflow, ten_to};
+use crate::{Error, Result, SqlState, fuel};
 
 /// The greatest natural logarithm of a result.
 const MAX_LN: f64 = 6000.0;
@@ -21,7 +21,10 @@ struct FixedPoint(u32);
 
 impl FixedPoint {
     fn for_digits(digits: i32) -> Self {
-        Self(digits.max(0) as u32 * 10 / 3 + 128)
+        let bits = digits.max(0) as u32 * 10 / 3 + 128;
+        // Its series take about one product for each bit.
+        fuel::count(u64::from(bits) * fuel_for_digits(u64::from(bits) / 3));
+        Self(bits)
     }
 
     fn of(self, number: &Numeric) -> BigInt {
@@ -161,6 +164,7 @@ impl Numeric {
             {
                 let times = count.unsigned_abs() as u32;
                 let (above, below) = (self.digits().pow(times), ten_to(self.scale()).pow(times));
+                fuel::count(4 * fuel_for_digits(above.bits().max(below.bits()) / 3));
                 let (above, below) = if count < 0 { (below, above) } else { (above, below) };
                 let scale = scale_for(0, &[self]);
                 Self::from_big(Rounding::Nearest.divide(above * ten_to(scale), below), scale)
