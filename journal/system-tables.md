@@ -25,7 +25,7 @@ the second option's cost: a cached plan holds those answers, uncounted.
 
 The same choice settled **time zones.** The zone is written into the casts and calls that depend on it, and a plan
 is shared only by sessions in its zone. A plan that depends on none, as a read of a view by key seldom does, is
-shared by all. Views are bound in UTC, since one held answer serves every reader.
+shared by all. A materialized view [keeps its own zone](what-a-definition-means.md), since one held answer serves every reader.
 
 ## What the clients taught us
 

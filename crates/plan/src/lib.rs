@@ -25,8 +25,8 @@ pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
 pub use object::{
-    Check, Column, ForeignKey, Identity, Index, Names, Partial, Reader, ReferentialAction,
-    Sequence, Table, Timing, View,
+    Check, Column, Definition, ForeignKey, Identity, Index, Names, Partial, Reader,
+    ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, Numbering, OutputColumn, Plan, Query, Top};
 pub use role::{Privilege, Role, RoleId, Roles};

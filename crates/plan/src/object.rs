@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
+use weir_types::datetime::Zone;
 use weir_types::{
     Error, IndexId, ReaderId, Result, SequenceId, SqlState, TableId, Type, Value, ViewId,
 };
@@ -52,6 +53,8 @@ pub struct Column {
     pub not_null: bool,
     /// What an `INSERT` that omits it writes, already of type `ty`. None means NULL.
     pub default: Option<Expr>,
+    /// How `default` was written, unless Weir made it for a serial or identity column.
+    pub default_definition: Option<Definition>,
     /// Whether it is an identity column, whose `default` draws from a sequence.
     pub identity: Option<Identity>,
     /// Its value in rows written before it was added.
@@ -70,12 +73,18 @@ impl Column {
             ty,
             not_null: false,
             default: None,
+            default_definition: None,
             identity: None,
             missing: Value::Null,
             dropped: false,
             precision: None,
             comment: None,
         }
+    }
+
+    /// Sets or removes its default.
+    pub fn set_default(&mut self, default: Option<(Expr, Definition)>) {
+        (self.default, self.default_definition) = default.unzip();
     }
 
     /// `value`, which is of its type, as it is to be stored.
@@ -117,6 +126,8 @@ pub struct Check {
     pub name: String,
     /// A condition on the table's row.
     pub expr: Expr,
+    /// How that was written.
+    pub definition: Definition,
 }
 
 /// A `FOREIGN KEY` constraint.
@@ -192,6 +203,8 @@ pub struct Index {
 pub struct Partial {
     /// A condition on the table's row, which reads nothing else.
     pub predicate: Expr,
+    /// How that was written.
+    pub definition: Definition,
     /// Whether two rows that meet it may not share a key without NULLs.
     pub unique: bool,
 }
@@ -255,14 +268,12 @@ pub struct View {
     pub id: ViewId,
     /// Its name.
     pub name: String,
-    /// The query as SQL, for showing to people.
-    pub sql: String,
-    /// The query, bound.
+    /// The query, as it was written.
+    pub definition: Definition,
+    /// The query, bound in the zone of its definition.
     pub query: Query,
     /// The tables and views that its text names, which the optimized query may no longer show.
     pub uses: Vec<ObjectId>,
-    /// The names that its text knows them by, whatever they have been called since.
-    pub vocabulary: Vec<Names>,
     /// Whether its rows are maintained. A plain view is only shorthand, and has no readers.
     pub materialized: bool,
     /// The ways to read it.
@@ -273,15 +284,38 @@ pub struct View {
     pub ready: bool,
 }
 
-/// What a table or a view was called, once.
+impl View {
+    /// The zone that a materialized view computes in, unless it is UTC and makes no difference.
+    pub fn fixed_zone(&self) -> Option<&Zone> {
+        let Definition { zone, uses_zone, .. } = &self.definition;
+        (self.materialized && (*uses_zone || !zone.is_utc())).then_some(zone)
+    }
+}
+
+/// The SQL of a view, a default, a check or an index's predicate, and what it meant when it was
+/// written. It can be typed again, and no name in it will have another meaning.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The query, or for an expression the query that selects it.
+    pub sql: String,
+    /// Every relation that it names, under the names of that day.
+    pub vocabulary: Vec<Names>,
+    /// The time zone of the session that wrote it, which its literals are in.
+    pub zone: Zone,
+    /// Whether it computes anything that depends on the zone, such as the date of a `timestamptz`.
+    pub uses_zone: bool,
+}
+
+/// What a relation and its columns were called when a [`Definition`] was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {
-    /// The table or view.
+    /// The relation.
     pub of: ObjectId,
     /// Its name.
     pub relation: String,
-    /// The names of the columns that it had, if it is a table.
-    pub columns: Vec<String>,
+    /// The columns that it had, and `None` for a dropped one. A table's are identified by their
+    /// place here. A view's are identified by name, since replacing it can move them.
+    pub columns: Vec<Option<String>>,
 }
 
 /// One way to read a materialized view.

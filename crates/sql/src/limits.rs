@@ -4,9 +4,11 @@
 //! whatever is used twice is copied through a [`Budget`], and whatever stacks operators calls
 //! [`check`]. Every later pass, in this crate or another, may then recurse over a plan freely.
 
+use std::collections::BTreeSet;
+
 use weir_expr::Expr;
 use weir_plan::Plan;
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, SqlState, ViewId};
 
 const MAX_PLAN_DEPTH: usize = 256;
 const MAX_OPERATORS: usize = 5000;
@@ -23,11 +25,13 @@ pub(crate) struct Budget {
     nodes: usize,
     /// Whether a top-k has been repeated, so that its copies must be made to break ties alike.
     repeats_top_k: bool,
+    /// The plain views that call a volatile function, which a plan does not show until they are inlined.
+    volatile_views: BTreeSet<ViewId>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { nodes: MAX_COPIED_NODES, repeats_top_k: false }
+        Budget { nodes: MAX_COPIED_NODES, repeats_top_k: false, volatile_views: BTreeSet::new() }
     }
 }
 
@@ -48,11 +52,26 @@ impl Budget {
 
     /// A copy that is sure to have the same rows as `plan`.
     pub fn repeat(&mut self, plan: &Plan) -> Result<Plan> {
-        if is_volatile(plan) {
+        if self.is_volatile(plan) {
             return Err(volatile_twice());
         }
         self.repeats_top_k |= plan.operators().any(|plan| matches!(plan, Plan::TopK { .. }));
         self.copy(plan)
+    }
+
+    /// Takes note that the plain view `id` stands for `plan`.
+    pub fn note_view(&mut self, id: ViewId, plan: &Plan) {
+        if self.is_volatile(plan) {
+            self.volatile_views.insert(id);
+        }
+    }
+
+    /// Whether running `plan` twice may give other rows.
+    pub fn is_volatile(&self, plan: &Plan) -> bool {
+        plan.operators().any(|operator| match operator {
+            Plan::View { id, .. } => self.volatile_views.contains(id),
+            _ => operator.exprs().into_iter().any(Expr::is_volatile),
+        })
     }
 
     pub fn repeats_top_k(&self) -> bool {
@@ -87,10 +106,6 @@ pub(crate) fn size(expr: &Expr) -> usize {
     let mut nodes = 0;
     expr.visit(&mut |_| nodes += 1);
     nodes
-}
-
-pub(crate) fn is_volatile(plan: &Plan) -> bool {
-    plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile)
 }
 
 pub(crate) fn too_complex() -> Error {

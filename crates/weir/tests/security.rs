@@ -356,6 +356,46 @@ async fn a_revoke_reaches_prepared_statements_and_open_transactions() {
     assert_eq!(code(connect(cluster.workers[1].sql(), "web", "").await), "28000");
 }
 
+#[tokio::test]
+async fn errors_reveal_no_row_that_a_view_hides() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let site = "
+        CREATE TABLE users (id int PRIMARY KEY, private bool);
+        CREATE TABLE posts (id int PRIMARY KEY, author int, topic int, body text, shown bool);
+        CREATE TABLE notes (id int PRIMARY KEY);
+        INSERT INTO users VALUES (1, false), (2, true);
+        INSERT INTO posts VALUES (1, 1, 7, '123', true), (2, 2, 7, 'x', false), (3, 2, 7, 'y', NULL);
+        CREATE MATERIALIZED VIEW joined WITH (key = 'topic') AS
+            SELECT p.id, topic, body FROM posts p JOIN users u ON u.id = author WHERE NOT private;
+        CREATE MATERIALIZED VIEW every WITH (key = 'topic') AS SELECT * FROM posts;
+        CREATE VIEW filtered AS SELECT id, topic, body FROM every WHERE shown;
+        CREATE MATERIALIZED VIEW above_join WITH (key = 'topic') AS
+            SELECT * FROM joined WHERE body::int > 0;
+        CREATE MATERIALIZED VIEW above_filter AS SELECT * FROM filtered WHERE body::int > 0;
+        CREATE ROLE web LOGIN;
+        GRANT SELECT ON joined, filtered, above_join, above_filter TO web;
+        GRANT INSERT ON notes TO web";
+    root.batch_execute(site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    web.batch_execute("SET weir.consistency = strict").await.unwrap();
+    for start in ["", "BEGIN", "INSERT INTO notes SELECT id FROM joined WHERE body::int > 0"] {
+        web.batch_execute(start).await.unwrap();
+        for view in ["joined", "filtered", "above_join", "above_filter"] {
+            for (columns, key) in [("id", "true"), ("id", "topic = 7"), ("min(id)", "topic = 7")] {
+                let read = format!("SELECT {columns} FROM {view} WHERE body::int > 0 AND {key}");
+                let row = web.query_one(&read, &[]).await;
+                assert_eq!(row.expect(&read).get::<_, i32>(0), 1, "{read}");
+            }
+        }
+    }
+
+    // A key is still read as a key, even if computing it might fail.
+    let explain = "EXPLAIN SELECT * FROM filtered WHERE topic = extract(day FROM now())::int";
+    let plan = root.query(explain, &[]).await.unwrap();
+    assert_eq!(plan[0].get::<_, &str>(0), "Read view every by key (topic)");
+}
+
 #[test]
 fn connections_and_idle_transactions_are_limited() {
     let options = Options { workers: 1, max_connections: Some(1), ..small() };

@@ -86,9 +86,11 @@ fn describe(statement: &Statement, catalog: &Catalog) -> Result<String> {
 fn title(view: &View, reader: &Reader) -> String {
     let key: Vec<&str> =
         reader.key.iter().map(|&column| &*view.query.columns[column].name).collect();
+    let zone = view.fixed_zone().map(|zone| format!(" in time zone {}", zone.name()));
+    let (name, zone) = (&view.name, zone.unwrap_or_default());
     match key.as_slice() {
-        [] => format!("the whole of view {}", view.name),
-        key => format!("view {} by key ({})", view.name, key.join(", ")),
+        [] => format!("the whole of view {name}{zone}"),
+        key => format!("view {name} by key ({}){zone}", key.join(", ")),
     }
 }
 

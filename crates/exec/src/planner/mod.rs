@@ -114,8 +114,7 @@ impl<'a> Planner<'a> {
                     Some(exprs) => predicate.substitute(exprs),
                     None => predicate,
                 };
-                selection.filter =
-                    Some(Expr::and(selection.filter.take().into_iter().chain([predicate])));
+                selection.filter = Some(in_turn(selection.filter.take(), predicate));
                 Ok(planned)
             }
             _ => Ok(planned.wrap(|input| Step::Filter { input, predicate })),
@@ -222,6 +221,21 @@ impl<'a> Planner<'a> {
             return Ok(union);
         }
         Ok(union.wrap(|input| Step::Restrict { input, bindings }))
+    }
+}
+
+/// A filter that passes what both do. The first may be a view's, so the second must not fail on a row
+/// that the first drops, as it could under `AND` if the first were NULL.
+fn in_turn(first: Option<Expr>, second: Expr) -> Expr {
+    match first {
+        Some(first) if second.can_fail() => {
+            // The store narrows its range by the conjuncts that it can see.
+            let mut tests = [first.conjuncts(), second.conjuncts()].concat();
+            tests.retain(|test| !test.can_fail());
+            let guarded = Expr::when(first.clone(), second.clone(), Expr::FALSE);
+            Expr::and(tests.into_iter().cloned().chain([guarded]))
+        }
+        first => Expr::and(first.into_iter().chain([second])),
     }
 }
 

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use weir_expr::Expr;
-use weir_plan::{ForeignKey, Index, JoinKind, Plan, ReferentialAction, Table, Top};
+use weir_expr::{CastContext, Context, Expr, Resolver};
+use weir_plan::{Column, ForeignKey, Index, JoinKind, Plan, ReferentialAction, Table, Top};
 use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
 
 use super::writer::{Edit, Writer};
@@ -72,8 +72,9 @@ impl Writer<'_> {
         let catalog = &self.transaction.scope.catalog;
         let mut broken = Vec::new();
         for index in catalog.indexes_of(parent.id).iter().filter(|index| index.unique) {
-            let loss = |e: &Edit| Some((e.loses(&index.columns)?, (e.old.clone()?, e.new.clone())));
-            if edits.iter().all(|edit| edit.loses(&index.columns).is_none()) {
+            let loss =
+                |e: &Edit| Some((e.disturbs(&index.columns)?, (e.old.clone()?, e.new.clone())));
+            if edits.iter().all(|edit| edit.disturbs(&index.columns).is_none()) {
                 continue;
             }
             for (child, key) in catalog.foreign_keys().filter(|(_, key)| key.references == index.id)
@@ -108,15 +109,18 @@ impl Writer<'_> {
                     continue;
                 }
                 (ReferentialAction::Cascade, Some(new)) => {
-                    // The child's column may be narrower, which reading the text back checks.
-                    let assign = |(&from, &to): (&usize, &usize)| match &new[from] {
-                        Value::Null => Ok(Value::Null),
-                        value => {
-                            let text = value.to_text(&parent.columns[from].ty);
-                            Value::parse_text(&child.columns[to].ty, &text)
-                        }
+                    let assign = |(&from, &to): (&usize, &usize)| {
+                        assigned(&new[from], &parent.columns[from], &child.columns[to])
                     };
-                    index.columns.iter().zip(&key.columns).map(assign).collect::<Result<_>>()?
+                    let values: Row = index
+                        .columns
+                        .iter()
+                        .zip(&key.columns)
+                        .map(assign)
+                        .collect::<Result<_>>()?;
+                    // Rounding can lead back to the key that the parent has just given up.
+                    left |= Key::of(values.iter()) == row.key(&key.columns);
+                    values
                 }
                 (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
                 (ReferentialAction::SetDefault, _) => {
@@ -165,6 +169,13 @@ impl Writer<'_> {
         }
         Ok(())
     }
+}
+
+/// A `value` of one column, as another would store it: rounded, or refused if it does not fit.
+fn assigned(value: &Value, from: &Column, to: &Column) -> Result<Value> {
+    let value = (Expr::Literal(value.clone()), from.ty.clone());
+    let value = Resolver::default().cast(value, &to.ty, CastContext::Assignment)?;
+    to.rounded(value).eval(&[], &Context::default())
 }
 
 /// The rows of the child that refer to a `lost` key.

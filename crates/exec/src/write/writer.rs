@@ -45,9 +45,12 @@ impl Edit {
         only_in(self.new.as_ref()?, self.old.as_ref(), columns)
     }
 
-    /// The key in `columns` that the row gives up, unless it has a NULL.
-    pub fn loses(&self, columns: &[usize]) -> Option<Key> {
-        only_in(self.old.as_ref()?, self.new.as_ref(), columns)
+    /// The key in `columns` that rows which refer to this one must follow, unless it has a NULL. As
+    /// in PostgreSQL, another spelling of the same key counts, such as `1.00` for `1.0`.
+    pub fn disturbs(&self, columns: &[usize]) -> Option<Key> {
+        let old = self.old.as_ref()?;
+        let is_same = |new: &Row| columns.iter().all(|&column| old[column] == new[column]);
+        if self.new.as_ref().is_some_and(is_same) { None } else { only_in(old, None, columns) }
     }
 
     /// The key that the row takes on among the rows that `index` covers.

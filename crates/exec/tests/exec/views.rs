@@ -137,3 +137,155 @@ fn what_cannot_be_done_is_refused() {
         assert_eq!(database.run(sql).unwrap_err().code.as_str(), code, "{sql}");
     }
 }
+
+fn stories() -> Database {
+    Database::after(
+        "CREATE TABLE stories (id int PRIMARY KEY, ups int, downs int);
+         INSERT INTO stories VALUES (1, 100, 3), (2, 0, 9);
+         CREATE MATERIALIZED VIEW votes AS SELECT id, ups, downs FROM stories",
+    )
+}
+
+#[test]
+fn views_above_a_replaced_one_find_its_columns_by_name() {
+    let above = [
+        ("SELECT * FROM votes", "1|100|3"),
+        ("SELECT v.* FROM votes v (id, a, b)", "1|100|3"),
+        ("SELECT id, a FROM votes v (id, a)", "1|100"),
+        ("SELECT * FROM votes NATURAL JOIN (SELECT 1 AS id, 5 AS extra) s", "1|100|3|5"),
+        ("SELECT id, to_jsonb(v) -> 'extra' IS NULL AS b FROM votes v", "1|t"),
+        ("SELECT id, ups FROM votes, (SELECT 1 AS extra) s WHERE extra = 1", "1|100"),
+    ];
+    for (query, row) in above {
+        for kind in ["VIEW", "MATERIALIZED VIEW"] {
+            let mut database = stories();
+            database.run(&format!("CREATE {kind} above AS {query}")).unwrap();
+            for columns in ["id, downs, ups", "0 AS extra, downs, id, ups", "id, ups, downs"] {
+                let sql = "CREATE OR REPLACE MATERIALIZED VIEW votes AS";
+                database.run(&format!("{sql} SELECT {columns} FROM stories")).unwrap();
+                let rows = database.run("SELECT * FROM above WHERE id = 1").unwrap();
+                assert_eq!(rows, [row], "{query}, over {columns}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_replaced_view_may_lose_only_the_columns_that_nothing_reads() {
+    let mut database = stories();
+    let above = "CREATE VIEW above AS SELECT ups FROM (SELECT * FROM votes) s WHERE id = 1";
+    database.run(above).unwrap();
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW votes AS";
+    database.run(&format!("{replace} SELECT ups, id FROM stories")).unwrap();
+    assert_eq!(database.run("SELECT * FROM above").unwrap(), ["100"]);
+
+    // The outer query has a column of that name too, which must not be taken for it.
+    let outer = "SELECT id FROM stories WHERE EXISTS (SELECT FROM votes WHERE ups > 0)";
+    database.run("DROP VIEW above").unwrap();
+    database.run(&format!("CREATE VIEW above AS {outer}")).unwrap();
+    let error = database.run(&format!("{replace} SELECT id FROM stories")).unwrap_err();
+    assert_eq!(error.code, SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
+}
+
+#[test]
+fn a_view_above_follows_the_order_of_one_that_is_replaced() {
+    let mut database = stories();
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW votes AS SELECT id, ups, downs FROM stories";
+    database.run("CREATE VIEW first AS SELECT id FROM votes LIMIT 1").unwrap();
+    for (order, first) in [("ups", "2"), ("downs", "1")] {
+        database.run(&format!("{replace} ORDER BY {order}")).unwrap();
+        assert_eq!(database.run("SELECT * FROM first").unwrap(), [first]);
+    }
+}
+
+#[test]
+fn a_column_added_to_a_view_beneath_captures_no_name() {
+    let mut database = stories();
+    for sql in [
+        "CREATE VIEW ids AS SELECT id FROM stories",
+        "CREATE VIEW everything AS SELECT * FROM ids",
+        "CREATE VIEW liked AS SELECT id FROM stories WHERE EXISTS (SELECT FROM ids WHERE ups > 0)",
+        "CREATE OR REPLACE VIEW ids AS SELECT id, 0 AS ups FROM stories",
+    ] {
+        database.run(sql).unwrap();
+    }
+    assert_eq!(database.run("SELECT * FROM liked").unwrap(), ["1"]);
+    assert_eq!(database.run("SELECT * FROM everything ORDER BY id").unwrap(), ["1", "2"]);
+}
+
+#[test]
+fn an_alias_list_goes_on_naming_the_same_columns() {
+    let mut database = Database::after(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int); INSERT INTO t VALUES (1, 2, 3, 4);
+         CREATE VIEW v AS SELECT w, y FROM t s (w, x, y);
+         ALTER TABLE t DROP a; ALTER TABLE t ALTER id TYPE bigint",
+    );
+    assert_eq!(database.run("SELECT * FROM v").unwrap(), ["1|3"]);
+}
+
+#[test]
+fn a_regclass_in_a_definition_outlives_a_renaming() {
+    let mut database = Database::after(
+        "CREATE SEQUENCE s START 5; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('s'));
+         CREATE VIEW v AS SELECT id, 't'::regclass::oid::int8 AS oid FROM t;
+         ALTER SEQUENCE s RENAME TO old; CREATE SEQUENCE s START 900; ALTER TABLE t RENAME TO u;
+         ALTER TABLE u ALTER id TYPE bigint; INSERT INTO u DEFAULT VALUES",
+    );
+    assert_eq!(database.run("SELECT id FROM v WHERE oid = 'u'::regclass::oid").unwrap(), ["5"]);
+}
+
+/// Each view shows post 1 alone. Every other body is no number, so that a cast of it would fail.
+#[test]
+fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
+    let views = [
+        "SELECT id, body FROM posts WHERE shown",
+        "SELECT p.id, body FROM posts p JOIN users u ON u.id = author WHERE NOT private",
+        "SELECT id, body FROM posts WHERE author IN (SELECT id FROM users WHERE NOT private)",
+        "SELECT id, body FROM posts WHERE NOT EXISTS (SELECT FROM users WHERE id = author AND private)",
+        "SELECT id, body FROM posts GROUP BY id, body HAVING min(author) = 1",
+        "SELECT id, body FROM posts, generate_series(author, 1)",
+        "SELECT id, body FROM (SELECT *, row_number() OVER (PARTITION BY body ORDER BY id) AS n \
+         FROM (SELECT * FROM posts UNION ALL SELECT * FROM posts WHERE id = 1) s) s WHERE n = 2",
+        "SELECT id, body FROM posts WHERE shown UNION ALL SELECT id, body FROM posts WHERE author < 0",
+    ];
+    let reads = [
+        "SELECT id FROM v WHERE body::int > 0",
+        "SELECT id FROM v WHERE id IN (1, 2, 3) AND body::int > 0",
+        "SELECT id FROM v WHERE CASE WHEN body = '123' THEN true ELSE 1 / (id - id) = 0 END",
+        "SELECT id FROM (SELECT id, body::int AS n FROM v) s WHERE n > 0",
+        "SELECT min(id) FROM v WHERE body::int > 0",
+        "SELECT min(id) FROM v HAVING sum(body::int) > 0",
+        "SELECT id FROM v ORDER BY body::int LIMIT 1",
+        "SELECT id FROM v JOIN (VALUES (123), (5)) s (n) ON n = body::int",
+        "SELECT id FROM (VALUES (1)) s (n) LEFT JOIN v ON body::int > 0",
+        "SELECT n FROM (VALUES (1)) s (n) WHERE EXISTS (SELECT FROM v WHERE body::int > n)",
+        "SELECT n FROM (VALUES (1)) s (n) WHERE 123 IN (SELECT body::int FROM v)",
+        "SELECT (SELECT id FROM v WHERE body::int > 0)",
+        "SELECT id FROM (VALUES (1)) s (n), LATERAL (SELECT * FROM v WHERE body::int > n LIMIT 1) l",
+        "WITH w AS (SELECT * FROM v) SELECT a.id FROM w a JOIN w b USING (id) WHERE b.body::int > 0",
+        "SELECT id FROM through WHERE body::int > 0",
+        "SELECT id FROM numbers WHERE n > 0",
+    ];
+    for (view, kind) in views.iter().cartesian_product(["VIEW", "MATERIALIZED VIEW"]) {
+        let mut database = Database::after(&format!(
+            "CREATE TABLE users (id int PRIMARY KEY, private bool);
+             CREATE TABLE posts (id int PRIMARY KEY, author int, body text, shown bool);
+             INSERT INTO users VALUES (1, false), (2, true);
+             INSERT INTO posts VALUES (1, 1, '123', true), (2, 2, 'x', false), (3, 2, 'y', NULL);
+             CREATE {kind} v AS {view};
+             CREATE VIEW through AS SELECT * FROM v;
+             CREATE VIEW numbers AS SELECT id, body::int AS n FROM v"
+        ));
+        // Once a transaction has written to a table, the store no longer filters its rows.
+        for write in ["BEGIN", "INSERT INTO posts VALUES (4, 2, 'z', NULL)"] {
+            database.run(write).unwrap();
+            for read in reads {
+                let rows = database.run(read).map_err(|error| error.to_string());
+                assert_eq!(rows, Ok(vec!["1".to_owned()]), "{read}, of {kind} {view}");
+            }
+            // Whether a constant fails must not depend on a hidden row either.
+            let probe = "SELECT id FROM v WHERE body = 'y' AND id = 1 / 0";
+            assert_eq!(database.run(probe), Ok(Vec::new()), "{kind} {view}");
+        }
+    }
+}

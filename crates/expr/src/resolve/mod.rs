@@ -26,7 +26,9 @@ pub struct Resolver {
     pub params: Vec<Type>,
     /// The session's time zone, which is written into the expressions that depend on it.
     pub zone: Zone,
-    /// Whether another zone could have given another expression.
+    /// For a definition, which outlives its session, the zone that its literals were written in.
+    pub literal_zone: Option<Zone>,
+    /// Whether another `zone` could have given another expression.
     pub used_zone: bool,
 }
 
@@ -104,11 +106,19 @@ impl Resolver {
             (Expr::Literal(Value::Text(text)), Type::Unknown)
                 if let Some(moment) = self.relative_moment(text, to) =>
             {
+                if self.literal_zone.is_some() {
+                    // PostgreSQL would keep the time at which the definition was made.
+                    return Err(Error::unsupported(format!(
+                        "the literal '{text}' in a definition"
+                    ))
+                    .with_hint("Use now() or current_date, or write the time out."));
+                }
                 return self.cast(moment, to, CastContext::Assignment);
             }
             (Expr::Literal(Value::Text(text)), Type::Unknown) if *to != Type::Unknown => {
-                self.used_zone |= to.has_zone();
-                let value = Value::parse_text_in(&to.base(), text, &self.zone)?;
+                self.used_zone |= to.has_zone() && self.literal_zone.is_none();
+                let zone = self.literal_zone.as_ref().unwrap_or(&self.zone);
+                let value = Value::parse_text_in(&to.base(), text, zone)?;
                 return self.cast((Expr::Literal(value), to.base()), to, context);
             }
             _ => {}

@@ -97,7 +97,8 @@ impl Stage {
 impl Binder<'_> {
     /// A symbol for `kind` applied to `args`. The same computation gets the same symbol.
     pub(super) fn defer(&mut self, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
-        let volatile = matches!(&kind, Kind::Subquery(query) if limits::is_volatile(&query.plan));
+        let volatile =
+            matches!(&kind, Kind::Subquery(query) if self.budget.is_volatile(&query.plan));
         let deferred = Deferred { args, kind };
         if !volatile && let Some(index) = self.deferred.iter().position(|old| *old == deferred) {
             return Ok(Symbol::Deferred(index).expr());

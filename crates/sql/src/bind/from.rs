@@ -5,12 +5,12 @@ use std::sync::Arc;
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind, View};
+use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::deferred::Stage;
-use super::order::{Order, Origin};
+use super::order::Order;
 use super::query::Rows;
 use super::scope::{Relation, Scope};
 use crate::ast::{self, bail, cast, refuse};
@@ -93,7 +93,7 @@ impl<'a> Binder<'a> {
         let (schema, name) = (&relation.schemaname, &relation.relname);
         let found = match relation_name(relation) {
             Err(error) if error.code == SqlState::INVALID_SCHEMA_NAME => None,
-            name => self.catalog.named(name?),
+            name => self.named(name?),
         };
         match found {
             Some(object) => Ok(object),
@@ -133,7 +133,7 @@ impl<'a> Binder<'a> {
         self.uses.insert(object.id());
         match object {
             Object::Table(table) => self.table_item(table, relation),
-            Object::View(view) => Source::of_rows(self.view_rows(view)?, name, alias),
+            Object::View(view) => self.view_item(view, alias),
             Object::Sequence(_) => Err(Error::unsupported("reading a sequence as a table")),
             Object::Index(_) => bail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         }
@@ -143,24 +143,9 @@ impl<'a> Binder<'a> {
         let key = self.catalog.primary_key(table).columns.clone();
         let order = Order::arbitrary(key.iter().copied());
         let named =
-            Relation { key, ..Relation::of_table(table) }.aliased(relation.alias.as_ref())?;
+            Relation { key, ..self.table_relation(table) }.aliased(relation.alias.as_ref())?;
         let plan = Plan::Table { id: table.id, width: table.columns.len() };
         Ok(Source { plan, scope: Scope::of(named), order })
-    }
-
-    fn view_rows(&mut self, view: &View) -> Result<Rows> {
-        let width = view.query.columns.len();
-        let keys = view.query.order.iter().copied();
-        let (plan, order) = if view.materialized {
-            // A view's rows end with what it only sorts by. A definition outlives those columns.
-            let width = if self.environment.is_some() { view.query.plan.width() } else { width };
-            (Plan::View { id: view.id, width }, Order::new(keys, Origin::ViewClause).within(width))
-        } else {
-            (self.budget.copy(&view.query.plan)?, Order::new(keys, Origin::Clause))
-        };
-        let order = order.then(Order::arbitrary(0..width));
-        let columns = view.query.columns.iter().map(|column| (&*column.name, column.ty.clone()));
-        Ok(Rows { order, ..Rows::new(plan, columns) })
     }
 
     fn subquery_item(&mut self, item: &RangeSubselect) -> Result<Source> {

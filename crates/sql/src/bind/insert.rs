@@ -6,15 +6,13 @@ use pg_query::protobuf::{
     InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
 };
 use pg_query::{Node, NodeEnum};
-use weir_expr::CastContext;
 use weir_expr::Expr;
 use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Table};
-use weir_types::{Error, IndexId, Result, SqlState, Type};
+use weir_types::{Error, IndexId, Result, SqlState};
 
-use super::Binder;
 use super::scope::{Relation, Scope};
+use super::{Binder, Text};
 use crate::ast::{bail, cast, refuse};
-use crate::optimize::optimize;
 
 /// The columns that an `INSERT` gives values for.
 struct Destination<'a> {
@@ -134,7 +132,7 @@ impl Binder<'_> {
         }
         match self.constant(rows, destination.table.columns.len())? {
             plan @ Plan::Constant { .. } => Ok(plan),
-            plan => optimize(plan, &self.budget),
+            plan => self.optimize(plan),
         }
     }
 
@@ -147,7 +145,7 @@ impl Binder<'_> {
             destination.set(&mut row, column, value)?;
         }
         // The order shows in the values of a serial column, in `RETURNING`, and in which row conflicts.
-        optimize(self.in_order(rows.plan, &rows.order)?.project(row), &self.budget)
+        self.optimize(self.in_order(rows.plan, &rows.order)?.project(row))
     }
 
     fn on_conflict(
@@ -179,7 +177,7 @@ impl Binder<'_> {
         })
     }
 
-    fn arbiters(&self, table: &Table, infer: Option<&InferClause>) -> Result<Vec<IndexId>> {
+    fn arbiters(&mut self, table: &Table, infer: Option<&InferClause>) -> Result<Vec<IndexId>> {
         let mut unique =
             self.catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let Some(infer) = infer else { return Ok(unique.map(|index| index.id).collect()) };
@@ -195,8 +193,10 @@ impl Binder<'_> {
             return Ok(vec![index.id]);
         }
         let given = infer.where_clause.as_deref();
-        let given = given.map(|node| super::predicate(node, table, self.catalog)).transpose()?;
-        let given = Vec::from_iter(given.iter().flat_map(Expr::conjuncts));
+        self.resolver.used_zone |= given.is_some();
+        let given = given.map(|node| Text::New(node, &self.resolver.zone));
+        let given = given.map(|text| super::predicate(text, table, self.catalog)).transpose()?;
+        let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
         let is_implied =
             |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
         let mut wanted = std::collections::BTreeSet::new();
@@ -228,29 +228,6 @@ impl Binder<'_> {
     /// The row that `DEFAULT VALUES` would add.
     pub(super) fn defaults(&mut self, table: &Table) -> Result<Vec<Expr>> {
         table.columns.iter().map(|column| self.default_of(column)).collect()
-    }
-
-    /// A default was bound in UTC. But the present time, in a column that has no zone, is the
-    /// writer's local time, unless the default names a zone itself.
-    pub(super) fn default_of(&mut self, column: &Column) -> Result<Expr> {
-        let mut default = column.default.clone().filter(|_| !column.dropped).unwrap_or(Expr::NULL);
-        let names_zone = |expr: &Expr| matches!(expr, Expr::Call(f, _) if f.name() == "timezone");
-        if matches!(column.ty, Type::Timestamp | Type::Date | Type::Time)
-            && default.uses_now()
-            && !default.contains(&names_zone)
-        {
-            let local = self.cast(
-                (Expr::Now, Type::TimestampTz),
-                &Type::Timestamp,
-                CastContext::Assignment,
-            )?;
-            default.visit_mut(&mut |node| {
-                if *node == Expr::Now {
-                    node.clone_from(&local)
-                }
-            });
-        }
-        Ok(default)
     }
 }
 

@@ -7,7 +7,7 @@
 
 use pg_query::protobuf::RangeVar;
 use weir_expr::{CastContext, Expr, Function, Typed, quote_ident};
-use weir_plan::Plan;
+use weir_plan::{Object, Plan};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
@@ -208,7 +208,11 @@ impl Binder<'_> {
     fn named_objects(&self, ty: &Type) -> Vec<(u32, Option<Schema>, &str)> {
         match ty {
             Type::RegClass => {
-                relations(self.catalog).iter().map(|r| (r.oid, Some(r.schema), r.name)).collect()
+                let mut all = relations(self.catalog);
+                all.retain(|r| self.vocabulary.is_none() || r.schema != Schema::Public);
+                let known = self.vocabulary.into_iter().flatten();
+                let known = known.map(|k| (k.of.oid(), Some(Schema::Public), &*k.relation));
+                all.iter().map(|r| (r.oid, Some(r.schema), r.name)).chain(known).collect()
             }
             _ => Schema::ALL.iter().map(|schema| (schema.oid(), None, schema.name())).collect(),
         }
@@ -259,6 +263,8 @@ impl Binder<'_> {
         };
         if let Some(name) = text.as_literal() {
             let oid = self.oid_named(text.clone(), to);
+            let named = self.catalog.objects().map(Object::id);
+            self.mentions.extend(named.filter(|id| oid == Expr::literal(i64::from(id.oid()))));
             return match name.as_str().filter(|_| oid == Expr::NULL) {
                 Some(name) => Err(Error::new(code, format!("{kind} \"{name}\" does not exist"))),
                 None => Ok(oid),

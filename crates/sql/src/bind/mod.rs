@@ -6,6 +6,7 @@ mod chain;
 mod control;
 mod copy;
 mod deferred;
+mod definition;
 mod expr;
 mod from;
 mod group;
@@ -25,23 +26,25 @@ mod types;
 mod update;
 mod window;
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 
+use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
-use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, ObjectId, Query, Table};
+use weir_plan::{Catalog, Column, Names, ObjectId, Query};
 use weir_types::datetime::Zone;
-use weir_types::{Result, Type};
+use weir_types::{Result, Type, ViewId};
 
 pub use self::control::Arguments;
 use self::deferred::Deferred;
+pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
 pub(crate) use self::from::relation_name;
 use self::query::Cte;
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 pub(crate) use self::types::{time_precision, type_name};
-use crate::ast::{self, bail, cast};
+use crate::ast::bail;
 use crate::ddl::Ddl;
 use crate::limits::Budget;
 use crate::{Bound, Needs, Parsed, Statement};
@@ -91,64 +94,6 @@ pub fn bind(
     Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs })
 }
 
-/// A column's `DEFAULT`.
-pub(crate) fn default(node: &Node, column: &Column, catalog: &Catalog) -> Result<Expr> {
-    let mut binder = Binder::new(catalog, None);
-    let value = binder.within(Scope::default(), |binder| binder.expr(node)).map_err(|error| {
-        if error.code != weir_types::SqlState::UNDEFINED_COLUMN {
-            return error;
-        }
-        let message = "cannot use column reference in DEFAULT expression";
-        weir_types::Error::new(weir_types::SqlState::FEATURE_NOT_SUPPORTED, message)
-    })?;
-    binder.require_simple(&value.0, "DEFAULT expressions")?;
-    if matches!((&value.1, &column.ty), (Type::Int4 | Type::Numeric(_), Type::Numeric(_))) {
-        // Not folded, so that the catalogs show the number as it was written.
-        return Ok(binder.assign((Expr::Column(0), value.1), column)?.substitute(&[value.0]));
-    }
-    binder.assign(value, column)
-}
-
-/// A `CHECK` on the rows of `table`, which need not be in the catalog yet.
-pub(crate) fn check(node: &Node, table: &Table, catalog: &Catalog) -> Result<Expr> {
-    let mut binder = Binder::new(catalog, None);
-    let scope = Scope::of(scope::Relation::of_table(table));
-    let condition = binder.within(scope, |binder| binder.condition(node, "CHECK"))?;
-    binder.require_simple(&condition, "check constraints")?;
-    Ok(condition)
-}
-
-/// The `WHERE` of an index on `table`.
-pub(crate) fn predicate(node: &Node, table: &Table, catalog: &Catalog) -> Result<Expr> {
-    let mut binder = Binder::new(catalog, None);
-    let scope = Scope::of(scope::Relation::of_table(table));
-    let condition = binder.within(scope, |binder| binder.condition(node, "WHERE"))?;
-    binder.require_simple(&condition, "index predicates")?;
-    if condition.uses_now() || condition.is_volatile() {
-        bail!(INVALID_OBJECT_DEFINITION, "functions in index predicate must be marked IMMUTABLE");
-    }
-    Ok(condition)
-}
-
-/// A view's query. Plain views that it names are inlined, and materialized ones are not.
-pub(crate) fn view(node: &Node, catalog: &Catalog) -> Result<ViewQuery> {
-    let mut binder = Binder::new(catalog, None);
-    let rows = binder.query(cast!(node, SelectStmt))?;
-    ast::refuse(binder.locking, "FOR UPDATE or FOR SHARE in a view")?;
-    let order = rows.order.written();
-    Ok(ViewQuery {
-        query: binder.sorted_query(rows, order)?,
-        uses: binder.uses.into_iter().collect(),
-    })
-}
-
-/// A view's query, and what it depends on.
-pub(crate) struct ViewQuery {
-    pub query: Query,
-    /// The tables and views that its text names, which the optimized plan may no longer show.
-    pub uses: Vec<ObjectId>,
-}
-
 /// The state of binding one statement.
 struct Binder<'a> {
     catalog: &'a Catalog,
@@ -167,7 +112,16 @@ struct Binder<'a> {
     /// The writes that it has.
     writes: Vec<Statement>,
     deferred: Vec<Deferred>,
+    /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
+    /// Those that it only names, as a `regclass` does.
+    mentions: BTreeSet<ObjectId>,
+    /// For a definition that is being typed again, the only names that it can see.
+    vocabulary: Option<&'a [Names]>,
+    /// The queries of the plain views that it reads, in its own zone.
+    plain_views: BTreeMap<ViewId, Cow<'a, Query>>,
+    /// The defaults that had to be bound again for its zone.
+    local_defaults: Vec<(Column, Expr)>,
     locking: bool,
     reads_settings: bool,
 }
@@ -186,6 +140,10 @@ impl<'a> Binder<'a> {
             writes: Vec::new(),
             deferred: Vec::new(),
             uses: BTreeSet::new(),
+            mentions: BTreeSet::new(),
+            vocabulary: None,
+            plain_views: BTreeMap::new(),
+            local_defaults: Vec::new(),
             locking: false,
             reads_settings: false,
         }
@@ -208,7 +166,10 @@ impl<'a> Binder<'a> {
             NodeEnum::TruncateStmt(truncate) => Statement::Truncate(self.truncate(truncate)?),
             NodeEnum::CopyStmt(copy) => self.copy(copy)?,
             NodeEnum::ExplainStmt(explain) => self.explain(explain, parsed)?,
-            other if let Some(ddl) = Ddl::new(other, parsed.text()) => Statement::Ddl(ddl),
+            other if let Some(ddl) = Ddl::new(other, parsed.text(), &self.resolver.zone) => {
+                self.resolver.used_zone = true;
+                Statement::Ddl(ddl)
+            }
             other => control::bind(other, parsed.text())?,
         })
     }

@@ -12,7 +12,6 @@ use weir_plan::{JoinKind, Plan, Top};
 use weir_types::Result;
 
 use super::Binder;
-use crate::optimize::optimize;
 
 /// Why a key is part of an order, which says how much sorting it is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,7 +187,7 @@ impl Binder<'_> {
         }
         let positions = order.0.iter().filter(|(_, origin)| *origin == Origin::Position);
         let positions: Vec<usize> = positions.map(|(key, _)| key.column).collect();
-        let streams = streams_in_order(&optimize(plan.clone(), &self.budget)?, &positions);
+        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions);
         Ok(if streams { Vec::new() } else { expected })
     }
 

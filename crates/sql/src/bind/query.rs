@@ -14,7 +14,7 @@ use super::select::Targets;
 use crate::algebra::{columns, distinct, same_prefix};
 use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
-use crate::optimize::optimize;
+use crate::optimize::{inline, optimize};
 
 const MAX_CTES: usize = 1024;
 
@@ -138,7 +138,13 @@ impl Binder<'_> {
         let order = Order::new(order, Origin::Clause).through(&mut exprs).all();
         let (plan, columns) = (plan.project(exprs), outputs);
         let columns = columns.into_iter().map(|Output { name, ty, .. }| OutputColumn { name, ty });
-        Ok(Query { plan: optimize(plan, &self.budget)?, order, columns: columns.collect() })
+        Ok(Query { plan: self.optimize(plan)?, order, columns: columns.collect() })
+    }
+
+    /// A whole plan, optimized, and with the plain views that it reads inlined.
+    pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
+        let definition = |id| Ok(self.plain_views.get(&id).map(|query| &query.plan));
+        inline(optimize(plan, &self.budget)?, &definition)
     }
 
     /// Runs `bind` with the queries of a `WITH` clause in reach.

@@ -14,7 +14,6 @@ use super::from::Source;
 use super::insert::{column_of, is_default};
 use crate::algebra::columns;
 use crate::ast::{self, bail, cast, refuse};
-use crate::optimize::optimize;
 
 impl Binder<'_> {
     pub(super) fn update(&mut self, update: &UpdateStmt) -> Result<Update> {
@@ -29,7 +28,7 @@ impl Binder<'_> {
             let new = binder.realize_all(&mut stage, new)?;
             let row = [columns(0..new.len()), new].concat();
             let source =
-                optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
+                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
             Ok(Update { table: table.id, source, returning })
         })
     }
@@ -43,7 +42,7 @@ impl Binder<'_> {
             let mut returning = binder.returning(&delete.returning_clause)?;
             let row = columns(0..table.columns.len());
             let source =
-                optimize(source_plan(stage.plan, row, table, returning.as_mut()), &binder.budget)?;
+                binder.optimize(source_plan(stage.plan, row, table, returning.as_mut()))?;
             Ok(Delete { table: table.id, source, returning })
         })
     }

@@ -7,15 +7,14 @@ use pg_query::protobuf::{
 };
 use weir_expr::Context;
 use weir_plan::{Column, Edit, Index, Object, Sequence, Table, View};
-use weir_types::{Error, Result, SqlState, Type};
+use weir_types::{Error, Result, SqlState};
 
 use super::constraint::Declared;
 use super::dependents::views_on_column;
 use super::drop::{Dependent, kind_named};
 use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
-use super::table::{check_collation, column_type};
 use crate::ast::{self, cast, refuse};
-use crate::bind;
+use crate::bind::{self, Text};
 
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
@@ -48,9 +47,9 @@ impl Editor {
                 let number = column()?;
                 let column = &table.columns[number];
                 check_not_identity(table, column)?;
-                let bind = |node| bind::default(node, column, &self.catalog);
+                let bind = |node| bind::default(Text::New(node, &self.zone), column, &self.catalog);
                 let default = command.def.as_deref().map(bind).transpose()?;
-                self.edit_table(table.id, |table| table.columns[number].default = default);
+                self.edit_table(table.id, |table| table.columns[number].set_default(default));
             }
             AtSetNotNull => self.forbid_nulls(table.id, &[column()?]),
             AtDropNotNull => {
@@ -117,26 +116,6 @@ impl Editor {
             self.index_references(table.id, &key.columns);
         }
         Ok(())
-    }
-
-    fn widen(&mut self, table: &Table, number: usize, definition: &ColumnDef) -> Result<()> {
-        check_collation(definition)?;
-        refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
-        let from = &table.columns[number].ty;
-        let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let to = column_type(name)?;
-        let same_precision = bind::time_precision(name) == table.columns[number].precision;
-        refuse(!same_precision, "changing the precision of a column of times")?;
-        if !widens(from, &to) {
-            return Err(Error::unsupported(format!("changing a column from {from} to {to}"))
-                .with_hint(
-                    "Every row would be rewritten. Add a column, fill it, and drop this one.",
-                ));
-        }
-        let views = views_on_column(&self.catalog, table.id, number);
-        self.change_beneath(&views, true, |editor| {
-            editor.edit_table(table.id, |table| table.columns[number].ty = to);
-        })
     }
 
     fn drop_constraint(&mut self, table: &Table, command: &AlterTableCmd) -> Result<()> {
@@ -218,7 +197,7 @@ impl Editor {
 }
 
 /// The edit that gives `object` another name.
-pub(super) fn renamed(object: Object, name: String) -> Edit {
+fn renamed(object: Object, name: String) -> Edit {
     match object {
         Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
@@ -268,22 +247,6 @@ fn spelling(action: AlterTableType) -> String {
         _ => return "this form of ALTER TABLE".to_owned(),
     };
     format!("ALTER TABLE ... {words}")
-}
-
-/// Whether every value of `from` is, as it is stored, the same value of `to`.
-fn widens(from: &Type, to: &Type) -> bool {
-    match (from, to) {
-        (Type::Int2, Type::Int4 | Type::Int8)
-        | (Type::Int4, Type::Int8)
-        | (Type::Float4, Type::Float8)
-        | (Type::Numeric(_), Type::Numeric(None))
-        | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
-        (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
-        (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
-            from.scale == to.scale && from.precision <= to.precision
-        }
-        _ => from == to,
-    }
 }
 
 fn check_free(table: &Table, name: &str) -> Result<()> {

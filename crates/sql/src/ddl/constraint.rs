@@ -5,12 +5,12 @@ use std::sync::Arc;
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
 use weir_plan::{Check, ForeignKey, Index, Object, ReferentialAction, Table, Timing};
-use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
+use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, choose_name, name_parts, subject, wrong_kind};
 use super::index::check_key_types;
 use crate::ast::{self, refuse};
-use crate::bind;
+use crate::bind::{self, Text};
 
 /// A constraint as it was written, on a table or on one of its columns.
 pub(super) struct Declared<'a> {
@@ -123,11 +123,18 @@ impl Editor {
     }
 
     fn add_check(&mut self, table: &Table, node: &Constraint) -> Result<()> {
-        let expr = bind::check(ast::required(&node.raw_expr)?, table, &self.catalog)?;
+        let text = Text::New(ast::required(&node.raw_expr)?, &self.zone);
+        let (expr, definition) = bind::check(text, table, &self.catalog)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = self.constraint_name(table, node, named_after, "check");
-        self.edit_table(table.id, |table| table.checks.push(Check { name, expr }));
+        // PostgreSQL uses each writer's zone, so that a row can pass for one and fail for another.
+        if definition.uses_zone {
+            let zone = definition.zone.name();
+            self.notices
+                .push(Notice::new(format!("constraint {name} always uses time zone {zone}")));
+        }
+        self.edit_table(table.id, |table| table.checks.push(Check { name, expr, definition }));
         Ok(())
     }
 

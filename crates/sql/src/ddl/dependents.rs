@@ -39,7 +39,7 @@ pub(super) fn views_on_column(catalog: &Catalog, table: TableId, column: usize) 
 }
 
 /// The columns of tables that `plan` computes with or returns.
-fn columns_read(plan: &Plan) -> BTreeSet<Source> {
+pub(super) fn columns_read(plan: &Plan) -> BTreeSet<Source> {
     let mut read = BTreeSet::new();
     let returned = trace(plan, &mut read);
     read.extend(returned.into_iter().flatten());

@@ -171,7 +171,7 @@ impl Editor {
                     self.edit_table(table, |table| table.foreign_keys.retain(|k| k.name != name));
                 }
                 Dependent::Default(table, column) => self.edit_table(table, |table| {
-                    table.columns[column].default = None;
+                    table.columns[column].set_default(None);
                     table.columns[column].identity = None;
                 }),
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pg_query::protobuf::RangeVar;
 use weir_plan::{Catalog, Edit, Ids, Object, ObjectId, Reader, Table, View};
+use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, TableId};
 
 use super::Compile;
@@ -17,6 +18,8 @@ const MAX_NAME_BYTES: usize = 63;
 pub(super) struct Editor {
     pub catalog: Catalog,
     pub now: i64,
+    /// The zone that the statement's definitions are written in.
+    pub zone: Zone,
     pub compile: Compile,
     pub notices: Vec<Notice>,
     ids: Ids,
@@ -24,7 +27,8 @@ pub(super) struct Editor {
 
 impl Editor {
     pub fn new(catalog: &Catalog, now: i64, compile: Compile) -> Editor {
-        Editor { catalog: catalog.clone(), now, compile, notices: Vec::new(), ids: catalog.ids() }
+        let (zone, notices) = Default::default();
+        Editor { catalog: catalog.clone(), now, zone, compile, notices, ids: catalog.ids() }
     }
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {

@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use pg_query::Node;
 use pg_query::protobuf::{IndexElem, IndexStmt};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Index, Object, Partial, Table};
+use weir_plan::{Catalog, Definition, Index, Object, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, name_parts, subject, wrong_kind};
 use crate::ast::{self, cast, refuse};
-use crate::bind;
+use crate::bind::{self, Text};
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
@@ -38,7 +38,9 @@ impl Editor {
                 numbers(&included, |name| table.column_named(name))?;
                 let columns = numbers(&columns, |name| table.column_named(name))?;
                 let predicate = create.where_clause.as_deref();
-                let predicate = predicate.map(|node| bind::predicate(node, &table, &self.catalog));
+                let predicate = predicate.map(|node| {
+                    bind::predicate(Text::New(node, &self.zone), &table, &self.catalog)
+                });
                 self.index_table(&table, name, columns, create.unique, predicate.transpose()?)
             }
             Object::View(view) if view.materialized => {
@@ -56,7 +58,7 @@ impl Editor {
         name: String,
         columns: Vec<usize>,
         unique: bool,
-        predicate: Option<Expr>,
+        predicate: Option<(Expr, Definition)>,
     ) -> Result<()> {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let mut existing = self.catalog.indexes_of(table.id).iter();
@@ -69,7 +71,11 @@ impl Editor {
             name,
             unique: unique && predicate.is_none(),
             implicit: false,
-            partial: predicate.map(|predicate| Partial { predicate, unique }),
+            partial: predicate.map(|(predicate, definition)| Partial {
+                predicate,
+                definition,
+                unique,
+            }),
             ..index
         });
         Ok(())

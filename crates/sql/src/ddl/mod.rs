@@ -17,6 +17,7 @@ mod role;
 mod sequence;
 mod table;
 mod view;
+mod widen;
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DropStmt, ObjectType, Token};
 use weir_plan::{Catalog, Flow, Plan};
+use weir_types::datetime::Zone;
 use weir_types::{Error, IndexId, Notice, Result, TableId};
 
 use self::editor::Editor;
@@ -46,11 +48,13 @@ pub struct Ddl {
     tag: &'static str,
     /// Whether it said `OR REPLACE`, which for a materialized view the tree cannot tell.
     replace: bool,
+    /// The time zone of the session that sent it.
+    zone: Zone,
 }
 
 impl Ddl {
     /// The statement, if `node` is one that changes the schema.
-    pub(crate) fn new(node: &NodeEnum, text: &str) -> Option<Ddl> {
+    pub(crate) fn new(node: &NodeEnum, text: &str, zone: &Zone) -> Option<Ddl> {
         let tag = match node {
             NodeEnum::CreateStmt(_) => "CREATE TABLE",
             NodeEnum::CommentStmt(_) => "COMMENT",
@@ -83,7 +87,8 @@ impl Ddl {
             },
             _ => return None,
         };
-        Some(Ddl { node: Arc::new(node.clone()), tag, replace: !or_replace(text).is_empty() })
+        let replace = !or_replace(text).is_empty();
+        Some(Ddl { node: Arc::new(node.clone()), tag, replace, zone: zone.clone() })
     }
 
     /// The command tag that reports its success.
@@ -101,7 +106,7 @@ impl Ddl {
     pub fn drop_if_exists(&self) -> Option<Ddl> {
         let NodeEnum::DropStmt(drop) = &*self.node else { return None };
         let node = NodeEnum::DropStmt(DropStmt { missing_ok: true, ..drop.clone() });
-        Some(Ddl { node: Arc::new(node), ..*self })
+        Some(Ddl { node: Arc::new(node), ..self.clone() })
     }
 
     /// What the statement makes of `catalog`, at the time `now` in microseconds.
@@ -112,6 +117,7 @@ impl Ddl {
         compile: Compile,
     ) -> Result<(Catalog, Vec<Notice>)> {
         let mut editor = Editor::new(catalog, now, compile);
+        editor.zone = self.zone.clone();
         match &*self.node {
             NodeEnum::CreateStmt(create) => editor.create_table(create),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),

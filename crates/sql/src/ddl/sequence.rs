@@ -53,12 +53,7 @@ fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Resul
             other => return Err(Error::unsupported(format!("the sequence option {other}"))),
         }
     }
-    let greatest = match ty {
-        Type::Int2 => i16::MAX.into(),
-        Type::Int4 => i32::MAX.into(),
-        Type::Int8 => i64::MAX,
-        _ => return Err(invalid("sequence type must be smallint, integer, or bigint")),
-    };
+    let greatest = greatest_of(&ty)?;
     let increment = increment.unwrap_or(1);
     let min = min.unwrap_or(if increment > 0 { 1 } else { -greatest - 1 });
     let max = max.unwrap_or(if increment > 0 { greatest } else { -1 });
@@ -73,6 +68,16 @@ fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Resul
         Err(invalid(format!("START value ({start}) must be between {min} and {max}")))
     } else {
         Ok(Sequence { id, name, ty, start, increment, min, max, owner: None })
+    }
+}
+
+/// The greatest value that a sequence of this type can have.
+pub(super) fn greatest_of(ty: &Type) -> Result<i64> {
+    match ty {
+        Type::Int2 => Ok(i16::MAX.into()),
+        Type::Int4 => Ok(i32::MAX.into()),
+        Type::Int8 => Ok(i64::MAX),
+        _ => Err(invalid("sequence type must be smallint, integer, or bigint")),
     }
 }
 

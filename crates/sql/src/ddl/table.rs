@@ -8,7 +8,7 @@ use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 use super::constraint::Declared;
 use super::editor::{Editor, subject};
 use crate::ast::{self, cast, refuse};
-use crate::bind;
+use crate::bind::{self, Text};
 
 /// PostgreSQL's limit, which also counts dropped columns.
 const MAX_COLUMNS: usize = 1600;
@@ -89,7 +89,8 @@ impl Editor {
                 }
                 ConstrType::ConstrDefault => {
                     let default = ast::required(&constraint.raw_expr)?;
-                    column.default = Some(bind::default(default, &column, &self.catalog)?);
+                    let text = Text::New(default, &self.zone);
+                    column.set_default(Some(bind::default(text, &column, &self.catalog)?));
                 }
                 ConstrType::ConstrIdentity => {
                     self.generate(&table, &mut column, &constraint.options)?;

@@ -1,32 +1,35 @@
 //! Making and replacing views.
 //!
 //! A flow has the views below it inlined, so replacing a view gives new readers to every view above
-//! it. One whose flow comes out the same keeps its readers, and with them its held keys.
+//! it. One whose flow comes out the same keeps its readers, and with them its held keys. The views
+//! above are typed again, but their names keep their meanings: see [`Definition`](weir_plan::Definition).
 
 use std::sync::Arc;
 
+use pg_query::Node;
 use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
-use pg_query::{DeparseOptions, Node};
-use weir_plan::{Catalog, Edit, Names, Object, ObjectId, Query, Reader, View};
+use weir_plan::{Object, ObjectId, Query, Reader, View};
+use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
-use super::alter::renamed;
-use super::dependents::views_above;
+use super::dependents::{columns_read, views_above};
 use super::editor::{Editor, describe, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
 use super::table::duplicate_column;
-use crate::ast::{self, cast, refuse};
-use crate::{bind, inline_views};
+use crate::ast::{self, bail, cast, refuse};
+use crate::bind::{self, Text, ViewQuery};
+use crate::inline_views;
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
-struct Definition<'a> {
+struct Request<'a> {
     name: &'a str,
     aliases: &'a [Node],
     query: &'a Node,
     /// The key's columns, for a materialized view.
     key: Option<Vec<String>>,
+    zone: Zone,
     replace: bool,
     if_not_exists: bool,
 }
@@ -35,11 +38,12 @@ impl Editor {
     pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
         refuse(!create.options.is_empty(), "an option on a plain view")?;
         refuse(create.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
-        self.define(Definition {
+        self.define(Request {
             name: subject(create.view.as_ref())?,
             aliases: &create.aliases,
             query: ast::required(&create.query)?,
             key: None,
+            zone: self.zone.clone(),
             replace: create.replace,
             if_not_exists: false,
         })
@@ -55,11 +59,13 @@ impl Editor {
         refuse(into.skip_data, "WITH NO DATA")?;
         refuse(!into.table_space_name.is_empty(), "TABLESPACE")?;
         refuse(!into.access_method.is_empty(), "a table access method")?;
-        self.define(Definition {
+        let Options { key, zone } = options(&into.options)?;
+        self.define(Request {
             name: subject(into.rel.as_ref())?,
             aliases: &into.col_names,
             query: ast::required(&create.query)?,
-            key: Some(key_option(&into.options)?),
+            key: Some(key.unwrap_or_default()),
+            zone: zone.unwrap_or_else(|| self.zone.clone()),
             replace,
             if_not_exists: create.if_not_exists,
         })
@@ -74,28 +80,23 @@ impl Editor {
         }
     }
 
-    fn define(&mut self, definition: Definition) -> Result<()> {
-        let Definition { name, key, .. } = &definition;
+    fn define(&mut self, request: Request) -> Result<()> {
+        let Request { name, key, .. } = &request;
         let kind = if key.is_some() { "materialized view" } else { "view" };
-        let old = match self.catalog.named(name).filter(|_| definition.replace).cloned() {
+        let old = match self.catalog.named(name).filter(|_| request.replace).cloned() {
             Some(Object::View(old)) if old.materialized == key.is_some() => Some(old),
             Some(_) => return Err(wrong_kind(name, kind)),
-            None if self.claim(name, definition.if_not_exists)? => None,
+            None if self.claim(name, request.if_not_exists)? => None,
             None => return Ok(()),
         };
-        let bind::ViewQuery { mut query, uses } = bind::view(definition.query, &self.catalog)?;
-        name_columns(&mut query, &ast::names(definition.aliases)?)?;
-        let sql = ast::node(definition.query)?.deparse(DeparseOptions::default());
+        let text = Text::New(request.query, &request.zone);
+        let (ViewQuery { mut query, uses }, definition) = bind::view(text, &self.catalog)?;
+        name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
             name: (*name).to_owned(),
-            sql: sql.map_err(|_| ast::malformed())?,
+            definition,
             query,
-            vocabulary: uses
-                .iter()
-                .filter_map(|&id| self.catalog.object(id))
-                .map(names_of)
-                .collect(),
             uses,
             materialized: key.is_some(),
             readers: Vec::new(),
@@ -142,10 +143,9 @@ impl Editor {
             })?;
             new.readers.push(reader);
         }
-        // Plans above name a materialized view's columns by number, and have a plain one copied in.
-        let rebind = !new.materialized || !new.query.columns.starts_with(&old.query.columns);
+        // Plans above have its columns' numbers and types, and its order, written into them.
         let above = views_above(&self.catalog, ObjectId::View(old.id));
-        self.change_beneath(&above, rebind, |editor| editor.put(new))
+        self.change_beneath(&above, true, |editor| editor.put(new))
     }
 
     /// Makes a `change`, then brings up to date the `views` above it, which are listed lowest first.
@@ -160,25 +160,21 @@ impl Editor {
         views.iter().try_for_each(|v| self.rebuild(v, rebind).map_err(|cause| blame(v, cause)))
     }
 
-    /// Binds a view's text with every name as it was when the text was written.
-    fn bind_again(&self, view: &View) -> Result<bind::ViewQuery> {
-        let parsed = crate::parse(&view.sql)?.pop().ok_or_else(ast::malformed)?;
-        bind::view(
-            &Node { node: parsed.node.as_deref().cloned() },
-            &as_named_for(view, &self.catalog),
-        )
-    }
-
     fn rebuild(&mut self, old: &View, rebind: bool) -> Result<()> {
         let mut new = View { readers: Vec::new(), ..old.clone() };
         if rebind {
-            bind::ViewQuery { query: new.query, uses: new.uses } = self.bind_again(old)?;
+            let text = Text::Kept(&old.definition);
+            (ViewQuery { query: new.query, .. }, new.definition) = bind::view(text, &self.catalog)?;
             let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
-            if new.query.columns.len() != names.len() {
-                let message = "its number of columns would change";
-                return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
-            }
+            assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
             name_columns(&mut new.query, &names)?;
+            // A column may have been dropped while a view beneath made it needless.
+            let is_dropped =
+                |&(table, column): &(_, usize)| self.table(table).columns[column].dropped;
+            if columns_read(&new.query.plan).iter().any(is_dropped) {
+                let message = "it would read a column that has been dropped";
+                return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+            }
         }
         let earlier = self.notices.len();
         for reader in &old.readers {
@@ -236,34 +232,6 @@ impl Editor {
     }
 }
 
-fn names_of(object: &Object) -> Names {
-    let columns = if let Object::Table(table) = object { &table.columns[..] } else { &[] };
-    let columns = columns.iter().map(|column| column.name.clone()).collect();
-    Names { of: object.id(), relation: object.name().to_owned(), columns }
-}
-
-/// `catalog`, with the names that `view` knows, and without the columns that it never did.
-fn as_named_for(view: &View, catalog: &Catalog) -> Catalog {
-    let usurpers = view.vocabulary.iter().filter_map(|names| catalog.named(&names.relation));
-    let mut edits: Vec<Edit> =
-        usurpers.map(|object| renamed(object.clone(), String::new())).collect();
-    for names in &view.vocabulary {
-        let Some(mut object) = catalog.object(names.of).cloned() else { continue };
-        if let Object::Table(table) = &mut object {
-            for (number, column) in Arc::make_mut(table).columns.iter_mut().enumerate() {
-                match names.columns.get(number) {
-                    Some(name) => column.name.clone_from(name),
-                    None => *column = column.placeholder(),
-                }
-            }
-        }
-        edits.push(renamed(object, names.relation.clone()));
-    }
-    let mut catalog = catalog.clone();
-    catalog.apply(&edits);
-    catalog
-}
-
 fn breaks(what: &str, cause: Error) -> Error {
     Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, format!("the change would break {what}"))
         .with_detail(cause.message.clone())
@@ -291,25 +259,39 @@ fn key_of(view: &View, names: &[&str]) -> Result<Vec<usize>> {
     Ok(key)
 }
 
-/// The columns in `WITH (key = 'a, b')`, which are folded or quoted like any identifier.
-fn key_option(options: &[Node]) -> Result<Vec<String>> {
-    let invalid = |message: String| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
-    let mut key = Vec::new();
-    for option in options {
-        let option: &DefElem = cast!(option, DefElem);
-        if option.defname != "key" {
-            return Err(invalid(format!("unrecognized parameter \"{}\"", option.defname)));
-        } else if !key.is_empty() {
-            return Err(invalid("parameter \"key\" specified more than once".to_owned()));
-        }
-        let list = match option.arg.as_deref().map(ast::node).transpose()? {
-            Some(pg_query::NodeEnum::TypeName(word)) => ast::names(&word.names)?.join("."),
-            _ => ast::option_text(option)?,
+/// What a materialized view's `WITH (...)` says.
+#[derive(Default)]
+struct Options {
+    key: Option<Vec<String>>,
+    zone: Option<Zone>,
+}
+
+fn options(nodes: &[Node]) -> Result<Options> {
+    let mut options = Options::default();
+    for node in nodes {
+        let option: &DefElem = cast!(node, DefElem);
+        let value = || match option.arg.as_deref().map(ast::node).transpose()? {
+            Some(pg_query::NodeEnum::TypeName(word)) => Ok(ast::names(&word.names)?.join(".")),
+            _ => ast::option_text(option),
         };
-        key.extend(list.split(',').map(str::trim).map(|name| {
-            let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-            quoted.map_or_else(|| name.to_ascii_lowercase(), |name| name.replace("\"\"", "\""))
-        }));
+        let name = option.defname.as_str();
+        let is_repeated = match name {
+            "key" => options.key.replace(key_columns(&value()?)).is_some(),
+            "timezone" => options.zone.replace(Zone::of_session(&value()?)?).is_some(),
+            _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
+        };
+        if is_repeated {
+            bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
+        }
     }
-    Ok(key)
+    Ok(options)
+}
+
+/// The columns in `key = 'a, b'`, which are folded or quoted like any identifier.
+fn key_columns(list: &str) -> Vec<String> {
+    let column = |name: &str| {
+        let quoted = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+        quoted.map_or_else(|| name.to_ascii_lowercase(), |name| name.replace("\"\"", "\""))
+    };
+    list.split(',').map(str::trim).map(column).collect()
 }

@@ -5,9 +5,9 @@
 
 use weir_expr::{Comparison, Expr};
 use weir_plan::{Catalog, JoinKind, Plan, is_system_table};
-use weir_types::TableId;
+use weir_types::{TableId, ViewId};
 
-use super::pushdown;
+use super::pushdown::{self, Movable};
 use crate::algebra::is_trivial;
 
 /// If `predicate` holds `column` to a given value, or to a given list, the predicate itself.
@@ -57,13 +57,16 @@ pub(crate) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bo
     match plan {
         Plan::Table { id, .. } if is_system_table(*id) => false,
         Plan::Table { id, .. } => primary_key(*id, catalog).contains(&column),
+        Plan::View { id, .. } => {
+            plain_view(*id, catalog).is_some_and(|plan| is_never_null(plan, column, catalog))
+        }
         Plan::Filter { predicate, .. } if predicate.is_null_rejecting(&|c| c == column) => true,
         _ => origin(plan, column).is_some_and(|(input, c)| is_never_null(input, c, catalog)),
     }
 }
 
 pub(crate) fn has_at_most_one_row(plan: &Plan, catalog: &Catalog) -> bool {
-    is_unique(&pushdown::push(plan.clone(), Vec::new()), Vec::new(), catalog)
+    is_unique(&pushdown::push(plan.clone(), Vec::new(), Movable::All), Vec::new(), catalog)
 }
 
 /// Whether at most one row has any given values in the `fixed` columns.
@@ -96,8 +99,17 @@ fn is_unique(plan: &Plan, mut fixed: Vec<usize>, catalog: &Catalog) -> bool {
             is_unique(left, fixed, catalog)
                 && (!kind.keeps_right() || is_unique(right, of_right, catalog))
         }
-        Plan::View { .. } | Plan::Union(_) | Plan::FlatMap { .. } => false,
+        Plan::View { id, .. } => {
+            plain_view(*id, catalog).is_some_and(|plan| is_unique(plan, fixed, catalog))
+        }
+        Plan::Union(_) | Plan::FlatMap { .. } => false,
     }
+}
+
+/// The plan that will be put in a view's place, if it is plain and the same in every time zone.
+fn plain_view(id: ViewId, catalog: &Catalog) -> Option<&Plan> {
+    let view = catalog.view(id)?;
+    (!view.materialized && !view.definition.uses_zone).then_some(&view.query.plan)
 }
 
 fn primary_key(table: TableId, catalog: &Catalog) -> &[usize] {

@@ -7,7 +7,7 @@ use weir_expr::{Comparison, Expr};
 use weir_plan::{JoinKey, JoinKind, Plan};
 
 use super::facts::{as_restriction, restriction};
-use super::pushdown::{self, reads_only, split};
+use super::pushdown::{self, Movable, reads_only, split};
 use crate::algebra::{conjunction, extend, filter};
 
 /// What `key` says of `left ++ right`.
@@ -22,9 +22,9 @@ fn conditions(on: &[JoinKey], residual: Option<Expr>, left_width: usize) -> Vec<
 }
 
 /// The rows of `join` that pass all of `predicates`, none of which is volatile.
-pub(super) fn push(join: Plan, mut predicates: Vec<Expr>) -> Plan {
+pub(super) fn push(join: Plan, mut predicates: Vec<Expr>, movable: Movable) -> Plan {
     if let Some(order) = better_order(&join, &predicates) {
-        return pushdown::push(reorder(join, &order), predicates);
+        return pushdown::push(reorder(join, &order), predicates, movable);
     }
     let Plan::Join { mut kind, left, right, on, residual } = join else {
         unreachable!("the caller matched a join")
@@ -53,11 +53,11 @@ pub(super) fn push(join: Plan, mut predicates: Vec<Expr>) -> Plan {
             to_left.extend(known.map(|test| test.map_columns(|_| left_column)));
         }
     }
-    let left = pushdown::push(*left, to_left);
+    let left = pushdown::push(*left, to_left, movable);
     for (left_column, right_column) in keys.column_pairs() {
         to_right.extend(restriction(&left, left_column).map(|t| t.map_columns(|_| right_column)));
     }
-    let right = pushdown::push(*right, to_right);
+    let right = pushdown::push(*right, to_right, movable);
     filter(keys.join(kind, left, right, conditions), above)
 }
 

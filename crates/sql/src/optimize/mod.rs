@@ -2,6 +2,11 @@
 //!
 //! There are no statistics and no costs: each rule is one that always helps. Choosing indexes, and
 //! the direction in which to run a join, is left to whoever knows which keys are given.
+//!
+//! A plan is optimized first with its views as leaves, and again once they are inlined. The second
+//! time only predicates that cannot fail move past a filter or a join. So no expression of a reader
+//! is evaluated on a row that a view hides, and no error can tell of one. PostgreSQL calls such a
+//! view a security barrier, and such a predicate leakproof.
 
 mod facts;
 mod join;
@@ -10,11 +15,12 @@ mod pushdown;
 
 use weir_expr::SortKey;
 use weir_plan::{Catalog, Numbering, Plan};
-use weir_types::{Error, HashSet, Result, SqlState};
+use weir_types::{Error, HashSet, Result, SqlState, ViewId};
 
 pub(crate) use self::facts::{has_at_most_one_row, is_never_null};
 pub(crate) use self::join::key_condition;
 use self::prune::Ties;
+use self::pushdown::Movable;
 use crate::algebra::truncate;
 use crate::limits::{self, Budget};
 
@@ -24,7 +30,7 @@ pub(crate) fn optimize(mut plan: Plan, budget: &Budget) -> Result<Plan> {
     if budget.repeats_top_k() {
         spell_out_ties(&mut plan);
     }
-    run(plan, Ties::Open)
+    run(plan, Movable::All, Ties::Open)
 }
 
 /// Sorts each top-k by all of its columns, so that copies keep the same rows however they are pruned.
@@ -43,35 +49,39 @@ fn spell_out_ties(plan: &mut Plan) {
 
 /// `plan` with each materialized view replaced by its definition, optimized as a whole.
 pub fn inline_views(plan: &Plan, catalog: &Catalog) -> Result<Plan> {
-    let mut plan = plan.clone();
-    if !has_views(&plan) {
-        return Ok(plan);
-    }
-    let mut budget = Budget::default();
+    let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
+    inline(plan.clone(), &|id| Ok(Some(&catalog.view(id).ok_or_else(gone)?.query.plan)))
+}
+
+/// Gives the plan to put in a view's place, or `None` if the view is to stay.
+type Definitions<'a, 'p> = dyn Fn(ViewId) -> Result<Option<&'p Plan>> + 'a;
+
+/// An optimized `plan`, with views replaced by their `definitions`, and optimized as a whole.
+pub(crate) fn inline(mut plan: Plan, definitions: &Definitions) -> Result<Plan> {
+    let (mut budget, mut is_changed) = (Budget::default(), false);
     // A layer at a time, so that the depth is checked before anything recurses further.
-    while has_views(&plan) {
-        expand_layer(&mut plan, catalog, &mut budget)?;
+    while expand_layer(&mut plan, definitions, &mut budget)? {
         limits::check(&plan)?;
+        is_changed = true;
     }
-    run(plan, Ties::Settled)
+    if is_changed { run(plan, Movable::Leakproof, Ties::Settled) } else { Ok(plan) }
 }
 
-fn has_views(plan: &Plan) -> bool {
-    plan.operators().any(|operator| matches!(operator, Plan::View { .. }))
-}
-
-fn expand_layer(plan: &mut Plan, catalog: &Catalog, budget: &mut Budget) -> Result<()> {
-    if let Plan::View { id, width } = *plan {
-        let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
-        *plan = truncate(budget.copy(&catalog.view(id).ok_or_else(gone)?.query.plan)?, width);
-        return Ok(());
+/// Returns whether it replaced any view.
+fn expand_layer(plan: &mut Plan, definitions: &Definitions, budget: &mut Budget) -> Result<bool> {
+    if let Plan::View { id, width } = *plan
+        && let Some(definition) = definitions(id)?
+    {
+        *plan = truncate(budget.copy(definition)?, width);
+        return Ok(true);
     }
-    plan.children_mut().into_iter().try_for_each(|input| expand_layer(input, catalog, budget))
+    let mut inputs = plan.children_mut().into_iter();
+    inputs.try_fold(false, |any, input| Ok(any | expand_layer(input, definitions, budget)?))
 }
 
-fn run(mut plan: Plan, ties: Ties) -> Result<Plan> {
+fn run(mut plan: Plan, movable: Movable, ties: Ties) -> Result<Plan> {
     fold(&mut plan);
-    let plan = pushdown::push(plan, Vec::new());
+    let plan = pushdown::push(plan, Vec::new(), movable);
     let mut plan = prune::prune(plan, ties);
     fold(&mut plan);
     limits::check(&plan)?;

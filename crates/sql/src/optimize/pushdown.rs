@@ -13,13 +13,30 @@ use crate::limits::{SMALL_EXPR_NODES, size};
 /// How many predicates are copied into each branch of a union.
 const MAX_COPIED_PREDICATES: usize = 16;
 
+/// Which predicates may move beneath an operator that drops rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Movable {
+    /// All of them, since the plan's author may see every row of its leaves.
+    All,
+    /// Only those that cannot fail, since the operator may be what keeps a row out of a view.
+    Leakproof,
+}
+
 /// The rows of `plan` that pass all of `predicates`.
-pub(super) fn push(plan: Plan, predicates: Vec<Expr>) -> Plan {
+pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan {
     let Some(predicates) = normalize(predicates) else {
         return Plan::Constant { rows: Vec::new(), width: plan.width() };
     };
+    let drops_rows = matches!(
+        plan,
+        Plan::Filter { .. } | Plan::Join { .. } | Plan::TopK { .. } | Plan::FlatMap { .. }
+    );
+    // This is asked at every operator, since a projection can turn a column into a cast that fails.
+    let is_barrier = drops_rows && movable == Movable::Leakproof;
     // A volatile predicate must see each row once, where it was written.
-    let (volatile, predicates) = split(predicates, Expr::is_volatile);
+    let (staying, predicates) =
+        split(predicates, |p| p.is_volatile() || is_barrier && p.can_fail());
+    let push = |input, predicates| push(input, predicates, movable);
     let (plan, above) = match plan {
         Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => (plan, predicates),
         Plan::Filter { input, predicate } => {
@@ -35,7 +52,7 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>) -> Plan {
             }
             (push(*input, below).project(exprs), above)
         }
-        Plan::Join { .. } => (join::push(plan, predicates), Vec::new()),
+        Plan::Join { .. } => (join::push(plan, predicates, movable), Vec::new()),
         Plan::Aggregate { input, group, aggregates } => {
             let (below, above) =
                 split(predicates, |p| !group.is_empty() && reads_only(p, |c| c < group.len()));
@@ -59,7 +76,7 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>) -> Plan {
             (Plan::FlatMap { input: Box::new(push(*input, below)), function }, above)
         }
     };
-    filter(plan, above.into_iter().chain(volatile))
+    filter(plan, above.into_iter().chain(staying))
 }
 
 /// Folded conjuncts without repeats, or `None` if no row can pass.

@@ -76,7 +76,7 @@ pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
 }
 
 pub(crate) fn view(view: &View) -> String {
-    format!(" {};", view.sql)
+    format!(" {};", view.definition.sql)
 }
 
 /// How tightly an expression holds together.
@@ -177,7 +177,7 @@ impl Writer<'_> {
             Expr::Cast(cast, operand) => {
                 (Atom, format!("{}::{}", self.operand(operand, Some(&cast.from)), cast.to))
             }
-            Expr::Call(function, args) => match (function.name(), &args[..]) {
+            Expr::Call(function, args) => match as_written(function.name(), args) {
                 ("time rounded", [Expr::Now, digits]) => {
                     (Atom, format!("CURRENT_TIMESTAMP({digits})"))
                 }
@@ -185,13 +185,13 @@ impl Writer<'_> {
                     Atom,
                     format!("{}[{}]", self.operand(array, None), self.within(Or, index, None)),
                 ),
-                (name, _) if name.starts_with(char::is_alphabetic) => {
+                (name, args) if name.starts_with(char::is_alphabetic) => {
                     (Atom, format!("{name}({})", self.list(args, Or, None, ", ")))
                 }
                 (symbol, [a, b]) => {
                     test(format!("{} {symbol} {}", self.operand(a, None), self.operand(b, None)))
                 }
-                (symbol, _) => test(format!("{symbol} {}", self.list(args, Atom, None, ""))),
+                (symbol, args) => test(format!("{symbol} {}", self.list(args, Atom, None, ""))),
             },
         }
     }
@@ -215,6 +215,11 @@ impl Writer<'_> {
         let array = self.operand(array, self.type_of(value).cloned().map(Type::array).as_ref());
         format!("{} {} {word} ({array})", self.operand(value, None), comparison.symbol())
     }
+}
+
+/// A call's name and arguments, without the time zone that the resolver may have added.
+fn as_written<'a>(name: &'a str, args: &'a [Expr]) -> (&'a str, &'a [Expr]) {
+    name.strip_prefix("zoned ").map_or((name, args), |name| (name, &args[..args.len() - 1]))
 }
 
 fn literal(value: &Value, ty: Option<&Type>) -> String {

@@ -136,7 +136,10 @@ fn classes(catalog: &Catalog) -> Vec<Vec<Value>> {
                 indexed = view.readers.iter().any(|reader| reader.name.is_some());
                 let key = view.readers.iter().filter(|r| r.name.is_none()).flat_map(|r| &r.key);
                 let key: Vec<_> = key.map(|&column| &*view.query.columns[column].name).collect();
-                options = (!key.is_empty()).then(|| row![format!("key={}", key.join(","))]);
+                let key = (!key.is_empty()).then(|| format!("key={}", key.join(",")));
+                let zone = view.fixed_zone().map(|zone| format!("timezone={}", zone.name()));
+                let all: Vec<Value> = key.into_iter().chain(zone).map(Value::from).collect();
+                options = (!all.is_empty()).then_some(all);
                 HEAP
             }
             Kind::Index(_) => BTREE,

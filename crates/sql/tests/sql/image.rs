@@ -25,6 +25,8 @@ const SCHEMA: &[&str] = &[
         FROM authors a LEFT JOIN shown s ON s.author = a.id GROUP BY name",
     "CREATE MATERIALIZED VIEW best AS (SELECT id FROM posts ORDER BY price DESC LIMIT 1)
         UNION SELECT id FROM authors a WHERE NOT EXISTS (SELECT FROM posts WHERE author = a.id)",
+    "CREATE MATERIALIZED VIEW days WITH (timezone = 'Asia/Tokyo') AS
+        SELECT id, day::timestamptz AS start FROM posts",
     "CREATE ROLE visitor",
 ];
 
@@ -34,6 +36,10 @@ const USES: &[&str] = &[
     "SELECT * FROM shown ORDER BY id",
     "SELECT * FROM totals ORDER BY name",
     "SELECT * FROM best ORDER BY id",
+    "ALTER TABLE posts ALTER price TYPE numeric",
+    "ALTER TABLE posts RENAME day TO published",
+    "SELECT * FROM days ORDER BY id",
+    "SELECT reloptions FROM pg_class WHERE relname = 'days'",
 ];
 
 #[test]

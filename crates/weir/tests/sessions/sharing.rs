@@ -10,7 +10,7 @@ fn value(client: &mut Client, sql: &str) -> String {
 }
 
 #[test]
-fn each_session_has_its_own_time_zone_and_views_have_utc() {
+fn each_session_has_its_own_time_zone_and_a_materialized_view_keeps_its_makers() {
     let cluster = cluster();
     let [mut utc, mut tokyo] = [(); 2].map(|()| cluster.workers[0].connect().unwrap());
     tokyo
@@ -18,19 +18,24 @@ fn each_session_has_its_own_time_zone_and_views_have_utc() {
             "SET TIME ZONE 'Asia/Tokyo';
              CREATE TABLE events (at timestamptz PRIMARY KEY);
              INSERT INTO events VALUES ('2024-01-02 03:00');
-             CREATE MATERIALIZED VIEW days WITH (key = 'at') AS SELECT at, at::date AS day FROM events",
+             CREATE MATERIALIZED VIEW days WITH (key = 'at') AS SELECT at, at::date AS day FROM events;
+             CREATE VIEW local_days AS SELECT at::date FROM events",
         )
         .unwrap();
     for _ in 0..2 {
         assert_eq!(value(&mut utc, "SELECT at::date FROM events"), "2024-01-01");
         assert_eq!(value(&mut tokyo, "SELECT at::date FROM events"), "2024-01-02");
+        assert_eq!(value(&mut utc, "TABLE local_days"), "2024-01-01");
+        assert_eq!(value(&mut tokyo, "TABLE local_days"), "2024-01-02");
+        let plan = value(&mut utc, "EXPLAIN SELECT day FROM days WHERE at = '2024-01-01 18:00'");
+        assert_eq!(plan, "Read view days by key (at) in time zone Asia/Tokyo");
         assert_eq!(
             value(&mut utc, "SELECT day FROM days WHERE at = '2024-01-01 18:00'"),
-            "2024-01-01"
+            "2024-01-02"
         );
         assert_eq!(
             value(&mut tokyo, "SELECT day FROM days WHERE at = '2024-01-02 03:00'"),
-            "2024-01-01"
+            "2024-01-02"
         );
     }
 }

@@ -23,9 +23,10 @@ pub(crate) struct Basis {
 }
 
 impl Basis {
-    /// For a query that reads the rows of `view` that pass `conditions`.
-    pub(super) fn of(view: &Plan, conditions: &[&Expr], catalog: &Catalog) -> Basis {
+    /// For a query that reads the `selected` rows of a view.
+    pub(super) fn of(selected: &Plan, catalog: &Catalog) -> Basis {
         let (mut tables, mut has_clock) = (BTreeSet::new(), false);
+        let view = selected.operators().last().expect("a plan has a leaf");
         let (mut unvisited, mut seen) = (vec![view], BTreeSet::new());
         while let Some(plan) = unvisited.pop() {
             has_clock |= reads_clock(plan);
@@ -39,9 +40,7 @@ impl Basis {
                 }
             }
         }
-        let stable = conditions.iter().filter(|condition| !condition.is_volatile());
-        let selected = view.clone().filter(Expr::and(stable.map(|&condition| condition.clone())));
-        Basis { selected, over_tables: OnceLock::new(), tables, has_clock }
+        Basis { selected: selected.clone(), over_tables: OnceLock::new(), tables, has_clock }
     }
 
     /// A query of the tables that computes those rows, and has no visible column.

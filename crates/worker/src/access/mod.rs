@@ -36,10 +36,13 @@ impl ViewRead {
         };
         let mut rest = query.clone();
         let scan = scan(&mut rest.plan)?;
-        let (view, conditions) = match &*scan {
-            Plan::Filter { input, predicate } => ((**input).clone(), predicate.conjuncts()),
-            view => (view.clone(), Vec::new()),
-        };
+        // There are several filters if a plain view lies between the query and this one.
+        let (mut view, mut filters) = (&*scan, Vec::new());
+        while let Plan::Filter { input, predicate } = view {
+            filters.insert(0, predicate.conjuncts());
+            view = input;
+        }
+        let conditions = filters.concat();
 
         let stored = catalog.view(id)?;
         let readers = stored
@@ -47,8 +50,8 @@ impl ViewRead {
             .iter()
             .filter_map(|reader| Some((reader, Keys::find(&reader.key, &conditions)?)));
         let (reader, (keys, others)) = readers.max_by_key(|(reader, _)| reader.key.len())?;
-        let basis = Basis::of(&view, &conditions, catalog);
-        *scan = if others.is_empty() { view } else { view.filter(Expr::and(others)) };
+        let basis = Basis::of(&filtered(view, &filters, |test| !test.is_volatile()), catalog);
+        *scan = filtered(view, &filters, |test| others.contains(test));
         let page = Page::plan(&rest, stored, reader);
         Some(ViewRead { reader: reader.id, keys, rest, page, basis })
     }
@@ -59,15 +62,23 @@ impl ViewRead {
     }
 }
 
+/// `view` under those tests of `filters` that are `kept`. The filters stay apart and in order, so that
+/// none sees a row that an earlier one drops.
+fn filtered(view: &Plan, filters: &[Vec<&Expr>], kept: impl Fn(&Expr) -> bool) -> Plan {
+    filters.iter().fold(view.clone(), |plan, tests| {
+        let tests: Vec<Expr> = tests.iter().copied().filter(|test| kept(test)).cloned().collect();
+        if tests.is_empty() { plan } else { plan.filter(Expr::and(tests)) }
+    })
+}
+
 /// Whether this operator reads a table or a view.
 pub(crate) fn is_stored(plan: &Plan) -> bool {
     matches!(plan, Plan::Table { .. } | Plan::View { .. })
 }
 
-/// The view in `plan`, with the filter directly above it if there is one.
+/// The view in `plan`, with the filters directly above it.
 fn scan(plan: &mut Plan) -> Option<&mut Plan> {
-    let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
-    if is_view(plan) || matches!(plan, Plan::Filter { input, .. } if is_view(input)) {
+    if matches!(plan.operators().find(|p| !matches!(p, Plan::Filter { .. }))?, Plan::View { .. }) {
         return Some(plan);
     }
     plan.children_mut().into_iter().find_map(scan)

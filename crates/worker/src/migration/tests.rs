@@ -93,7 +93,7 @@ impl Log {
                 "{} lost an index",
                 view.name
             );
-            format!("{} {} {} {}", view.name, view.sql, view.readers.len(), view.ready)
+            format!("{} {} {} {}", view.name, view.definition.sql, view.readers.len(), view.ready)
         });
         let mut lines: Vec<_> = tables.chain(indexes).chain(views).collect();
         lines.sort();

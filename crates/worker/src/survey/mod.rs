@@ -148,7 +148,7 @@ pub(crate) fn serve(worker: &Worker) {
     worker.endpoint().serve(move |Define(reader)| {
         let catalog = stream.head().state.catalog.clone();
         std::future::ready(catalog.reader(reader).map(|(view, reader)| Definition {
-            sql: view.sql.clone(),
+            sql: view.definition.sql.clone(),
             operators: weir_dataflow::Diagrams::of(&catalog).draw(&reader.flow),
         }))
     });

@@ -70,3 +70,20 @@ ALTER TABLE parent DROP COLUMN code;
 DROP TABLE owned, leaf;
 DROP TABLE parent CASCADE;
 INSERT INTO plain VALUES (60, 60);
+
+-- A cascade stores a key as an assignment would, and follows a change in its spelling.
+CREATE TABLE moments (at timestamp PRIMARY KEY);
+CREATE TABLE alarms (id int PRIMARY KEY, at timestamp(0) REFERENCES moments ON UPDATE CASCADE);
+INSERT INTO moments VALUES ('2020-01-01 10:00'), ('2020-01-01 12:00');
+INSERT INTO alarms VALUES (1, '2020-01-01 10:00');
+UPDATE moments SET at = '2020-01-01 11:00:00.25' WHERE at = '2020-01-01 10:00';
+UPDATE moments SET at = '2020-01-01 12:00:00.25' WHERE at = '2020-01-01 10:00';
+SELECT * FROM alarms;
+CREATE TABLE amounts (n numeric PRIMARY KEY);
+CREATE TABLE payments (id int PRIMARY KEY, n numeric REFERENCES amounts ON UPDATE CASCADE, short numeric(4, 1) REFERENCES amounts ON UPDATE CASCADE, plain numeric REFERENCES amounts, cleared numeric REFERENCES amounts ON UPDATE SET NULL, held numeric REFERENCES amounts ON UPDATE RESTRICT);
+INSERT INTO amounts VALUES (1.0), (2.0);
+INSERT INTO payments VALUES (1, 1.0, 1.0, 1.0, 1.0, 2.0);
+UPDATE amounts SET n = 1.00 WHERE n = 1;
+UPDATE amounts SET n = 2.00 WHERE n = 2;
+UPDATE amounts SET n = n;
+SELECT * FROM payments;

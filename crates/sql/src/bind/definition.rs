@@ -1,0 +1,337 @@
+//! Definitions: the queries of views, and the expressions of defaults, checks and index predicates.
+//!
+//! The names in a definition are resolved once, when it is made, and its [`Definition`] records
+//! what each stood for. It is typed again when a column that it reads is widened or a view beneath
+//! it is replaced, and for a session in another time zone. It then sees only the recorded names. So
+//! `*` has the same columns, an alias list renames the same ones, and no newcomer can capture a name.
+
+use std::borrow::Cow;
+
+use pg_query::protobuf::{Alias, LimitOption, ResTarget, SelectStmt, SetOperation};
+use pg_query::{DeparseOptions, Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Column, Definition, Names, Object, ObjectId, Plan, Query, Table, View};
+use weir_types::datetime::Zone;
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::Binder;
+use super::from::Source;
+use super::order::{Order, Origin};
+use super::scope::{Field, Relation, Scope};
+use crate::ast::{self, bail, cast};
+
+/// The text of a definition.
+#[derive(Clone, Copy)]
+pub(crate) enum Text<'a> {
+    /// Part of the statement at hand, whose session is in this zone.
+    New(&'a Node, &'a Zone),
+    /// What the catalog has kept.
+    Kept(&'a Definition),
+}
+
+/// A view's query, and what it depends on.
+pub(crate) struct ViewQuery {
+    pub query: Query,
+    /// The tables and views that its text names, which the optimized plan may no longer show.
+    pub uses: Vec<ObjectId>,
+}
+
+/// A column's `DEFAULT`.
+pub(crate) fn default(
+    text: Text,
+    column: &Column,
+    catalog: &Catalog,
+) -> Result<(Expr, Definition)> {
+    Binder::for_text(text, catalog).define(text, |binder, node| binder.default(node, column))
+}
+
+/// A `CHECK` on the rows of `table`.
+pub(crate) fn check(text: Text, table: &Table, catalog: &Catalog) -> Result<(Expr, Definition)> {
+    Binder::for_text(text, catalog).define(text, |binder, node| {
+        binder.row_condition(node, table, "CHECK", "check constraints")
+    })
+}
+
+/// The `WHERE` of an index on `table`.
+pub(crate) fn predicate(
+    text: Text,
+    table: &Table,
+    catalog: &Catalog,
+) -> Result<(Expr, Definition)> {
+    let (condition, definition) = Binder::for_text(text, catalog)
+        .define(text, |binder, node| {
+            binder.row_condition(node, table, "WHERE", "index predicates")
+        })?;
+    if condition.uses_now() || condition.is_volatile() || definition.uses_zone {
+        bail!(INVALID_OBJECT_DEFINITION, "functions in index predicate must be marked IMMUTABLE");
+    }
+    Ok((condition, definition))
+}
+
+/// A view's query. Plain views that it names are inlined, and materialized ones are not.
+pub(crate) fn view(text: Text, catalog: &Catalog) -> Result<(ViewQuery, Definition)> {
+    Binder::for_text(text, catalog).define(text, Binder::view_query)
+}
+
+impl<'a> Binder<'a> {
+    /// A binder for `text`, which computes in the zone that the text was written in.
+    fn for_text(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
+        let mut binder = Binder::new(catalog, None);
+        let zone = match text {
+            Text::New(_, zone) => zone,
+            Text::Kept(definition) => {
+                binder.vocabulary = Some(&definition.vocabulary);
+                &definition.zone
+            }
+        };
+        (binder.resolver.zone, binder.resolver.literal_zone) = (zone.clone(), Some(zone.clone()));
+        binder
+    }
+
+    /// A binder for `definition`, which computes in the same zone as this one.
+    fn in_own_zone<'b>(&self, definition: &'b Definition) -> Binder<'b>
+    where
+        'a: 'b,
+    {
+        let mut binder = Binder::for_text(Text::Kept(definition), self.catalog);
+        binder.resolver.zone = self.resolver.zone.clone();
+        binder
+    }
+
+    /// Binds `text` by `bind`, and gives what is to be kept of it.
+    fn define<T>(
+        &mut self,
+        text: Text,
+        bind: impl FnOnce(&mut Self, &Node) -> Result<T>,
+    ) -> Result<(T, Definition)> {
+        match text {
+            Text::New(node, zone) => {
+                let bound = bind(self, node)?;
+                let named = self.uses.union(&self.mentions);
+                let definition = Definition {
+                    sql: write(node)?,
+                    vocabulary: named
+                        .filter_map(|&id| self.catalog.object(id))
+                        .map(names)
+                        .collect(),
+                    zone: zone.clone(),
+                    uses_zone: self.resolver.used_zone,
+                };
+                Ok((bound, definition))
+            }
+            Text::Kept(kept) => {
+                let select = NodeEnum::SelectStmt(Box::new(crate::parse::query(&kept.sql)?));
+                let bound = bind(self, &Node { node: Some(select) })?;
+                Ok((bound, Definition { uses_zone: self.resolver.used_zone, ..kept.clone() }))
+            }
+        }
+    }
+
+    fn view_query(&mut self, node: &Node) -> Result<ViewQuery> {
+        let rows = self.query(cast!(node, SelectStmt))?;
+        ast::refuse(self.locking, "FOR UPDATE or FOR SHARE in a view")?;
+        let order = rows.order.written();
+        let query = self.sorted_query(rows, order)?;
+        // Columns that have gone do no harm if they were only passed along, and are now pruned.
+        let mut lost = None;
+        for expr in query.plan.operators().flat_map(Plan::exprs) {
+            expr.visit(&mut |node| match node {
+                Expr::Fail(error) if error.code == SqlState::UNDEFINED_COLUMN => lost = Some(error),
+                _ => {}
+            });
+        }
+        if let Some(error) = lost {
+            return Err(error.clone());
+        }
+        Ok(ViewQuery { query, uses: self.uses.iter().copied().collect() })
+    }
+
+    fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
+        let node = expression(node)?;
+        let value = self.within(Scope::default(), |binder| binder.expr(node)).map_err(|error| {
+            if error.code != SqlState::UNDEFINED_COLUMN {
+                return error;
+            }
+            let message = "cannot use column reference in DEFAULT expression";
+            Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        })?;
+        self.require_simple(&value.0, "DEFAULT expressions")?;
+        if matches!((&value.1, &column.ty), (Type::Int4 | Type::Numeric(_), Type::Numeric(_))) {
+            // Not folded, so that the catalogs show the number as it was written.
+            return Ok(self.assign((Expr::Column(0), value.1), column)?.substitute(&[value.0]));
+        }
+        self.assign(value, column)
+    }
+
+    /// A condition on one row of `table`. Errors call it `clause`, or one of `kind`.
+    fn row_condition(
+        &mut self,
+        node: &Node,
+        table: &Table,
+        clause: &str,
+        kind: &str,
+    ) -> Result<Expr> {
+        self.mentions.insert(ObjectId::Table(table.id));
+        let (node, scope) = (expression(node)?, Scope::of(self.table_relation(table)));
+        let condition = self.within(scope, |binder| binder.condition(node, clause))?;
+        self.require_simple(&condition, kind)?;
+        Ok(condition)
+    }
+
+    /// What `column` gets when a statement gives it no value, computed in the writer's zone.
+    pub(super) fn default_of(&mut self, column: &Column) -> Result<Expr> {
+        let Some(default) = column.default.as_ref().filter(|_| !column.dropped) else {
+            return Ok(Expr::NULL);
+        };
+        let Some(definition) = column.default_definition.as_ref().filter(|d| self.is_foreign(d))
+        else {
+            return Ok(default.clone());
+        };
+        // A long INSERT asks for each of its rows.
+        if let Some((_, local)) = self.local_defaults.iter().find(|(known, _)| known == column) {
+            return Ok(local.clone());
+        }
+        let (local, _) = self
+            .in_own_zone(definition)
+            .define(Text::Kept(definition), |binder, node| binder.default(node, column))?;
+        self.local_defaults.push((column.clone(), local.clone()));
+        Ok(local)
+    }
+
+    /// Whether what was bound for `definition` depends on a zone other than this binder's.
+    fn is_foreign(&mut self, definition: &Definition) -> bool {
+        self.resolver.used_zone |= definition.uses_zone;
+        definition.uses_zone && definition.zone != self.resolver.zone
+    }
+
+    /// Puts the query of the plain view `wanted`, computed in this binder's zone, in `plain_views`.
+    fn load_plain_view(&mut self, wanted: &'a View) -> Result<()> {
+        self.resolver.used_zone |= wanted.definition.uses_zone;
+        // Lowest first, and without recursion, since views can be stacked to any height.
+        let mut waiting = vec![wanted];
+        while let Some(view) = waiting.pop() {
+            if self.plain_views.contains_key(&view.id) {
+                continue;
+            }
+            if !self.is_foreign(&view.definition) {
+                self.plain_views.insert(view.id, Cow::Borrowed(&view.query));
+                continue;
+            }
+            let mut beneath = view.uses.iter().filter_map(|&id| match self.catalog.object(id)? {
+                Object::View(used) if !used.materialized => Some(&**used),
+                _ => None,
+            });
+            if let Some(first) = beneath.find(|used| !self.plain_views.contains_key(&used.id)) {
+                waiting.extend([view, first]);
+                continue;
+            }
+            let mut binder = self.in_own_zone(&view.definition);
+            binder.plain_views = std::mem::take(&mut self.plain_views);
+            let (local, _) = binder.define(Text::Kept(&view.definition), Binder::view_query)?;
+            self.plain_views = binder.plain_views;
+            self.plain_views.insert(view.id, Cow::Owned(local.query));
+        }
+        Ok(())
+    }
+
+    /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
+    pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
+        let (width, order) = if view.materialized {
+            // A view's rows end with what it only sorts by. A definition outlives those columns.
+            let Query { plan, order, columns } = &view.query;
+            let width = if self.environment.is_some() { plan.width() } else { columns.len() };
+            (width, Order::new(order.iter().copied(), Origin::ViewClause).within(width))
+        } else {
+            self.load_plain_view(view)?;
+            let query = &self.plain_views[&view.id];
+            self.budget.note_view(view.id, &query.plan);
+            (query.plan.width(), Order::new(query.order.iter().copied(), Origin::Clause))
+        };
+        let (mut plan, columns) = (Plan::View { id: view.id, width }, &view.query.columns);
+        let relation = match self.known_names(ObjectId::View(view.id)) {
+            None => {
+                Relation::new(&view.name, columns.iter().map(|c| (c.name.clone(), c.ty.clone())))
+            }
+            // A view that has been replaced may have its columns in another order, or lack some.
+            Some(known) => {
+                let (mut fields, mut lost) = (Vec::new(), Vec::new());
+                for name in known.columns.iter().flatten() {
+                    let found = columns.iter().position(|column| column.name == *name);
+                    let ty = found.map_or(Type::Text, |column| columns[column].ty.clone());
+                    let column = found.unwrap_or_else(|| {
+                        let message = format!("column {}.{name} does not exist", view.name);
+                        lost.push(Expr::Fail(Error::new(SqlState::UNDEFINED_COLUMN, message)));
+                        width + lost.len() - 1
+                    });
+                    fields.push(Field { name: name.clone(), ty, column });
+                }
+                (plan, _) = crate::algebra::extend(plan, lost);
+                Relation { name: known.relation.clone(), fields, ..Relation::default() }
+            }
+        };
+        let present = relation.fields.iter().map(|field| field.column).filter(|&c| c < width);
+        let order = order.then(Order::arbitrary(present));
+        Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
+    }
+
+    /// The columns of `table`, as the text that is being bound knows them.
+    pub(super) fn table_relation(&self, table: &Table) -> Relation {
+        let Some(known) = self.known_names(ObjectId::Table(table.id)) else {
+            return Relation::of_table(table);
+        };
+        // A column that has been dropped since still holds its place, in an alias list too.
+        let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
+            Some(Field { name: name.clone()?, ty: table.columns[column].ty.clone(), column })
+        });
+        Relation { name: known.relation.clone(), fields: fields.collect(), ..Relation::default() }
+    }
+
+    /// The relation that the text which is being bound means by `name`.
+    pub(super) fn named(&self, name: &str) -> Option<&'a Object> {
+        match self.vocabulary {
+            Some(all) => self.catalog.object(all.iter().find(|known| known.relation == name)?.of),
+            None => self.catalog.named(name),
+        }
+    }
+
+    fn known_names(&self, id: ObjectId) -> Option<&'a Names> {
+        self.vocabulary?.iter().find(|known| known.of == id)
+    }
+}
+
+/// What `object` and its columns are called now.
+fn names(object: &Object) -> Names {
+    let columns = match object {
+        Object::Table(table) => {
+            table.columns.iter().map(|c| (!c.dropped).then(|| c.name.clone())).collect()
+        }
+        Object::View(view) => view.query.columns.iter().map(|c| Some(c.name.clone())).collect(),
+        Object::Index(_) | Object::Sequence(_) => Vec::new(),
+    };
+    Names { of: object.id(), relation: object.name().to_owned(), columns }
+}
+
+/// The text of a query. An expression is written as the query that selects it.
+fn write(node: &Node) -> Result<String> {
+    let text = match ast::node(node)? {
+        query @ NodeEnum::SelectStmt(_) => query.deparse(DeparseOptions::default()),
+        _ => {
+            let target = ResTarget { val: Some(Box::new(node.clone())), ..ResTarget::default() };
+            let select = SelectStmt {
+                target_list: vec![Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }],
+                op: SetOperation::SetopNone.into(),
+                limit_option: LimitOption::Default.into(),
+                ..SelectStmt::default()
+            };
+            NodeEnum::SelectStmt(Box::new(select)).deparse(DeparseOptions::default())
+        }
+    };
+    text.map_err(|_| ast::malformed())
+}
+
+/// An expression, whether it is new or has been through [`write`].
+fn expression(node: &Node) -> Result<&Node> {
+    let NodeEnum::SelectStmt(select) = ast::node(node)? else { return Ok(node) };
+    let target = select.target_list.first().ok_or_else(ast::malformed)?;
+    ast::required(&cast!(target, ResTarget).val)
+}

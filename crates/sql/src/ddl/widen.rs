@@ -1,0 +1,114 @@
+//! `ALTER COLUMN ... TYPE`, to a type in which every stored value is the same.
+//!
+//! Operators and casts are chosen by type, so everything that computes with the column is typed
+//! again: its default, checks, index predicates and views. If any of them cannot be, nothing changes.
+
+use pg_query::protobuf::ColumnDef;
+use weir_plan::{Index, Partial, Sequence, Table};
+use weir_types::{Error, IndexId, Result, TableId, Type};
+
+use super::dependents::views_on_column;
+use super::editor::Editor;
+use super::sequence::greatest_of;
+use super::table::{check_collation, column_type};
+use crate::ast::{self, refuse};
+use crate::bind::{self, Text};
+
+impl Editor {
+    pub(super) fn widen(
+        &mut self,
+        table: &Table,
+        number: usize,
+        definition: &ColumnDef,
+    ) -> Result<()> {
+        check_collation(definition)?;
+        refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
+        let from = &table.columns[number].ty;
+        let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
+        let to = column_type(name)?;
+        let same_precision = bind::time_precision(name) == table.columns[number].precision;
+        refuse(!same_precision, "changing the precision of a column of times")?;
+        if !widens(from, &to) {
+            return Err(Error::unsupported(format!("changing a column from {from} to {to}"))
+                .with_hint(
+                    "Every row would be rewritten. Add a column, fill it, and drop this one.",
+                ));
+        }
+        let views = views_on_column(&self.catalog, table.id, number);
+        // `a = '0.1'` would be another comparison, and sums and casts to text would have other digits.
+        let changes_answers = (from, &to) == (&Type::Float4, &Type::Float8);
+        refuse(changes_answers && !views.is_empty(), "widening a real column that a view uses")?;
+        self.change_beneath(&views, true, |editor| {
+            editor.edit_table(table.id, |table| table.columns[number].ty = to);
+        })?;
+        self.retype_default_and_checks(table.id, number)?;
+        self.retype_predicates(table.id, number)?;
+        self.retype_identity(table.id, number)
+    }
+
+    /// A check that comes out differently is a new one to the migration, which tests the old rows.
+    fn retype_default_and_checks(&mut self, id: TableId, number: usize) -> Result<()> {
+        let old = self.table(id);
+        let (mut new, column) = (Table::clone(&old), &old.columns[number]);
+        if let Some(definition) = &column.default_definition {
+            let default = bind::default(Text::Kept(definition), column, &self.catalog)?;
+            new.columns[number].set_default(Some(default));
+        }
+        for check in new.checks.iter_mut().filter(|check| check.expr.columns().contains(&number)) {
+            (check.expr, check.definition) =
+                bind::check(Text::Kept(&check.definition), &old, &self.catalog)?;
+        }
+        self.put(new);
+        Ok(())
+    }
+
+    fn retype_predicates(&mut self, id: TableId, number: usize) -> Result<()> {
+        let table = self.table(id);
+        for index in self.catalog.indexes_of(id).to_vec() {
+            let Some(old) = index.partial.as_ref().filter(|_| index.reads(number)) else {
+                continue;
+            };
+            let text = Text::Kept(&old.definition);
+            let (predicate, definition) = bind::predicate(text, &table, &self.catalog)?;
+            // Another predicate may cover other rows, and only a new index is tested for duplicates.
+            let base = if old.unique && predicate != old.predicate {
+                self.disown(&index);
+                Index::new(IndexId(self.fresh_id()), id, index.columns.clone())
+            } else {
+                Index::clone(&index)
+            };
+            let partial = Some(Partial { predicate, definition, unique: old.unique });
+            self.put(Index { name: index.name.clone(), partial, ..base });
+        }
+        Ok(())
+    }
+
+    /// An identity column's sequence takes its type, and any bound that was only the old type's. A
+    /// serial column's does not, as in PostgreSQL.
+    fn retype_identity(&mut self, id: TableId, number: usize) -> Result<()> {
+        let column = &self.table(id).columns[number];
+        let owned = self.catalog.sequences().find(|sequence| sequence.owner == Some((id, number)));
+        let Some(old) = owned.filter(|_| column.identity.is_some()) else { return Ok(()) };
+        let (before, after) = (greatest_of(&old.ty)?, greatest_of(&column.ty)?);
+        let max = if old.max == before { after } else { old.max };
+        let min = if old.min == -before - 1 { -after - 1 } else { old.min };
+        self.put(Sequence { ty: column.ty.clone(), min, max, ..Sequence::clone(old) });
+        Ok(())
+    }
+}
+
+/// Whether every value of `from` is, as it is stored, the same value of `to`.
+fn widens(from: &Type, to: &Type) -> bool {
+    match (from, to) {
+        (Type::Int2, Type::Int4 | Type::Int8)
+        | (Type::Int4, Type::Int8)
+        | (Type::Float4, Type::Float8)
+        | (Type::Numeric(_), Type::Numeric(None))
+        | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
+        (Type::Varchar(Some(from)), Type::Varchar(Some(to))) => from <= to,
+        (Type::Numeric(Some(from)), Type::Numeric(Some(to))) => {
+            from.scale == to.scale && from.precision <= to.precision
+        }
+        _ => from == to,
+    }
+}
