@@ -58,3 +58,24 @@ That was only argued at first, and it was wrong: "that it could reach" was never
 that say it is down, so a read took that proof, waited for those entries, and was answered in a schema that had been replaced. The scene `change-while-returning`
 showed it in 17 of 30 seeds. Now a worker looks at its mark only once its head has reached the proof. One more seed in 40 then showed the same of a worker that
 had been given up, so being no member counts as being down.
+
+## A raised bound and a migration
+
+**Problem.** A connection with a raised bound was exempt from the rule above, so on a worker that was cut off it served a view after its
+replacement had returned. The checker saw that, and was changed to allow it. But the promise has no such exception. Reading the code again
+showed two more ways: a migration waited for the cluster's bound, which a silent worker might remember as higher, and a view of no table
+was read with no proof at all.
+
+A worker that has lost the log cannot tell an outage, in which no migration can complete, from a partition, in which one can. **Options,** argued:
+
+- *A migration waits out the longest bound.* With a bound of an hour, one dead worker stops all DDL for an hour. And a bound could not be
+  raised once the outage had begun, which is when an operator wants to.
+- *A raised bound is worth a second at most.* Simple, and the end of serving through an outage.
+- *Migrations reach a majority of workers, and a read asks a majority.* It would serve with a worker down. But DDL would stop without a
+  majority, and once the cluster had given up the silent ones they would still form a majority of the membership that they knew.
+- *A read asks every member.* Whoever acknowledged the migration is among them, so DDL needs nothing new. One silent worker stops it.
+
+The last won: it is the only one that keeps both quick DDL and reads through a loss of the voters. The first member calls the roll for
+all, so a round costs messages in proportion to the workers, and not to their square. Its result is not kept, because each answer would
+then be a lease that the next migration had to wait out. The wait for a silent worker is now a constant second.
+[What is still not covered](../docs/promises.md#where-two-promises-meet).

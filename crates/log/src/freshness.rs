@@ -14,7 +14,6 @@ use std::{collections::VecDeque, time::Duration};
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::ClusterState;
 use weir_planted::Bug;
 use weir_types::Position;
 
@@ -27,12 +26,10 @@ const KEPT: usize = 1024;
 /// One part in this many of a bound is given up to clocks that run at different rates.
 const DRIFT_DIVISOR: u32 = 100;
 
-const MAX_SPREAD: Duration = Duration::from_secs(10);
-
-/// The longest that news of the cluster's state waits for a silent worker.
-pub fn spread(state: &ClusterState) -> Duration {
-    state.settings.max_staleness.min(MAX_SPREAD)
-}
+/// The longest that news of the cluster's state, such as a schema change, waits for a silent worker. So
+/// an older proof says nothing of such news, whatever the staleness bound. It is no setting, because a
+/// worker that is cut off would not hear of its being lowered.
+pub const SPREAD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Proof {

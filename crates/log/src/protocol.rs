@@ -126,6 +126,35 @@ impl Request for Confirm {
     type Reply = Confirmed;
 }
 
+/// Asks a worker to call the roll, after this request arrives. The reply is a position that covers all
+/// the news that any member has acknowledged, if every member answered.
+#[derive(Serialize, Deserialize)]
+pub struct CallRoll;
+
+impl Request for CallRoll {
+    const METHOD: &'static str = "log.call_roll";
+    const CONTROL: bool = true;
+    type Reply = Option<Position>;
+}
+
+/// Asks a member what it knows. There is no reply if it may have forgotten what it acknowledged.
+#[derive(Serialize, Deserialize)]
+pub struct Roll;
+
+#[derive(Serialize, Deserialize)]
+pub struct Present {
+    /// Covers all that it has received, and all the news that it has acknowledged to a client.
+    pub position: Position,
+    /// The version of its placement.
+    pub placement: u64,
+}
+
+impl Request for Roll {
+    const METHOD: &'static str = "log.roll";
+    const CONTROL: bool = true;
+    type Reply = Option<Present>;
+}
+
 /// Asks for the verdicts on some submissions. For any that is missing, the caller must ask again.
 #[derive(Serialize, Deserialize)]
 pub struct Submit(pub Vec<Envelope>);

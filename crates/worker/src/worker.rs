@@ -290,10 +290,18 @@ impl Worker {
 
     /// A position that is fresh enough for a read that was sent before the call.
     pub(crate) async fn await_proof(&self, max_staleness: Duration) -> Result<Position> {
-        if let Some(position) = self.stream().proved(max_staleness) {
-            self.reach(position).await?;
-            if self.stream().may_rely_on(position, max_staleness) {
-                return Ok(position);
+        tokio::select! {
+            biased;
+            position = self.await_proof_from_log(max_staleness) => position,
+            position = Box::pin(self.stream().required_without_log(max_staleness)) => Ok(position),
+        }
+    }
+
+    async fn await_proof_from_log(&self, max_staleness: Duration) -> Result<Position> {
+        if let Some((news, writes)) = self.stream().proved_apart(max_staleness) {
+            self.reach(news).await?;
+            if self.stream().may_rely_on(news) {
+                return Ok(writes);
             }
         }
         let periodic = async {

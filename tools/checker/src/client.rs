@@ -109,9 +109,6 @@ impl<'a, C: Connect> Client<'a, C> {
             }
         }
         let sent = run.now();
-        let raised =
-            session.max_staleness > DEFAULT_STALENESS && session.consistency != Consistency::Strict;
-        let due = if raised { sent.saturating_sub(session.max_staleness) } else { Duration::MAX };
         let views = run.views.borrow().clone();
         let send = async |sql| (connection.send(sql).await, run.now());
         let outcomes = join_all(texts.iter().map(send)).await;
@@ -120,7 +117,7 @@ impl<'a, C: Connect> Client<'a, C> {
             if let Statement::Select(query) = &statement
                 && let Source::Migrated(number) = query.source
             {
-                if let Err(detail) = views.judge(&run.views.borrow(), number, due, &mut outcome) {
+                if let Err(detail) = views.judge(&run.views.borrow(), number, &mut outcome) {
                     run.violated(Kind::Migration, format!("{session:?}: {detail}"));
                 }
                 if outcome == Err(Failure::NoSuchView) {

@@ -3,9 +3,6 @@
 //! A view passes through numbered stages: absent, one *edition* after another, dropped. Its rows
 //! carry their edition. A read must see a stage no earlier than the last one acknowledged before it
 //! was sent, and no later than the last one asked for. Its rows are then checked like any others.
-//!
-//! A connection that has raised its staleness bound goes on reading while it is cut off, and so cannot
-//! hear of a migration. To it alone, a stage is as late as its bound allows a write to be.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,11 +23,10 @@ const DROPPED: i64 = i64::MAX;
 const REMEMBERED: usize = 2;
 const DDL_TIMEOUT: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 struct View {
     shape: Shape,
-    /// The stages that were acknowledged, and when.
-    acknowledged: Vec<(Duration, i64)>,
+    acknowledged: i64,
     requested: i64,
 }
 
@@ -45,17 +41,9 @@ impl Views {
         Some(Query::all(view.shape, Source::Migrated(*number)))
     }
 
-    /// Judges a read that was sent at `self` and answered at `after`, and strips its editions. It
-    /// may miss the stages that were acknowledged from `due` on.
-    pub fn judge(
-        &self,
-        after: &Views,
-        number: u64,
-        due: Duration,
-        outcome: &mut Outcome,
-    ) -> Result<(), String> {
-        let stages = self.0.get(&number).into_iter().flat_map(|view| &view.acknowledged);
-        let earliest = stages.rev().find(|(at, _)| *at < due).map_or(ABSENT, |(_, stage)| *stage);
+    /// Judges a read that was sent at `self` and answered at `after`, and strips its editions.
+    pub fn judge(&self, after: &Views, number: u64, outcome: &mut Outcome) -> Result<(), String> {
+        let earliest = self.0.get(&number).map_or(ABSENT, |view| view.acknowledged);
         let latest = after.0.get(&number).map_or(DROPPED, |view| view.requested);
         let seen = match outcome {
             Err(Failure::NoSuchView) if earliest != ABSENT && latest != DROPPED => {
@@ -88,7 +76,7 @@ pub async fn migrate<C: Connect>(
     let number = {
         let views = &mut run.views.borrow_mut().0;
         let number = views.last_key_value().map_or(0, |(number, _)| number + 1);
-        views.insert(number, View { shape, acknowledged: Vec::new(), requested: ABSENT });
+        views.insert(number, View { shape, acknowledged: ABSENT, requested: ABSENT });
         if views.len() > REMEMBERED {
             views.pop_first();
         }
@@ -102,9 +90,7 @@ pub async fn migrate<C: Connect>(
         stage.and_then(|stage| note(&|view| view.requested = stage));
         // A statement whose outcome is unknown may yet run, so no later stage is certain.
         match apply(run, &text, stop).await {
-            Applied::Once => {
-                stage.and_then(|stage| note(&|view| view.acknowledged.push((run.now(), stage))))
-            }
+            Applied::Once => stage.and_then(|stage| note(&|view| view.acknowledged = stage)),
             Applied::Perhaps => return clear_away(run, number, stop).await,
         };
         tokio::time::sleep(pause.mul_f64(rng.random())).await;
@@ -182,12 +168,9 @@ mod tests {
     use super::*;
 
     fn passes(acknowledged: i64, requested: i64, editions: Option<&[i64]>) -> bool {
-        let acknowledged = vec![(Duration::ZERO, acknowledged), (Duration::MAX, requested)];
         let views = Views([(0, View { shape: Shape::Posts, acknowledged, requested })].into());
         let rows = editions.map(|editions| editions.iter().map(|edition| vec![*edition]).collect());
-        views
-            .judge(&views, 0, Duration::MAX, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView))
-            .is_ok()
+        views.judge(&views, 0, &mut rows.map(Reply::Rows).ok_or(Failure::NoSuchView)).is_ok()
     }
 
     #[test]

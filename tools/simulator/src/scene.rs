@@ -35,6 +35,8 @@ pub enum Scene {
     ChangeWhileDown,
     /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
     ChangeWhileReturning,
+    /// Nor does a worker that is cut off serve it under a raised staleness bound.
+    ChangeWhileCutOff,
     /// A staleness bound that is raised for the cluster keeps it serving for that long, and no longer.
     RaisedBound,
 }
@@ -58,6 +60,7 @@ impl Scene {
             Scene::SetvalWhileCutOff => setval_while_cut_off(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
+            Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::RaisedBound => raised_bound(world),
         }
     }
@@ -204,6 +207,39 @@ fn change_while_returning(world: &mut World) -> Result<String> {
     }
     reads.into_iter().try_for_each(|read| world.join("a read ends", read)?)?;
     Ok(format!("none of {} editions was read too late", edition.get()))
+}
+
+fn change_while_cut_off(world: &mut World) -> Result<String> {
+    // A view of no table needs nothing from any other worker.
+    let define = |n| format!("CREATE OR REPLACE VIEW edition AS SELECT {n} n");
+    let read = |n| format!("SELECT 1 / (n = {n})::int FROM edition");
+    execute(world, 0, "ALTER SYSTEM SET weir.max_staleness = '1h'")?;
+    execute(world, 0, &define(1))?;
+    execute(world, 3, &read(1))?;
+
+    // The first worker and the voters are on one side, and most of the workers on the other.
+    let log_side = Vec::from_iter(world.voters().into_iter().chain([Name::Worker(0)]));
+    let links = (1..4).flat_map(|worker| links_of(world, Name::Worker(worker)));
+    let links = Vec::from_iter(links.filter(|(a, b)| log_side.contains(a) || log_side.contains(b)));
+    links.iter().for_each(|&link| world.network.cut(link));
+    let began = world.now();
+    execute(world, 0, &define(2))?;
+    let took = world.now() - began;
+    ensure!(took < 2000, "it waited for the raised bound: {took} ms");
+    expect_refusal(world, 3, &read(2))?;
+
+    // Then the voters are lost, and the workers learn of the change from each other.
+    world.voters().into_iter().for_each(|voter| world.node(voter).kill());
+    links.iter().for_each(|&link| world.network.mend(link));
+    world.run_for(10_000);
+    (0..4).try_for_each(|worker| execute(world, worker, &read(2)))?;
+
+    // A worker that has restarted no longer knows what it acknowledged.
+    world.node(Name::Worker(0)).kill();
+    world.start(Name::Worker(0));
+    world.run_for(2000);
+    expect_refusal(world, 3, &read(2))?;
+    Ok(format!("it took {took} ms, and no worker served the old view"))
 }
 
 fn raised_bound(world: &mut World) -> Result<String> {

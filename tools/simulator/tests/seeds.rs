@@ -32,6 +32,7 @@ fn every_scene_passes() {
         "slow-scan",
         "setval-while-cut-off",
         "change-while-down",
+        "change-while-cut-off",
         "raised-bound",
     ] {
         simulate(&["0..2", "--scene", scene]);

@@ -5,6 +5,7 @@
 
 mod downlink;
 mod probes;
+mod roll_call;
 mod route;
 mod uplink;
 mod window;
@@ -24,7 +25,7 @@ use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::encoded::process;
-use crate::freshness::{Proofs, spread};
+use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{
     Beat, Confirm, Envelope, Fetch, HOLD, MAX_SUBMISSION_BYTES, Refusal, Submit, Ticket, Verdict,
@@ -48,6 +49,7 @@ const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
 const MIN_DEFERRAL: Duration = Duration::from_millis(2);
 const MAX_DEFERRAL: Duration = Duration::from_millis(50);
 const SPREAD_POLL: Duration = Duration::from_millis(3);
+const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
 
 /// About what a row adds to a submission, to tell beforehand whether encoding it will take long.
 const TYPICAL_ROW_BYTES: usize = 128;
@@ -83,6 +85,10 @@ struct Shared {
     is_marked_down: AtomicBool,
     moving_head: Mutex<()>,
     proofs: Proofs,
+    /// The roll calls that this worker has made for others.
+    rolls: Proofs,
+    /// Covers all the news that its clients have been told of. Only a proof can cover its earlier lives.
+    told: Mutex<Option<Position>>,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
@@ -138,6 +144,8 @@ impl Stream {
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
             proofs: Proofs::default(),
+            rolls: Proofs::default(),
+            told: Mutex::default(),
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
@@ -153,6 +161,7 @@ impl Stream {
         });
         shared.note_head();
         shared.serve_children();
+        shared.serve_roll_calls();
         shared.serve_probes();
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
@@ -195,18 +204,39 @@ impl Stream {
     /// An answer true at or after this position reflects every write acknowledged more than
     /// `max_staleness` ago. `None` means that no position is known to.
     pub fn required(&self, max_staleness: Duration) -> Option<Position> {
-        self.proved(max_staleness).filter(|&position| self.may_rely_on(position, max_staleness))
+        let (news, writes) = self.proved_apart(max_staleness)?;
+        self.may_rely_on(news).then_some(writes)
     }
 
-    /// Whether answers may rest on a [`proved`](Self::proved) position, and on the head from now on.
+    /// The positions that the head must have reached, and that answers must be true at or after, for
+    /// this bound. A raised bound allows older answers, but no older schema.
+    pub fn proved_apart(&self, max_staleness: Duration) -> Option<(Position, Position)> {
+        let news = self.proved(max_staleness.min(SPREAD))?;
+        Some((news, if max_staleness > SPREAD { self.proved(max_staleness)? } else { news }))
+    }
+
+    /// Whether the head has all the news that a position [`proved`](Self::proved) within a second stands for.
     ///
-    /// No one waits for news to reach a worker that is [marked down](Self::everywhere). So unless the
-    /// bound was raised, such a worker must ask for the [`latest`](Self::latest) every time. And one
-    /// whose entries have yet to reach its proof cannot tell that it is not such a worker.
-    pub fn may_rely_on(&self, proved: Position, max_staleness: Duration) -> bool {
-        let head = self.head();
-        (head.position >= proved && !self.0.is_marked_down.load(Ordering::SeqCst))
-            || max_staleness > spread(&head.state)
+    /// No one waits for news to reach a worker that is [marked down](Self::everywhere). So such a
+    /// worker must ask for the [`latest`](Self::latest) every time. And one whose entries have yet to
+    /// reach its proof cannot tell that it is not such a worker.
+    pub fn may_rely_on(&self, proved: Position) -> bool {
+        self.head().position >= proved && !self.0.is_marked_down.load(Ordering::SeqCst)
+    }
+
+    /// Like [`required`](Self::required), for a bound that outlasts the loss of the log. It waits, without
+    /// limit, until that is lost and all the other members show that the head has missed no news.
+    pub async fn required_without_log(&self, max_staleness: Duration) -> Position {
+        loop {
+            if self.proved(SPREAD).is_none()
+                && let Some(writes) = self.proved(max_staleness)
+                && let Some(news) = self.0.call_roll().await
+            {
+                self.wait_for(news).await;
+                return writes;
+            }
+            sleep(ROLL_CALL_RETRY).await;
+        }
     }
 
     /// Like [`required`](Self::required) for all writes, but perhaps not for changes of schema. That
@@ -227,27 +257,24 @@ impl Stream {
     }
 
     /// Waits until every worker has received the committed `position`, or could no longer serve a
-    /// read without it. A staleness bound raised beyond ten seconds is not waited out. Nor is a worker
-    /// that has been marked down for that long: it either knows so, or has no proof that is fresh.
+    /// read without it. That takes a second at most. A worker that has been marked down for that long
+    /// is not waited for: it either knows so, or has no proof that is fresh.
     pub async fn everywhere(&self, position: Position) {
+        self.0.told.lock().iter_mut().for_each(|told| *told = position.max(*told));
         let spread = async {
             while self.0.proofs.begun_later(true).await.everywhere < position {
                 sleep(SPREAD_POLL).await;
             }
         };
-        let _ = timeout(self.spread(), spread).await;
+        let _ = timeout(SPREAD, spread).await;
     }
 
     /// A position that covers all that has been [`everywhere`](Self::everywhere) by now. It seldom waits.
     pub async fn announced(&self) -> Result<Position> {
-        match self.required(self.spread()) {
+        match self.required(SPREAD) {
             Some(position) => Ok(position),
             None => self.latest().await,
         }
-    }
-
-    fn spread(&self) -> Duration {
-        spread(&self.head().state)
     }
 
     /// Sets what this worker tells the leader about its store, from now on.

@@ -103,6 +103,7 @@ impl Shared {
         let sent = Instant::now();
         let reply = self.endpoint.call(peer, request, timeout).await?;
         if let Confirmed::Proof { position, waited, everywhere } = reply {
+            self.told.lock().get_or_insert(position);
             self.proofs.add(Proof {
                 position,
                 as_of: (sent + waited).min(Instant::now()),

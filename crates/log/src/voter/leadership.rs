@@ -16,7 +16,7 @@ use super::admission::Admission;
 use super::intake::Intake;
 use super::sequencer::{Queues, Sequencer};
 use super::types::LeaderId;
-use crate::freshness::{Proof, Proofs, spread};
+use crate::freshness::{Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{Confirm, Confirmed, Envelope, Submit, Ticket, Verdict};
 
@@ -160,7 +160,7 @@ impl Leadership {
         if placed.0 != placement.version {
             *placed = (placement.version, Instant::now());
         }
-        let (heard, is_old) = (self.heard.lock(), placed.1.elapsed() >= spread(&applied.state));
+        let (heard, is_old) = (self.heard.lock(), placed.1.elapsed() >= SPREAD);
         let members = placement.workers.values().filter(|member| member.up || !is_old);
         let received = members.map(|member| heard.get(&member.address).map(|heard| heard.received));
         // A later entry may mark one of the others up.

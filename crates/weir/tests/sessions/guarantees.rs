@@ -158,7 +158,7 @@ fn a_stock_driver_gets_distinct_serials_and_a_large_result() {
     assert_eq!(rows.iter().map(|row| row.get(0)).collect::<BTreeSet<i64>>().len(), 10_000);
 }
 
-/// Only a worker that is cut off may be late with a migration, however stale its reads may be.
+/// No connection is late with a migration, however stale its reads may be.
 #[test]
 fn a_raised_bound_does_not_delay_a_migration() {
     let (_cluster, mut a, mut b) = counters();

@@ -1,0 +1,76 @@
+//! Roll calls: how a worker without the log learns that it has missed no schema change.
+//!
+//! A read with a raised staleness bound may miss writes, but never a completed migration. A worker that
+//! has no recent proof cannot tell whether the voters are gone, or only out of its reach while a
+//! migration completes without it. But a client is told of that completion by some worker. So if every
+//! member says, after a read was sent, how far it has got, the furthest covers all that any client has
+//! been told. One member that is silent could be that worker, and then the read is refused.
+//!
+//! The first member calls the roll for all, so a round costs two messages for each worker.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until, timeout};
+use weir_types::Position;
+
+use super::Shared;
+use crate::freshness::Proof;
+use crate::protocol::{CallRoll, Present, Roll};
+
+/// How long a member may take to answer, and a caller waits: for the round under way, and the next.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
+const CALL_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_mul(2);
+/// Rounds are at least this far apart. All the requests that come meanwhile share the next.
+const ROUND_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Shared {
+    /// A position that covers all the news that had been acknowledged before this call.
+    pub(super) async fn call_roll(&self) -> Option<Position> {
+        let head = self.window.head();
+        let first = head.state.placement.workers.values().next()?;
+        self.endpoint.call(&first.address, CallRoll, CALL_TIMEOUT).await.ok()?
+    }
+
+    pub(super) fn serve_roll_calls(self: &Arc<Self>) {
+        let shared = self.clone();
+        self.endpoint.serve(move |Roll| std::future::ready(shared.present()));
+        let shared = self.clone();
+        self.endpoint.serve(move |CallRoll| {
+            let shared = shared.clone();
+            async move {
+                let round = timeout(CALL_TIMEOUT, shared.rolls.begun_later(true)).await;
+                round.ok().map(|round| round.position)
+            }
+        });
+        let shared = self.clone();
+        tokio::spawn(async move {
+            loop {
+                shared.rolls.demanded().await;
+                let as_of = Instant::now();
+                if let Some(position) = shared.ask_every_member().await {
+                    shared.rolls.add(Proof { position, as_of, everywhere: Position(0) });
+                }
+                sleep_until(as_of + ROUND_INTERVAL).await;
+            }
+        });
+    }
+
+    fn present(&self) -> Option<Present> {
+        let (told, head) = ((*self.told.lock())?, self.window.head());
+        Some(Present { position: told.max(head.position), placement: head.state.placement.version })
+    }
+
+    async fn ask_every_member(&self) -> Option<Position> {
+        let head = self.window.head();
+        let placement = &head.state.placement;
+        // Those that are marked down count too: they may have come back on the log's side of a partition.
+        let members = placement.workers.values();
+        let calls = members.map(|member| self.endpoint.call(&member.address, Roll, ANSWER_TIMEOUT));
+        join_all(calls).await.into_iter().try_fold(head.position, |furthest, answer| {
+            // A later placement may have members that were not asked.
+            let answer = answer.ok()?.filter(|answer| answer.placement <= placement.version)?;
+            Some(furthest.max(answer.position))
+        })
+    }
+}
