@@ -1,6 +1,9 @@
 //! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
+//! There are two tests. That of [`history`] has many connections, and changes the schema under them.
+//! The rest of this crate is the test of views, which has one writer and tries the whole language.
+//!
 //! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
 //! reads of the same keys between bursts of writes. A third of the views are siblings of another, and
 //! some come and go in mid-round. Rows, their order where one is asked for, column
@@ -19,6 +22,7 @@
 
 mod dice;
 mod expression;
+pub mod history;
 mod pair;
 mod query;
 mod round;

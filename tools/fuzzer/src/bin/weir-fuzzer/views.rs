@@ -1,48 +1,24 @@
-//! Plays rounds on several clusters side by side, and fails if any answer differs.
+//! Plays rounds of random views on several clusters side by side.
 
-use std::path::PathBuf;
-use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use clap::Parser;
+use anyhow::Result;
 use weir_fuzzer::{Pair, Tally, play};
 
-/// Compares random views on real Weir clusters with PostgreSQL.
-#[derive(Parser)]
-struct Flags {
-    /// Stop once this many views have been compared.
-    #[arg(long, default_value_t = 100_000)]
-    views: usize,
-    /// The first round's seed. To play one round again, add `--views 1 --clusters 1`.
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-    /// How many clusters to run. Each keeps about one core busy.
-    #[arg(long, default_value_t = 4)]
-    clusters: usize,
-    /// Each cluster's `--view-memory`, in turn.
-    #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB")]
-    view_memory: Vec<String>,
-    /// Stop after this many differences.
-    #[arg(long, default_value_t = 10)]
-    max_differences: usize,
-    /// The binary to test.
-    #[arg(long, default_value = "target/release/weir")]
-    weir: PathBuf,
-}
+use crate::Flags;
 
 const PROGRESS_EVERY_ROUNDS: u64 = 50;
 
-struct Run {
-    flags: Flags,
+struct Run<'a> {
+    flags: &'a Flags,
     next_seed: AtomicU64,
     tally: Mutex<Tally>,
     started: Instant,
 }
 
-impl Run {
+impl Run<'_> {
     fn tally(&self) -> std::sync::MutexGuard<'_, Tally> {
         self.tally.lock().expect("no thread panics while it counts")
     }
@@ -82,18 +58,12 @@ impl Run {
     }
 }
 
-fn main() -> Result<ExitCode> {
-    let flags = Flags::parse();
+/// Says whether every answer was the same.
+pub fn run(flags: &Flags) -> Result<bool> {
     let next_seed = AtomicU64::new(flags.seed);
     let run = Run { flags, next_seed, tally: Mutex::default(), started: Instant::now() };
-    std::thread::scope(|scope| {
-        let sizes = run.flags.view_memory.iter().cycle().take(run.flags.clusters);
-        let threads: Vec<_> = sizes.map(|size| scope.spawn(|| run.drive(size))).collect();
-        threads
-            .into_iter()
-            .try_for_each(|thread| thread.join().ok().context("a thread panicked")?)
-    })?;
+    flags.on_each_cluster(|view_memory| run.drive(view_memory))?;
     let tally = run.tally();
     println!("{tally}\ntime         {:.0?}", run.started.elapsed());
-    Ok(if tally.differences.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(tally.differences.is_empty())
 }

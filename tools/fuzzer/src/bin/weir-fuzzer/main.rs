@@ -1,0 +1,80 @@
+//! Runs the test of histories and then the test of views, and fails if Weir ever differs from PostgreSQL.
+
+mod histories;
+mod views;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, ValueEnum};
+
+/// Compares random histories and random views on real Weir clusters with PostgreSQL.
+#[derive(Parser)]
+struct Flags {
+    /// Run only this test.
+    test: Option<Test>,
+    /// Start no history after this many minutes.
+    #[arg(long, default_value_t = 10.0)]
+    minutes: f64,
+    /// Stop after this many histories, if that comes first.
+    #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
+    histories: u64,
+    /// Stop once this many views have been compared.
+    #[arg(long, default_value_t = 100_000)]
+    views: usize,
+    /// The first seed. To play only that one, add `--clusters 1 --histories 1 --views 1`.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Play the history in this file, as a failure prints it, and nothing else.
+    #[arg(long)]
+    replay: Option<PathBuf>,
+    /// How many clusters to run. Each keeps about one core busy.
+    #[arg(long, default_value_t = 4)]
+    clusters: usize,
+    /// Each cluster's `--view-memory`, in turn.
+    #[arg(long, value_delimiter = ',', default_value = "32KiB,16MiB,4KiB")]
+    view_memory: Vec<String>,
+    /// Stop a test after this many failures.
+    #[arg(long, default_value_t = 10)]
+    max_differences: usize,
+    /// How many seconds to spend on shortening each history that fails.
+    #[arg(long, default_value_t = 60)]
+    shrink_s: u64,
+    /// Leave out the failures of histories whose kind contains this text, such as `40001`.
+    #[arg(long)]
+    ignore: Vec<String>,
+    /// The binary to test.
+    #[arg(long, default_value = "target/release/weir")]
+    weir: PathBuf,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Test {
+    Histories,
+    Views,
+}
+
+impl Flags {
+    /// Runs `work` on a thread for each cluster, and gives it that cluster's `--view-memory`.
+    fn on_each_cluster(&self, work: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
+        std::thread::scope(|scope| {
+            let sizes = self.view_memory.iter().cycle().take(self.clusters);
+            let threads: Vec<_> = sizes.map(|size| scope.spawn(|| work(size))).collect();
+            threads.into_iter().try_for_each(|it| it.join().ok().context("a thread panicked")?)
+        })
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    let flags = Flags::parse();
+    let has_passed = match &flags.replay {
+        Some(file) => histories::replay(&flags, file)?,
+        None => {
+            let histories = flags.test == Some(Test::Views) || histories::run(&flags)?;
+            let views = flags.test == Some(Test::Histories) || views::run(&flags)?;
+            histories && views
+        }
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

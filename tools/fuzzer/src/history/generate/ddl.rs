@@ -1,0 +1,370 @@
+//! Every kind of change to the schema. Many fail, on the rows or on what depends on their object.
+
+use itertools::Itertools;
+
+use super::statement::Statements;
+use crate::history::catalog::{Column, Relation, kind_of};
+
+const COLUMNS: [&str; 11] = ["i1", "i2", "i3", "i4", "i5", "s1", "s2", "n1", "w1", "w2", "q1"];
+const ACTIONS: [&str; 7] =
+    ["NO ACTION", "NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT"];
+
+impl<'a> Statements<'a> {
+    pub fn ddl(&self) -> Option<String> {
+        self.choose(&[
+            ("create table", 1, Self::create_table),
+            ("add column", 4, |s| s.alter(Self::add_column)),
+            ("drop column", 2, |s| {
+                s.alter(|s, t| {
+                    Some(format!("DROP {}{}", s.other_column(t)?.name, s.maybe(2, " CASCADE")))
+                })
+            }),
+            ("rename column", 2, |s| s.alter(Self::rename_column)),
+            ("default", 2, |s| s.alter(Self::change_default)),
+            ("not null", 4, |s| s.alter(Self::change_not_null)),
+            ("widen", 3, |s| s.alter(Self::widen)),
+            ("check", 4, |s| s.alter(Self::add_check)),
+            ("unique", 3, |s| s.alter(Self::add_unique)),
+            ("foreign key", 4, |s| s.alter(Self::add_foreign_key)),
+            ("two actions", 1, |s| {
+                let actions = [
+                    Self::add_column,
+                    Self::change_default,
+                    Self::change_not_null,
+                    Self::add_check,
+                ];
+                let (table, actions) = (s.table()?, s.dice.shuffled(actions));
+                Some(format!(
+                    "ALTER TABLE {} {}, {}",
+                    table.name,
+                    actions[0](s, table)?,
+                    actions[1](s, table)?
+                ))
+            }),
+            ("drop constraint", 4, |s| {
+                let part = s.dice.any(s.catalog.parts("c"))?;
+                s.focus.borrow_mut().look_at(&part.relation);
+                Some(format!(
+                    "ALTER TABLE {} DROP CONSTRAINT {}{}",
+                    part.relation,
+                    part.name,
+                    s.maybe(3, " CASCADE")
+                ))
+            }),
+            ("rename constraint", 1, |s| {
+                let (part, name) = (s.dice.any(s.catalog.parts("c"))?, s.new_name('c', 10)?);
+                Some(format!(
+                    "ALTER TABLE {} RENAME CONSTRAINT {} TO {name}",
+                    part.relation, part.name
+                ))
+            }),
+            ("create index", 6, Self::create_index),
+            ("drop index", 3, |s| {
+                let index = &s.dice.any(s.catalog.parts("xk"))?.name;
+                Some(format!("DROP INDEX IF EXISTS {index}{}", s.maybe(3, " CASCADE")))
+            }),
+            ("create view", 4, Self::create_view),
+            ("replace view", 4, Self::replace_view),
+            ("index view", 1, |s| {
+                let (view, name) = (s.relation("m")?, s.new_name('k', 4)?);
+                Some(format!(
+                    "CREATE INDEX IF NOT EXISTS {name} ON {} ({})",
+                    view.name,
+                    s.integer(view)?
+                ))
+            }),
+            ("drop relation", 2, |s| {
+                let name = s.droppable()?;
+                Some(format!(
+                    "DROP {} {}{name}{}",
+                    kind_of(name),
+                    s.maybe(4, "IF EXISTS "),
+                    s.maybe(2, " CASCADE")
+                ))
+            }),
+            ("rename relation", 1, |s| {
+                let index = s.dice.any(s.catalog.parts("x")).filter(|_| s.dice.one_in(4));
+                let name = index.map(|index| index.name.as_str()).or_else(|| s.droppable())?;
+                let new = s.new_name(name.chars().next()?, 5)?;
+                let mut actions = s.habits.actions.borrow_mut();
+                if let Some(kept) = actions.get(name).cloned() {
+                    actions.insert(new.clone(), kept);
+                }
+                Some(format!("ALTER {} {name} RENAME TO {new}", kind_of(name)))
+            }),
+            ("sequence", 1, |s| Some(format!("CREATE SEQUENCE {}", s.new_name('z', 2)?))),
+            ("comment", 1, |s| {
+                Some(format!("COMMENT ON TABLE {} IS '{}'", s.table()?.name, s.id()))
+            }),
+            ("role", 2, Self::change_roles),
+        ])
+    }
+
+    /// The statement that puts back what `sql` takes away.
+    pub fn undo(&self, sql: &str) -> Option<String> {
+        let part = |name: &str| self.catalog.parts.iter().find(|part| part.name == name);
+        match sql.split(' ').collect_vec()[..] {
+            ["ALTER", "TABLE", table, "DROP", "CONSTRAINT", name, ..] => Some(format!(
+                "ALTER TABLE {table} ADD CONSTRAINT {name} {}",
+                part(name)?.definition
+            )),
+            ["ALTER", "TABLE", table, "ALTER", column, "DROP", "NOT", "NULL"] => {
+                Some(format!("ALTER TABLE {table} ALTER {column} SET NOT NULL"))
+            }
+            ["ALTER", "TABLE", table, "DROP", column, ..] => {
+                Some(format!("ALTER TABLE {table} ADD {}", self.definition(column)))
+            }
+            ["DROP", "INDEX", "IF", "EXISTS", name, ..] if name.starts_with('x') => {
+                Some(part(name)?.definition.clone())
+            }
+            ["DROP", "TABLE", name, ..] if name != "IF" => Some(self.table_named(name)),
+            _ => None,
+        }
+    }
+
+    fn droppable(&self) -> Option<&'a str> {
+        let sequence = self.dice.any(self.catalog.parts("z")).filter(|_| self.dice.one_in(4));
+        sequence
+            .map(|part| &part.name)
+            .or_else(|| Some(&self.relation("tvm")?.name))
+            .map(String::as_str)
+    }
+
+    pub fn create_table(&self) -> Option<String> {
+        let name = self.new_name('t', 4)?;
+        self.focus.borrow_mut().look_at(&name);
+        Some(self.table_named(&name))
+    }
+
+    fn table_named(&self, name: &str) -> String {
+        let more =
+            ["i3", "i3", "s1", "s1", "n1", "w1", "q1"].into_iter().filter(|_| self.dice.one_in(5));
+        let columns = ["i1", "i2"].into_iter().chain(more).unique().map(|column| match column {
+            "q1" => format!(
+                "q1 {}",
+                self.dice.pick(&["serial", "int GENERATED BY DEFAULT AS IDENTITY"])
+            ),
+            _ => self.definition(column),
+        });
+        format!("CREATE TABLE {name} (id int PRIMARY KEY, {})", { columns }.join(", "))
+    }
+
+    fn definition(&self, column: &str) -> String {
+        let types: &[&str] = match column.as_bytes()[0] {
+            b's' => &["text", "text", "varchar(3)"],
+            b'n' => &["numeric(5, 1)"],
+            b'w' => &["timestamptz"],
+            b'q' => &["bigint"],
+            _ => &["int", "int", "int", "smallint"],
+        };
+        let default =
+            self.default(column).filter(|_| column.starts_with('w') || self.dice.one_in(3));
+        let default = default.map(|value| format!(" DEFAULT {value}"));
+        let not_null = self.maybe(if default.is_some() { 3 } else { 12 }, " NOT NULL");
+        format!("{column} {}{}{not_null}", self.dice.pick(types), default.unwrap_or_default())
+    }
+
+    fn default(&self, column: &str) -> Option<String> {
+        Some(match column.as_bytes()[0] {
+            b'w' => "now()".into(),
+            b'q' => format!("nextval('{}')", self.dice.any(self.catalog.parts("z"))?.name),
+            b's' => format!("'{}'", self.dice.below(3)),
+            _ => self.dice.below(3).to_string(),
+        })
+    }
+
+    fn alter(&self, action: fn(&Self, &'a Relation) -> Option<String>) -> Option<String> {
+        let table = self.table()?;
+        Some(format!("ALTER TABLE {} {}", table.name, action(self, table)?))
+    }
+
+    /// Any column but `id`, which every table keeps.
+    fn other_column(&self, table: &'a Relation) -> Option<&'a Column> {
+        self.column(table, "inswq").filter(|column| column.name != "id")
+    }
+
+    fn unused_columns(table: &Relation) -> impl Iterator<Item = &'static str> {
+        COLUMNS.into_iter().filter(|name| table.columns.iter().all(|column| column.name != *name))
+    }
+
+    fn add_column(&self, table: &'a Relation) -> Option<String> {
+        let column = self.dice.any(Self::unused_columns(table))?;
+        self.focus.borrow_mut().look_at(column);
+        let constraint = match self.dice.below(8) {
+            0 if column.starts_with('i') => "UNIQUE".into(),
+            1 if column.starts_with('i') => format!("CHECK ({column} > 0)"),
+            2 if column.starts_with('i') => format!("REFERENCES {}", self.referenced()?),
+            _ => return Some(format!("ADD {}", self.definition(column))),
+        };
+        Some(format!(
+            "ADD {} CONSTRAINT {} {constraint}",
+            self.definition(column),
+            self.new_name('c', 10)?
+        ))
+    }
+
+    fn rename_column(&self, table: &'a Relation) -> Option<String> {
+        let old = &self.other_column(table)?.name;
+        let new = self.dice.any(Self::unused_columns(table).filter(|new| new[..1] == old[..1]))?;
+        Some(format!("RENAME {old} TO {new}"))
+    }
+
+    fn change_default(&self, table: &'a Relation) -> Option<String> {
+        let column = &self.other_column(table)?.name;
+        Some(match self.default(column).filter(|_| !self.dice.one_in(4)) {
+            Some(value) => format!("ALTER {column} SET DEFAULT {value}"),
+            None => format!("ALTER {column} DROP DEFAULT"),
+        })
+    }
+
+    fn change_not_null(&self, table: &'a Relation) -> Option<String> {
+        let column = self.other_column(table)?;
+        Some(format!(
+            "ALTER {} {} NOT NULL",
+            column.name,
+            if column.not_null { "DROP" } else { "SET" }
+        ))
+    }
+
+    fn widen(&self, table: &'a Relation) -> Option<String> {
+        let column = self.column(table, "ins")?;
+        let wider = match column.ty.as_str() {
+            "smallint" => self.dice.pick(&["int", "bigint"]),
+            "integer" => "bigint",
+            "character varying(3)" => self.dice.pick(&["varchar(8)", "text"]),
+            "numeric(5,1)" => self.dice.pick(&["numeric(12, 1)", "numeric"]),
+            _ => return None,
+        };
+        Some(format!("ALTER {} TYPE {wider}", column.name))
+    }
+
+    pub fn add_constraint(&self) -> Option<String> {
+        let kinds = [
+            Self::add_check,
+            Self::add_check,
+            Self::add_unique,
+            Self::add_foreign_key,
+            Self::add_foreign_key,
+        ];
+        self.alter(self.dice.pick(&kinds))
+    }
+
+    /// Some of these raise an error for some values, and some depend on the width of the column's type.
+    fn test_of_rows(&self, table: &'a Relation) -> Option<String> {
+        let column = &self.column(table, "ins")?.name;
+        let tests: &[&str] = match column.as_bytes()[0] {
+            b's' => &["@::int >= 0", "@::int > 1", "@ <> 'x'", "length(@) < 2"],
+            _ => &[
+                "@ >= 0",
+                "@ <> 4",
+                "@ < 3",
+                "@ + 1 > 0",
+                "@ + @ <> 8",
+                "12 / @ <> 3",
+                "12 / (@ + 1) >= 0",
+                "@ <= #",
+            ],
+        };
+        Some(
+            self.dice
+                .pick(tests)
+                .replace('@', column)
+                .replace('#', &self.dice.any(table.columns("i"))?.name),
+        )
+    }
+
+    fn add_check(&self, table: &'a Relation) -> Option<String> {
+        Some(format!(
+            "ADD CONSTRAINT {} CHECK ({})",
+            self.new_name('c', 10)?,
+            self.test_of_rows(table)?
+        ))
+    }
+
+    /// One column or two, with these first `letters`.
+    fn key(&self, table: &'a Relation, letters: &str) -> Option<String> {
+        let first = self.column(table, letters)?;
+        let other = self.dice.any(table.columns(letters)).filter(|_| self.dice.one_in(2));
+        Some(
+            self.dice
+                .shuffled([first].into_iter().chain(other))
+                .iter()
+                .map(|column| &column.name)
+                .unique()
+                .join(", "),
+        )
+    }
+
+    fn add_unique(&self, table: &'a Relation) -> Option<String> {
+        Some(format!(
+            "ADD CONSTRAINT {} UNIQUE ({})",
+            self.new_name('c', 10)?,
+            self.key(table, "ins")?
+        ))
+    }
+
+    fn add_foreign_key(&self, table: &'a Relation) -> Option<String> {
+        let (name, column) =
+            (self.new_name('c', 10)?, self.integer(table).filter(|name| *name != "id")?);
+        Some(format!(
+            "ADD CONSTRAINT {name} FOREIGN KEY ({column}) REFERENCES {}",
+            self.referenced()?
+        ))
+    }
+
+    /// What follows `REFERENCES`.
+    fn referenced(&self) -> Option<String> {
+        let (dice, parent) = (self.dice, self.dice.any(self.catalog.relations("t"))?);
+        let unique = self
+            .catalog
+            .parts
+            .iter()
+            .filter(|part| part.relation == parent.name && part.definition.contains("UNIQUE"));
+        let keys = unique
+            .map(|part| part.columns())
+            .filter(|key| key.len() == 1 && key[0].starts_with('i'));
+        let key = dice.any(keys).filter(|_| dice.one_in(2)).map_or("id".into(), |key| key.concat());
+        // If one key cascades from a row and another forbids its deletion, the outcome depends on
+        // which acts first. So all the keys that refer to one table have the same actions.
+        let mut actions = self.habits.actions.borrow_mut();
+        let actions = actions.entry(parent.name.clone()).or_insert_with(|| {
+            format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS))
+        });
+        Some(format!(
+            "{} ({key}) {actions}{}",
+            parent.name,
+            self.maybe(8, " DEFERRABLE INITIALLY DEFERRED")
+        ))
+    }
+
+    pub fn create_index(&self) -> Option<String> {
+        let (table, name) = (self.table()?, self.new_name('x', 10)?);
+        let (unique, letters) =
+            if self.dice.one_in(4) { ("UNIQUE ", "ins") } else { ("", "inswq") };
+        let partial = self.condition(table, "").filter(|_| self.dice.one_in(6));
+        let partial = partial.map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
+        Some(format!(
+            "CREATE {unique}INDEX {name} ON {} ({}){partial}",
+            table.name,
+            self.key(table, letters)?
+        ))
+    }
+
+    /// In Weir `UPDATE` and `DELETE` always take `SELECT` too, so it comes with them and goes only with them.
+    fn change_roles(&self) -> Option<String> {
+        let (dice, on) = (self.dice, &self.relation("tvm")?.name);
+        let role = dice.pick(&["guest", "guest", "guest", "PUBLIC", "other"]);
+        Some(match dice.below(8) {
+            0 => "CREATE ROLE other".into(),
+            1 => dice.pick(&["DROP ROLE other", "ALTER ROLE other LOGIN"]).into(),
+            2..5 => format!(
+                "GRANT {} ON {on} TO {role}",
+                dice.pick(&["ALL", "ALL", "SELECT", "SELECT, INSERT"])
+            ),
+            _ => format!(
+                "REVOKE {} ON {on} FROM {role}",
+                dice.pick(&["ALL", "INSERT", "UPDATE, DELETE"])
+            ),
+        })
+    }
+}

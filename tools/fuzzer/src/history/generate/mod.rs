@@ -1,0 +1,320 @@
+//! Draws a history step by step, from a seed and from the replies so far.
+//!
+//! Bugs of this kind need several features to meet on the same rows, so three things make them meet.
+//! There are few tables and few values. Each statement prefers the table, the columns and the values
+//! that were used last. And each seed leaves out some features and stresses others, as in Groce and
+//! others' "Swarm Testing".
+
+mod ddl;
+mod rows;
+mod statement;
+mod views;
+
+use std::cell::RefCell;
+
+use anyhow::Result;
+use itertools::Itertools;
+
+use self::statement::{Focus, Habits, Statements};
+use super::catalog::Catalog;
+use super::player::Player;
+use super::script::{GUEST, Kind, SESSIONS, Step};
+use super::session::Status;
+use crate::dice::Dice;
+
+/// How many times a session is given a turn.
+const TURNS: usize = 70;
+/// The rows of a large table: more than the executor takes in one batch.
+const LARGE_ROWS: usize = 2500;
+
+/// What a seed chooses for its whole history.
+struct Profile {
+    /// The sessions that take part.
+    sessions: Vec<usize>,
+    is_large: bool,
+    holds: bool,
+    races: bool,
+    /// The odds of a read, a write and a change of the schema.
+    mix: [usize; 3],
+}
+
+/// The plan for an open block.
+#[derive(Clone, Default)]
+struct Block {
+    catalog: Catalog,
+    mix: [usize; 3],
+    statements_left: usize,
+    /// The statement that is to come next.
+    next: Option<String>,
+    /// Those that are to come before the end, the last one first.
+    planned: Vec<String>,
+    has_savepoint: bool,
+    has_ddl: bool,
+    has_written: bool,
+    has_unchecked_rows: bool,
+    /// Whether the schema has been changed since it began.
+    is_overtaken: bool,
+}
+
+struct Generator<'a> {
+    player: &'a mut Player,
+    dice: &'a Dice,
+    profile: Profile,
+    habits: Habits,
+    focus: RefCell<Focus>,
+    /// The published schema.
+    catalog: Catalog,
+    blocks: Vec<Block>,
+    /// How many replies of each session have been looked at.
+    seen: Vec<usize>,
+    last: usize,
+}
+
+pub fn history(player: &mut Player, seed: u64) -> Result<()> {
+    let dice = &Dice::new(seed);
+    let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
+    sessions.extend(dice.one_in(4).then_some(GUEST));
+    let is_large = dice.one_in(8);
+    let profile = Profile {
+        sessions,
+        is_large,
+        holds: !dice.one_in(3),
+        races: dice.one_in(4),
+        mix: dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1], [5, 3, 1]]),
+    };
+    let mut generator = Generator {
+        player,
+        dice,
+        profile,
+        habits: Habits::default(),
+        focus: RefCell::default(),
+        catalog: Catalog::default(),
+        blocks: vec![Block::default(); SESSIONS.len()],
+        seen: vec![0; SESSIONS.len()],
+        last: 0,
+    };
+    generator.set_up()?;
+    (0..TURNS).try_for_each(|_| generator.turn())
+}
+
+impl Generator<'_> {
+    fn statements<'a>(&'a self, catalog: &'a Catalog) -> Statements<'a> {
+        let Generator { dice, habits, focus, .. } = self;
+        Statements { dice, catalog, habits, focus, is_large: self.profile.is_large }
+    }
+
+    fn set_up(&mut self) -> Result<()> {
+        let dice = self.dice;
+        for _ in 0..dice.pick(&[1, 2, 2, 2, 3]) {
+            self.prepare(|statements| statements.create_table())?;
+            let rows = if self.profile.is_large { LARGE_ROWS } else { dice.pick(&[0, 4, 6, 8, 8]) };
+            self.prepare(|statements| statements.fill(rows))?;
+        }
+        for _ in 0..dice.within(0..=4) {
+            self.prepare(|statements| statements.add_constraint())?;
+        }
+        for _ in 0..dice.within(0..=2) {
+            self.prepare(|statements| statements.create_index())?;
+        }
+        for _ in 0..dice.within(0..=4) {
+            self.prepare(|statements| statements.create_view())?;
+        }
+        if self.profile.sessions.contains(&GUEST) {
+            self.prepare(|_| Some("GRANT ALL ON ALL TABLES IN SCHEMA public TO guest".into()))?;
+        }
+        for session in self.profile.sessions.clone().into_iter().filter(|_| !dice.one_in(3)) {
+            self.send(session, "SET weir.copy = 'staged'".into())?;
+        }
+        self.audit()
+    }
+
+    fn prepare(&mut self, draw: impl Fn(&Statements) -> Option<String>) -> Result<()> {
+        if let Some(sql) = draw(&self.statements(&self.catalog)) {
+            self.player.play(Step::Send { session: 0, sql, races: false })?;
+            self.notice_replies()?;
+        }
+        Ok(())
+    }
+
+    fn audit(&mut self) -> Result<()> {
+        self.player.play(Step::Audit { worker: self.dice.below(3) })
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        let (dice, was_running) = (self.dice, self.player.is_anything_running());
+        let (running, mut free): (Vec<usize>, Vec<usize>) = (self.profile.sessions.iter())
+            .partition(|&&session| self.player.sessions[session].running.is_some());
+        free.retain(|&session| self.may_go_on(session));
+        if free.is_empty() || (was_running && dice.one_in(12)) {
+            self.player.play(Step::Release)?;
+        } else if was_running && self.player.is_held && dice.one_in(20) {
+            let interrupt = Step::Interrupt { session: dice.pick(&running) };
+            self.player.play(dice.pick(&[Step::Cancel, interrupt]))?;
+        } else if self.profile.holds && !self.player.is_held && dice.one_in(4) {
+            self.player.play(Step::Hold)?;
+        } else {
+            // A block mostly runs for a few statements before another session cuts in.
+            let stays = free.contains(&self.last) && self.is_in_block(self.last) && !dice.one_in(3);
+            self.last = if stays { self.last } else { dice.pick(&free) };
+            self.act(self.last)?;
+        }
+        let has_changed =
+            self.notice_replies()? || was_running != self.player.is_anything_running();
+        // Reading all of a large table takes long.
+        if has_changed && (!self.profile.is_large || dice.one_in(8)) {
+            self.audit()?;
+            self.notice_replies()?;
+        }
+        Ok(())
+    }
+
+    fn is_in_block(&self, session: usize) -> bool {
+        self.player.sessions[session].status != Status::Idle
+    }
+
+    /// A block that is carried over a migration comes before it in the order. No order would explain
+    /// a new writer that needed the migration and missed the block's rows, so none starts meanwhile.
+    fn may_go_on(&self, session: usize) -> bool {
+        let is_overtaken =
+            |&other: &usize| self.is_in_block(other) && self.blocks[other].is_overtaken;
+        self.is_in_block(session) || !self.profile.sessions.iter().any(is_overtaken)
+    }
+
+    /// Learns from the new replies. Says whether a transaction that tried to change something has ended.
+    fn notice_replies(&mut self) -> Result<bool> {
+        let (mut has_ended, mut has_migrated) = (false, false);
+        for session in 0..SESSIONS.len() {
+            let Some(last) = self.player.exchanges(session)[self.seen[session]..].last() else {
+                continue;
+            };
+            self.focus.borrow_mut().notice(self.dice, &last.reply);
+            let (kind, succeeded) = (last.kind(), last.reply.code().is_none());
+            self.seen[session] = self.player.exchanges(session).len();
+            let (state, block) = (&self.player.sessions[session], &mut self.blocks[session]);
+            if state.status == Status::Idle {
+                has_ended |= !matches!(kind, Kind::Read | Kind::Other);
+                has_migrated |=
+                    succeeded && (kind == Kind::Ddl || (kind == Kind::Commit && block.has_ddl));
+            } else if succeeded
+                && state.running.is_none()
+                && matches!(kind, Kind::Ddl | Kind::RollbackTo)
+            {
+                block.catalog = self.player.catalog(Some(session))?;
+            }
+        }
+        if has_migrated {
+            self.catalog = self.player.catalog(None)?;
+            self.blocks.iter_mut().for_each(|block| block.is_overtaken = true);
+        }
+        Ok(has_ended)
+    }
+
+    fn send(&mut self, session: usize, sql: String) -> Result<()> {
+        let (kind, block) = (Kind::of(&sql), &mut self.blocks[session]);
+        block.has_ddl |= kind == Kind::Ddl;
+        block.has_written |= kind == Kind::Write;
+        block.has_unchecked_rows |= kind == Kind::Write;
+        let commits = kind == Kind::Commit || (kind != Kind::Begin && !self.is_in_block(session));
+        let races = self.profile.races && commits && self.dice.one_in(2);
+        self.player.play(Step::Send { session, sql, races })
+    }
+
+    fn act(&mut self, session: usize) -> Result<()> {
+        let dice = self.dice;
+        if !self.is_in_block(session) {
+            let mut mix = self.profile.mix;
+            if self.player.is_held && self.player.is_anything_running() {
+                // A migration is pending, and the point is to work on its tables meanwhile.
+                mix[1] += 4;
+            }
+            if dice.one_in(2) {
+                let sql = self.statements(&self.catalog).any(mix, session == GUEST);
+                return self.send(session, sql);
+            }
+            self.send(session, "BEGIN".into())?;
+            self.blocks[session] = Block {
+                catalog: self.catalog.clone(),
+                mix: dice.pick(&[mix, mix, [mix[0], mix[1], 0], [mix[0], 0, mix[2]]]),
+                statements_left: dice.within(1..=5),
+                ..Block::default()
+            };
+            if self.player.sessions[session].running.is_some() {
+                return Ok(());
+            }
+        }
+        let mut block = std::mem::take(&mut self.blocks[session]);
+        let mut sql = block.next.take().unwrap_or_else(|| self.next_in_block(session, &mut block));
+        let defers = block.catalog.parts.iter().any(|part| part.definition.contains("DEFERRED"));
+        let alters = Kind::of(&sql) == Kind::Ddl || sql.starts_with("TRUNCATE");
+        if defers && alters && std::mem::take(&mut block.has_unchecked_rows) {
+            // PostgreSQL alters no table whose rows await a deferred check.
+            block.next = Some(std::mem::replace(&mut sql, "SET CONSTRAINTS ALL IMMEDIATE".into()));
+        }
+        self.blocks[session] = block;
+        let is_read = Kind::of(&sql) == Kind::Read;
+        self.send(session, sql)?;
+        if is_read && dice.one_in(2) {
+            self.contend_with(session)?;
+        }
+        Ok(())
+    }
+
+    /// Has another session change a row that the block of `reader` may just have seen.
+    fn contend_with(&mut self, reader: usize) -> Result<()> {
+        self.notice_replies()?;
+        let is_free = |&&other: &&usize| {
+            other != reader
+                && !self.is_in_block(other)
+                && self.may_go_on(other)
+                && self.player.sessions[other].running.is_none()
+        };
+        let rival = self.dice.any(self.profile.sessions.iter().filter(is_free)).copied();
+        match rival.zip(self.statements(&self.catalog).change_recent_row()) {
+            Some((rival, sql)) => self.send(rival, sql),
+            None => Ok(()),
+        }
+    }
+
+    fn next_in_block(&self, session: usize, block: &mut Block) -> String {
+        let dice = self.dice;
+        let catalog = block.catalog.clone();
+        let statements = self.statements(&catalog);
+        if self.player.sessions[session].status == Status::Failed {
+            let recovers = std::mem::take(&mut block.has_savepoint);
+            return if recovers { "ROLLBACK TO s" } else { dice.pick(&["ROLLBACK", "COMMIT"]) }
+                .into();
+        }
+        if block.statements_left == 0 {
+            if let Some(sql) = block.planned.pop() {
+                return sql;
+            }
+            // Any change can be kept pending, by a new index in the same transaction.
+            if self.player.is_held && block.has_ddl && session != GUEST && !dice.one_in(3) {
+                block.planned.push("COMMIT".into());
+                return statements.create_index().unwrap_or_else(|| "SELECT 1".into());
+            }
+            return if dice.one_in(10) { "ROLLBACK" } else { "COMMIT" }.into();
+        }
+        match dice.below(16) {
+            0 | 1 if !block.has_savepoint => {
+                block.has_savepoint = true;
+                return "SAVEPOINT s".into();
+            }
+            2 | 3 if std::mem::take(&mut block.has_savepoint) => {
+                return dice.pick(&["ROLLBACK TO s", "ROLLBACK TO s", "RELEASE s"]).into();
+            }
+            _ => block.statements_left -= 1,
+        }
+        let sql = statements.any(block.mix, session == GUEST);
+        if let Some(undo) = statements.undo(&sql).filter(|_| dice.one_in(2)) {
+            // Taking something away and putting it back must not hide what was written in between.
+            block.planned.push(undo);
+            block.planned.extend(statements.write().filter(|sql| !sql.starts_with("COPY")));
+        }
+        if sql.starts_with("COPY") && !block.has_written && !block.has_ddl {
+            // It may be staged, and then the block can only end.
+            block.statements_left = 0;
+        }
+        sql
+    }
+}

@@ -1,0 +1,221 @@
+//! Reads and writes.
+//!
+//! The outcome of a write must not depend on the order in which it meets its rows. So an `UPDATE` of
+//! many rows sets a constant, or moves every value far from all others, and only a statement of one
+//! row computes from its columns.
+
+use itertools::Itertools;
+
+use super::statement::{IDS, Statements};
+use crate::history::catalog::{Column, Relation};
+
+impl<'a> Statements<'a> {
+    pub fn read(&self) -> Option<String> {
+        self.choose(&[
+            ("read by key", 6, Self::read_by_key),
+            ("read rows", 2, |s| {
+                let from = s.relation("tvm")?;
+                Some(format!("SELECT * FROM {}{}", from.name, s.filter(from, "")))
+            }),
+            ("count", 2, |s| {
+                let from = s.relation("tvm")?;
+                let (column, filter) = (s.integer(from)?, s.filter(from, ""));
+                Some(format!(
+                    "SELECT count(*), count({column}), max({column}) FROM {}{filter}",
+                    from.name
+                ))
+            }),
+            ("read first rows", 2, |s| {
+                let from = s.relation("tvm")?;
+                let (column, filter) = (s.integer(from)?, s.filter(from, ""));
+                let (order, limit) = (s.dice.order([column.to_owned()]), s.dice.within(1..=3));
+                Some(format!(
+                    "SELECT {column} FROM {}{filter} ORDER BY {order} LIMIT {limit}",
+                    from.name
+                ))
+            }),
+            ("read a query", 1, |s| s.query(&["id".into(), "i1".into(), "i2".into()], "")),
+        ])
+    }
+
+    fn read_by_key(&self) -> Option<String> {
+        let from = self.relation("m").filter(|_| !self.dice.one_in(4)).or_else(|| self.table())?;
+        let key = self
+            .dice
+            .any(self.catalog.keys(from))
+            .unwrap_or_else(|| vec![from.columns[0].name.clone()]);
+        let key = key.iter().filter(|column| !column.starts_with(['w', 'q']));
+        let key = key.map(|column| format!("{column} = {}", self.constant(column))).join(" AND ");
+        let limit = self.dice.pick(&["", " LIMIT 1", " LIMIT 1", " LIMIT 3"]);
+        (!key.is_empty()).then(|| format!("SELECT * FROM {} WHERE {key}{limit}", from.name))
+    }
+
+    pub fn write(&self) -> Option<String> {
+        self.choose(&[
+            ("insert", 8, |s| Some(s.insert(s.table()?) + s.maybe(6, " RETURNING *"))),
+            ("upsert", 4, Self::upsert),
+            ("insert a query", 1, Self::insert_query),
+            ("update one", 5, |s| s.update_one(s.table()?, &s.id())),
+            ("update many", 2, Self::update_many),
+            ("delete one", 2, |s| {
+                Some(format!("DELETE FROM {} WHERE id = {}", s.table()?.name, s.id()))
+            }),
+            ("delete many", 1, |s| {
+                let table = s.table()?;
+                let (condition, returning) = (s.condition(table, "")?, s.maybe(4, " RETURNING id"));
+                Some(format!("DELETE FROM {} WHERE {condition}{returning}", table.name))
+            }),
+            ("truncate", 1, |s| {
+                // Any table, since the one in focus is seldom the one that others refer to.
+                let table = s.dice.any(s.catalog.relations("t"))?;
+                Some(format!(
+                    "TRUNCATE {}{}",
+                    table.name,
+                    s.dice.pick(&["", " CASCADE", " CASCADE"])
+                ))
+            }),
+            ("copy", 3, Self::copy),
+        ])
+    }
+
+    /// A write to a row whose id was in the last reply.
+    pub fn change_recent_row(&self) -> Option<String> {
+        let id = self.dice.any(self.focus.borrow().values.clone())?;
+        let table = self.dice.any(self.catalog.relations("t"))?;
+        match self.dice.one_in(2) {
+            true => Some(format!("DELETE FROM {} WHERE id = {id}", table.name)),
+            false => self.update_one(table, &id.to_string()),
+        }
+    }
+
+    /// The first rows of the newest table. Some columns have few values, and others one for each row.
+    pub fn fill(&self, rows: usize) -> Option<String> {
+        let table = self.last_relation()?;
+        let columns = table.columns("ins");
+        let value = |column: &&Column| {
+            let options =
+                ["g", "g", "g % 2", "g % 3 + 1", "nullif(g % 4, 1)", "nullif(g, 2)", "@ - 1 - g"];
+            match column.name.as_str() {
+                "id" => "g".into(),
+                name if !name.starts_with('i') || column.not_null => "g % 3 + 1".into(),
+                _ => self.dice.pick(&options).replace('@', &rows.to_string()),
+            }
+        };
+        let (names, values) = (names(&columns), columns.iter().map(value).join(", "));
+        let last = rows.checked_sub(1)?;
+        Some(format!(
+            "INSERT INTO {} ({names}) SELECT {values} FROM generate_series(0, {last}) g",
+            table.name
+        ))
+    }
+
+    /// The columns that a new row gives, with `id` first.
+    fn given(&self, table: &'a Relation) -> Vec<&'a Column> {
+        let mut columns = table.columns("ins");
+        columns.retain(|column| column.name == "id" || column.not_null || !self.dice.one_in(5));
+        columns
+    }
+
+    fn new_rows(&self, columns: &[&Column]) -> Vec<Vec<String>> {
+        let value = |column: &&Column| match column.name.as_str() {
+            // Most new rows should get past the primary key, to meet the other constraints.
+            "id" if !self.dice.one_in(4) => self.new_id().to_string(),
+            _ => self.value(column),
+        };
+        let rows = 0..self.dice.pick(&[1, 1, 1, 2, 3]);
+        rows.map(|_| columns.iter().map(value).collect()).collect()
+    }
+
+    fn new_id(&self) -> usize {
+        self.dice.within(IDS - 2..=IDS * 4) + if self.is_large { 10_000 } else { 0 }
+    }
+
+    fn insert(&self, table: &'a Relation) -> String {
+        let columns = self.given(table);
+        let rows = self.new_rows(&columns).iter().map(|row| row.join(", ")).join("), (");
+        format!("INSERT INTO {} ({}) VALUES ({rows})", table.name, names(&columns))
+    }
+
+    fn upsert(&self) -> Option<String> {
+        let table = self.table()?;
+        let (insert, column) = (self.insert(table), &self.column(table, "ins")?.name);
+        let unique = self
+            .catalog
+            .parts
+            .iter()
+            .filter(|part| part.relation == table.name && part.definition.contains("UNIQUE"));
+        let target = match (self.dice.any(unique), self.dice.below(8)) {
+            (_, 0..3) => return Some(format!("{insert} ON CONFLICT DO NOTHING")),
+            (Some(key), 3..6) => key.columns().join(", "),
+            // This fails unless such an index has been published.
+            (_, 6) => column.clone(),
+            _ => "id".into(),
+        };
+        let update = format!("UPDATE SET {column} = excluded.{column}");
+        Some(format!(
+            "{insert} ON CONFLICT ({target}) DO {}",
+            self.dice.pick(&["NOTHING", &update, &update])
+        ))
+    }
+
+    fn insert_query(&self) -> Option<String> {
+        let (from, to) = (self.relation("tvm")?, self.table()?);
+        let (source, target) =
+            (self.integer(from)?, self.integer(to).filter(|name| *name != "id")?);
+        let total = self.dice.pick(&["count", "min", "max"]);
+        let (id, filter) = (self.new_id(), self.filter(from, ""));
+        Some(format!(
+            "INSERT INTO {} (id, {target}) SELECT {id}, {total}({source}) FROM {}{filter}",
+            to.name, from.name
+        ))
+    }
+
+    /// PostgreSQL rejects a constant that is too large for its column even if no row is updated, and
+    /// Weir does not. A subquery puts that off in both.
+    fn new_value(&self, column: &Column) -> String {
+        let value = self.value(column);
+        if value.len() > "NULL".len() { format!("(SELECT {value})") } else { value }
+    }
+
+    fn update_one(&self, table: &'a Relation, id: &str) -> Option<String> {
+        let column = self.column(table, "ins")?;
+        let value = match self.dice.below(6) {
+            0 | 1 if column.name.starts_with('i') => format!("{} + 1", column.name),
+            2 if column.name.starts_with('i') => self.integer(table)?.into(),
+            3 => "DEFAULT".into(),
+            _ => self.new_value(column),
+        };
+        let returning = self.maybe(6, " RETURNING *");
+        Some(format!(
+            "UPDATE {} SET {} = {value} WHERE id = {id}{returning}",
+            table.name, column.name
+        ))
+    }
+
+    fn update_many(&self) -> Option<String> {
+        let table = self.table()?;
+        let column = self.column(table, "ins")?;
+        let value = match column.name.starts_with('i') && !self.is_large && self.dice.one_in(3) {
+            true => format!("{} + {}", column.name, 100 * self.dice.within(1..=99)),
+            false => self.new_value(column),
+        };
+        Some(format!(
+            "UPDATE {} SET {} = {value}{}",
+            table.name,
+            column.name,
+            self.filter(table, "")
+        ))
+    }
+
+    fn copy(&self) -> Option<String> {
+        let table = self.table()?;
+        let columns = self.given(table);
+        let lines = self.new_rows(&columns).iter().map(|row| row.join(",")).join(";");
+        let lines = lines.replace("NULL", "").replace('\'', "");
+        Some(format!("COPY {} ({}) FROM STDIN CSV -- {lines}", table.name, names(&columns)))
+    }
+}
+
+fn names(columns: &[&Column]) -> String {
+    columns.iter().map(|column| &column.name).join(", ")
+}

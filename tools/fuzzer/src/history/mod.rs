@@ -1,0 +1,116 @@
+//! A test of histories: several connections read, write and change the schema at once, and
+//! PostgreSQL must be able to give the same replies by running their transactions one at a time.
+//!
+//! A seed draws the steps (`generate`), which are played on a real cluster (`player`). After each
+//! step that could change anything, an `audit` reads the catalog, every table, every index and every
+//! view. The recorded replies are grouped into transactions (`record`), and `search` looks for an
+//! order in which PostgreSQL (`oracle`) repeats them all. PostgreSQL enforces the constraints and
+//! computes each view from its query, so equal replies mean that Weir's hold and are right too.
+//!
+//! A transaction that changes something takes its place in the order while its `COMMIT` runs. Any
+//! other may take one at any moment of its life. These are allowed, and counted in the [`Tally`]:
+//!
+//! - A refusal: `0A000`, `57P03`, or `2BP01` for a change beneath a view that PostgreSQL could not make.
+//! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
+//! - `57014`, if something was cancelled or dropped while the statement ran.
+//! - A transaction that was open during a migration may come before it in the order, though it
+//!   committed later. It may also fail with the error that the two together give in PostgreSQL.
+//! - A new constraint may fail at `COMMIT`, and not at its statement.
+//! - If a statement can fail for several rows or constraints, any error of classes 21 to 23 will do.
+//!
+//! The same seed gives the same steps as long as it gets the same replies, which races can change.
+//! So a failure is reported as a script, made as short as possible, that can be played again.
+
+mod audit;
+mod catalog;
+mod connection;
+mod generate;
+mod oracle;
+mod player;
+mod record;
+mod script;
+mod search;
+mod session;
+mod shrink;
+mod tally;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use weir_harness::{Cluster, Options};
+
+use self::oracle::Oracle;
+use self::player::Player;
+pub use self::script::Script;
+pub use self::tally::{Failure, Tally};
+
+/// A Weir cluster to play histories on, and a PostgreSQL to judge them.
+pub struct Tester {
+    weir: PathBuf,
+    view_memory: String,
+    /// Failures whose kind contains one of these are left out, so that a known bug hides no others.
+    pub ignored: Vec<String>,
+    /// `None` after a history that may have left it unusable.
+    cluster: Option<Cluster>,
+    oracle: Oracle,
+}
+
+impl Tester {
+    /// Its clusters have one voter and three workers of the binary `weir`.
+    pub fn start(weir: &Path, view_memory: &str) -> Result<Tester> {
+        let (weir, view_memory) = (weir.to_owned(), view_memory.to_owned());
+        Ok(Tester {
+            weir,
+            view_memory,
+            ignored: Vec::new(),
+            cluster: None,
+            oracle: Oracle::start()?,
+        })
+    }
+
+    /// Plays and judges the history of `seed`. An error means that the test itself could not run.
+    pub fn play(&mut self, seed: u64) -> Result<Tally> {
+        let mut tally = self.judge(|player| generate::history(player, seed))?;
+        tally.failures.iter_mut().for_each(|failure| failure.seed = Some(seed));
+        Ok(tally)
+    }
+
+    /// Plays and judges a script, such as that of a [`Failure`].
+    pub fn replay(&mut self, script: &Script) -> Result<Tally> {
+        self.judge(|player| script.steps.iter().try_for_each(|step| player.play(step.clone())))
+    }
+
+    fn judge(&mut self, steps: impl FnOnce(&mut Player) -> Result<()>) -> Result<Tally> {
+        let mut cluster = match self.cluster.take() {
+            Some(cluster) => cluster,
+            None => {
+                let view_memory = Some(self.view_memory.clone());
+                Cluster::start(Options { voters: 1, view_memory, ..Options::new(&self.weir) })?
+            }
+        };
+        let mut player = Player::connect(&cluster)?;
+        let played = steps(&mut player).and_then(|()| player.finish());
+        let (script, record, mut tally) = player.into_results();
+        if let Err(error) = cluster.check_alive().and(played) {
+            let nodes = cluster.voters.iter().chain(&cluster.workers);
+            let panics: String = nodes.filter_map(|node| panic_in(&node.log())).collect();
+            let kind = if panics.is_empty() { "no reply" } else { "a node panicked" };
+            tally.failures.push(Failure::new(kind, format!("{error:#}\n{panics}")));
+        } else {
+            self.cluster = Some(cluster);
+            let transactions = record.transactions();
+            record.check_refusals(&transactions, &mut tally);
+            search::explain(&mut self.oracle, &transactions, &self.ignored, &mut tally)?;
+        }
+        tally.failures.retain(|failure| !tally::is_ignored(&self.ignored, &failure.kind));
+        tally.failures.iter_mut().for_each(|failure| failure.script = script.clone());
+        Ok(tally)
+    }
+}
+
+/// The first lines of the first panic in a node's log.
+fn panic_in(log: &str) -> Option<String> {
+    let from_panic = log.lines().skip_while(|line| !line.contains("panicked"));
+    Some(from_panic.take(3).map(|line| format!("{line}\n")).collect())
+        .filter(|s: &String| !s.is_empty())
+}

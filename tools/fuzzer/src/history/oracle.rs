@@ -1,0 +1,205 @@
+//! PostgreSQL, running recorded transactions one at a time, and the comparison of its replies with Weir's.
+
+use anyhow::Result;
+use itertools::Itertools;
+
+use weir_harness::Postgres;
+
+use super::audit::IN_POSTGRES;
+use super::catalog::is_opaque;
+use super::connection::{Connection, Reply, show};
+use super::record::Transaction;
+use super::script::Kind;
+use super::session::{Exchange, Status};
+use crate::pair::Row;
+
+/// Does to deferred constraints what `COMMIT` would, and leaves the choice to roll back.
+const AS_IF_COMMIT: &str = "SET CONSTRAINTS ALL IMMEDIATE";
+/// Stands in for a statement that failed for a reason which PostgreSQL cannot repeat.
+const FAIL: &str = "SELECT 1 / 0";
+
+pub struct Oracle {
+    client: Connection,
+    _server: Postgres,
+}
+
+/// The first statement of a transaction to which PostgreSQL replied otherwise.
+#[derive(Clone)]
+pub struct Mismatch {
+    pub at: usize,
+    pub theirs: Reply,
+}
+
+impl Oracle {
+    pub fn start() -> Result<Oracle> {
+        // Every history makes and drops tables, which would otherwise bloat the catalog.
+        let settings = ["fsync=off", "jit=off", "autovacuum_naptime=2", "log_min_messages=fatal"];
+        let server = Postgres::start_with(&[&settings[..], &["max_wal_size=64MB"]].concat(), None)?;
+        let mut client = Connection::open(server.sql(), "weir")?;
+        client.must(include_str!("oracle.sql"))?;
+        Ok(Oracle { client, _server: server })
+    }
+
+    pub fn reset(&mut self) -> Result<()> {
+        self.client.must(
+            "DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC; \
+             DROP ROLE IF EXISTS other",
+        ).map(drop)
+    }
+
+    pub fn begin(&mut self) -> Result<()> {
+        self.client.must("BEGIN").map(drop)
+    }
+
+    pub fn end(&mut self, commits: bool) -> Result<()> {
+        self.client.must(if commits { "COMMIT" } else { "ROLLBACK" }).map(drop)
+    }
+
+    /// A text that changes with any row or definition.
+    pub fn digest(&mut self) -> Result<String> {
+        self.client.must("RESET SESSION AUTHORIZATION")?;
+        Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
+    }
+
+    /// Runs the first `length` statements of `transaction`, until `accepts` rejects a reply. Those
+    /// that `is_skipped` just fail. The caller begins and ends PostgreSQL's transaction.
+    pub fn run(
+        &mut self,
+        transaction: &Transaction,
+        length: usize,
+        is_skipped: impl Fn(usize) -> bool,
+        accepts: impl Fn(&Exchange, &Reply) -> bool,
+    ) -> Result<Option<Mismatch>> {
+        if transaction.is_guest() {
+            self.client.must("SET LOCAL SESSION AUTHORIZATION guest")?;
+        }
+        let (mut status, mut resume_at) = (Status::Idle, 0);
+        for (at, ours) in transaction.statements[..length].iter().enumerate() {
+            let was = status;
+            status = status.after(ours);
+            // A staged `COPY` is the last statement of its block, and checks deferred keys itself.
+            let is_failed_copy = ours.sql.starts_with("COPY") && ours.reply.code() == Some("23503");
+            let theirs = match (was, ours.kind()) {
+                _ if at < resume_at => continue,
+                _ if is_skipped(at) => {
+                    self.client.execute(FAIL)?;
+                    continue;
+                }
+                (_, Kind::Begin | Kind::Rollback) | (Status::Failed, Kind::Commit) => continue,
+                (_, Kind::Commit) => self.client.execute(AS_IF_COMMIT)?,
+                // Outside a block these can only fail, and a shortened script may have them there.
+                (Status::Idle, Kind::Savepoint | Kind::RollbackTo | Kind::Other) => continue,
+                (_, Kind::Write) if was == Status::Idle || is_failed_copy => {
+                    let reply = self.client.execute(&translate(&ours.sql))?;
+                    let commit = self.client.execute(AS_IF_COMMIT)?;
+                    if reply.code().is_none() && commit.code().is_some() { commit } else { reply }
+                }
+                _ => self.client.execute(&translate(&ours.sql))?,
+            };
+            if is_left_to_commit(ours, &theirs)
+                && let Some(undone) = transaction.undoing(at)
+            {
+                // PostgreSQL has failed, so nothing can be compared until the constraint is gone again.
+                resume_at = undone;
+            } else if !accepts(ours, &theirs) {
+                return Ok(Some(Mismatch { at, theirs }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Whether `sql` makes a change that PostgreSQL would refuse if a view were above it.
+pub fn changes_beneath_views(sql: &str) -> bool {
+    sql.starts_with("CREATE OR REPLACE")
+        || (sql.starts_with("ALTER TABLE") && sql.contains(" TYPE "))
+}
+
+/// The statement that has the same effect in PostgreSQL, where every view is a plain one.
+fn translate(sql: &str) -> String {
+    let words = sql.split(' ').collect_vec();
+    let query = || sql.split_once(" AS ").expect("a view has a query").1;
+    match words[..] {
+        _ if let Some((_, instead)) = sql.split_once(IN_POSTGRES) => instead.to_owned(),
+        _ if let Some((all, _)) = any_rows_of(sql) => all.to_owned(),
+        ["CREATE", "MATERIALIZED", "VIEW", name, ..] => {
+            format!("CREATE VIEW {name} AS {}", query())
+        }
+        ["CREATE", "OR", "REPLACE", "MATERIALIZED", "VIEW", name, ..] => {
+            format!("SELECT oracle.beneath_views($${}$$, '{name}')", query())
+        }
+        ["ALTER", "TABLE", ..] if changes_beneath_views(sql) => {
+            format!("SELECT oracle.beneath_views($${sql}$$, NULL)")
+        }
+        ["CREATE", "INDEX", "IF", "NOT", "EXISTS", _, "ON", view, column]
+            if view.starts_with('m') =>
+        {
+            format!("SELECT {column} FROM {view} LIMIT 0")
+        }
+        // In Weir a role's grants go with it.
+        ["DROP", "ROLE", role] => format!("DROP OWNED BY {role}; {sql}"),
+        _ => sql.replace("MATERIALIZED VIEW", "VIEW"),
+    }
+}
+
+/// For a `LIMIT` without an order, which any rows satisfy: the query without it, and the limit.
+fn any_rows_of(sql: &str) -> Option<(&str, usize)> {
+    let (all, limit) = sql.rsplit_once(" LIMIT ")?;
+    (Kind::of(sql) == Kind::Read && !all.contains("ORDER BY")).then_some((all, limit.parse().ok()?))
+}
+
+/// Whether PostgreSQL's reply is as good as Weir's.
+pub fn agree(ours: &Exchange, theirs: &Reply) -> bool {
+    match (&ours.reply, theirs) {
+        (Reply::Failed { code, .. }, Reply::Failed { code: other, .. }) => {
+            same_error(&ours.sql, code, other)
+        }
+        (Reply::Done { .. }, Reply::Done { .. }) if ours.kind() == Kind::Ddl => true,
+        (Reply::Done { columns, count, .. }, Reply::Done { columns: names, count: all, .. }) => {
+            let limit = any_rows_of(&ours.sql).map_or(u64::MAX, |(_, limit)| limit as u64);
+            columns == names
+                && *count == limit.min(*all)
+                && extra_rows(&ours.reply, theirs).is_empty()
+        }
+        _ => false,
+    }
+}
+
+/// Whether Weir accepted a constraint that the rows break. It may do so if it then refuses to commit.
+pub fn is_left_to_commit(ours: &Exchange, theirs: &Reply) -> bool {
+    let breaks_rows = theirs.code().is_some_and(|code| same_error("", "23000", code));
+    ours.kind() == Kind::Ddl && ours.reply.code().is_none() && breaks_rows
+}
+
+/// Only an `INSERT` of one row is sure to meet its errors in one order.
+pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
+    let is_about_rows = |code: &str| matches!(&code[..2], "21" | "22" | "23");
+    let is_one_row = sql.starts_with("INSERT") && sql.contains(" VALUES ") && !sql.contains("), (");
+    // PostgreSQL converts constants before it looks at privileges or for the index of `ON CONFLICT`.
+    let has_two_faults = matches!(ours, "42501" | "42P10") && theirs.starts_with("22");
+    ours == theirs
+        || has_two_faults
+        || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))
+}
+
+/// The rows that `reply` has more often than `other`, as text.
+pub fn extra_rows(reply: &Reply, other: &Reply) -> Vec<String> {
+    let others = comparable_rows(other);
+    let mut others = others.iter().peekable();
+    let is_extra = |row: &&Row| {
+        while others.next_if(|other| other < row).is_some() {}
+        others.next_if(|other| other == row).is_none()
+    };
+    comparable_rows(reply).iter().filter(is_extra).map(show).collect()
+}
+
+/// The rows in order, with `?` for each time and each value of a sequence.
+fn comparable_rows(reply: &Reply) -> Vec<Row> {
+    let Reply::Done { columns, rows, .. } = reply else { return Vec::new() };
+    let mut rows = rows.clone();
+    for at in columns.iter().positions(|name| is_opaque(name)) {
+        rows.iter_mut().filter_map(|row| row[at].as_mut()).for_each(|value| *value = "?".into());
+    }
+    rows.sort();
+    rows
+}

@@ -1,0 +1,318 @@
+//! Looks for an order of the transactions in which PostgreSQL gives Weir's replies.
+//!
+//! This is Wing and Gong's search for a linearization, with PostgreSQL as the model. Each *item* has a
+//! window of time, and may come next once every item that ended before it began has been placed.
+//! Items that change nothing are placed as soon as they fit, which can do no harm. Writers are tried
+//! in the order of their replies, and that is nearly always right. Going back means emptying
+//! PostgreSQL and running the earlier writers again, so it is rationed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::Result;
+use itertools::Itertools;
+
+use super::catalog;
+use super::connection::Reply;
+use super::oracle::{Mismatch, Oracle, agree, extra_rows, is_left_to_commit, same_error};
+use super::record::{Transaction, is_refused};
+use super::script::Kind;
+use super::session::Exchange;
+use super::tally::{Failure, Tally, is_ignored};
+
+/// How often PostgreSQL may be emptied for one history. A sound one seldom needs more than three.
+const MAX_RESTARTS: usize = 40;
+
+struct Item {
+    transaction: usize,
+    role: Role,
+    window: Range<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// It must give its replies, and its changes stay.
+    Writer,
+    /// It must give its replies, and is rolled back.
+    Observer,
+    /// The statement at this index failed, maybe for a change later than the transaction's snapshot.
+    /// The error needs a place of its own.
+    LateError(usize),
+}
+
+struct Search<'a> {
+    oracle: &'a mut Oracle,
+    transactions: &'a [Transaction<'a>],
+    ignored: &'a [String],
+    /// In the order of their windows' ends.
+    items: Vec<Item>,
+    /// The writers that PostgreSQL has committed, in order.
+    applied: Vec<usize>,
+    restarts: usize,
+    /// For each item that has had a mismatch, the one that came latest in its transaction.
+    mismatches: BTreeMap<usize, Mismatch>,
+    /// The latest item that was ever the first without a place.
+    furthest: usize,
+}
+
+/// Adds a failure to `tally` if there is no such order. It goes on past a read whose failure is `ignored`.
+pub fn explain(
+    oracle: &mut Oracle,
+    transactions: &[Transaction],
+    ignored: &[String],
+    tally: &mut Tally,
+) -> Result<()> {
+    if transactions.iter().any(|transaction| transaction.last().reply.code() == Some("40003")) {
+        *tally.undecided.entry("Weir did not know the outcome of a write".into()).or_default() += 1;
+        return Ok(());
+    }
+    oracle.reset()?;
+    let items = items(transactions);
+    let placed = vec![false; items.len()];
+    let (applied, mismatches) = (Vec::new(), BTreeMap::new());
+    let mut search = Search {
+        oracle,
+        transactions,
+        ignored,
+        items,
+        applied,
+        restarts: 0,
+        mismatches,
+        furthest: 0,
+    };
+    if search.extend(&[], placed)? {
+        let ends = search.applied.iter().map(|&writer| transactions[writer].life().end);
+        tally.reordered += ends.tuple_windows().filter(|(first, second)| first > second).count();
+    } else {
+        search.report(tally);
+    }
+    Ok(())
+}
+
+fn items(transactions: &[Transaction]) -> Vec<Item> {
+    let mut items = Vec::new();
+    for (index, transaction) in transactions.iter().enumerate() {
+        let mut add = |role, window| items.push(Item { transaction: index, role, window });
+        let (life, last) = (transaction.life(), transaction.last());
+        if transaction.is_writer() {
+            add(Role::Writer, last.sent..last.answered);
+        } else {
+            add(Role::Observer, life.clone());
+        }
+        for (at, statement) in transaction.statements.iter().enumerate() {
+            if is_late_error(transactions, transaction, statement) {
+                add(Role::LateError(at), life.start..statement.answered);
+            }
+        }
+    }
+    items.sort_by_key(|item| item.window.end);
+    items
+}
+
+fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exchange) -> bool {
+    let Some(code) = statement.reply.code() else { return false };
+    let is_commit = statement.kind() == Kind::Commit;
+    if !transaction.is_block() || is_refused(statement) || code == "25P02" {
+        return false;
+    } else if is_commit && transaction.has(Kind::Ddl) {
+        return true;
+    }
+    // A column that was dropped or renamed is no reason to fail what has been written already.
+    let time = transaction.life().start..statement.answered;
+    !(is_commit && code == "42703") && all.iter().any(|other| other.migrates_during(&time))
+}
+
+/// The kind of the failure, if PostgreSQL replies `theirs`.
+fn kind_of(ours: &Exchange, theirs: &Reply) -> String {
+    let verb = ours.sql.split(' ').next().unwrap_or_default();
+    let outcome = |reply: &Reply| reply.code().unwrap_or("success").to_owned();
+    match (outcome(&ours.reply), outcome(theirs)) {
+        _ if catalog::COMPARED.contains(&ours.sql.as_str()) => "the catalog differs".into(),
+        (ours, theirs) if ours == theirs => format!("{verb} gave other rows"),
+        (ours, theirs) => format!("{verb} gave {ours} for {theirs}"),
+    }
+}
+
+impl Search<'_> {
+    /// Whether the items that are not yet `placed` can follow the writers in `order`.
+    fn extend(&mut self, order: &[usize], mut placed: Vec<bool>) -> Result<bool> {
+        let mut tried = placed.clone();
+        let is_writer = |search: &Self, item: &usize| search.items[*item].role == Role::Writer;
+        while let Some(item) =
+            self.candidates(&placed).into_iter().find(|i| !tried[*i] && !is_writer(self, i))
+        {
+            tried[item] = true;
+            placed[item] = self.observe(item)?;
+        }
+        let Some(first) = placed.iter().position(|is_placed| !is_placed) else { return Ok(true) };
+        self.furthest = self.furthest.max(first);
+        let mut writers = self.candidates(&placed);
+        writers.retain(|item| is_writer(self, item));
+        for item in writers {
+            let mut placed = placed.clone();
+            placed[item] = true;
+            if self.place_writer(item, order, &placed)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The items that may come next.
+    fn candidates(&self, placed: &[bool]) -> Vec<usize> {
+        let mut left = placed.iter().positions(|is_placed| !is_placed).peekable();
+        let Some(&first) = left.peek() else { return Vec::new() };
+        left.filter(|&item| self.items[item].window.start <= self.items[first].window.end).collect()
+    }
+
+    /// Tries each place that a writer may take in `order`, and the rest of the search after it.
+    fn place_writer(&mut self, item: usize, order: &[usize], placed: &[bool]) -> Result<bool> {
+        let (writer, transactions) = (self.items[item].transaction, self.transactions);
+        let life = transactions[writer].life();
+        // At the end, or else before a migration that it was carried over.
+        let carried = order.iter().positions(|&other| transactions[other].migrates_during(&life));
+        let mut fits = false;
+        for at in [order.len()].into_iter().chain(carried.rev()) {
+            let longer = [&order[..at], &[writer], &order[at..]].concat();
+            if self.apply(&longer, item)? {
+                fits = true;
+                if self.extend(&longer, placed.to_vec())? {
+                    return Ok(true);
+                }
+            }
+        }
+        // If it changed nothing after all, it is as free as a reader.
+        let since = order.iter().position(|&other| transactions[other].life().end > life.start);
+        for at in since.filter(|_| !fits).map_or(0..0, |since| since..order.len()) {
+            if self.apply(&order[..at], item)? && self.changes_nothing(writer)? {
+                return Ok(self.apply(order, item)? && self.extend(order, placed.to_vec())?);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes PostgreSQL hold the writers in `order` and no others, for the sake of `item`.
+    fn apply(&mut self, order: &[usize], item: usize) -> Result<bool> {
+        if !order.starts_with(&self.applied) {
+            if self.restarts == MAX_RESTARTS {
+                return Ok(false);
+            }
+            self.restarts += 1;
+            self.oracle.reset()?;
+            self.applied.clear();
+        }
+        for &writer in &order[self.applied.len()..] {
+            self.oracle.begin()?;
+            let mismatch = self.compare(writer)?;
+            self.oracle.end(mismatch.is_none())?;
+            if let Some(mismatch) = mismatch {
+                if writer == self.items[item].transaction {
+                    self.remember(item, mismatch);
+                }
+                return Ok(false);
+            }
+            self.applied.push(writer);
+        }
+        Ok(true)
+    }
+
+    fn remember(&mut self, item: usize, mismatch: Mismatch) {
+        if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
+            self.mismatches.insert(item, mismatch);
+        }
+    }
+
+    fn changes_nothing(&mut self, writer: usize) -> Result<bool> {
+        let before = self.oracle.digest()?;
+        self.oracle.begin()?;
+        let is_idle = self.compare(writer)?.is_none() && self.oracle.digest()? == before;
+        self.oracle.end(false)?;
+        Ok(is_idle)
+    }
+
+    /// Whether an item that changes nothing fits where PostgreSQL is now.
+    fn observe(&mut self, item: usize) -> Result<bool> {
+        let Item { transaction, role, .. } = self.items[item];
+        self.oracle.begin()?;
+        let mismatch = match role {
+            Role::LateError(at) => self.repeat_error(transaction, at)?,
+            _ => self.compare(transaction)?,
+        };
+        self.oracle.end(false)?;
+        let Some(mismatch) = mismatch else { return Ok(true) };
+        self.remember(item, mismatch);
+        Ok(false)
+    }
+
+    fn compare(&mut self, index: usize) -> Result<Option<Mismatch>> {
+        let (all, transaction) = (self.transactions, &self.transactions[index]);
+        let statements = transaction.statements;
+        let is_skipped =
+            |at| is_refused(&statements[at]) || is_late_error(all, transaction, &statements[at]);
+        let accepts = |ours: &Exchange, theirs: &Reply| {
+            agree(ours, theirs)
+                || (ours.kind() == Kind::Read && is_ignored(self.ignored, &kind_of(ours, theirs)))
+        };
+        let mismatch = self.oracle.run(transaction, statements.len(), is_skipped, accepts)?;
+        Ok(mismatch.filter(|it| {
+            transaction.is_committed || !is_left_to_commit(&statements[it.at], &it.theirs)
+        }))
+    }
+
+    /// Looks for the error of the statement `at`: in the transaction so far, or else in the
+    /// migrations that were made meanwhile, if those run after it.
+    fn repeat_error(&mut self, index: usize, at: usize) -> Result<Option<Mismatch>> {
+        let (all, transaction) = (self.transactions, &self.transactions[index]);
+        let (statements, ours) = (transaction.statements, &transaction.statements[at]);
+        let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
+        let has_failed = |other: usize| other < at && statements[other].reply.code().is_some();
+        let mut error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;
+        if error.as_ref().is_some_and(|it| is_left_to_commit(&statements[it.at], &it.theirs)) {
+            return Ok(None);
+        }
+        let time = transaction.life().start..ours.answered;
+        for (other, migration) in all.iter().enumerate() {
+            if error.is_none() && migration.migrates_during(&time) && !self.applied.contains(&other)
+            {
+                let statements = migration.statements;
+                let has_failed = |at: usize| statements[at].reply.code().is_some();
+                error = self.oracle.run(migration, statements.len(), has_failed, succeeds)?;
+            }
+        }
+        let done = Reply::Done { columns: Vec::new(), rows: Vec::new(), count: 0 };
+        let theirs = error.map_or(done, |error| error.theirs);
+        let is_same =
+            ours.reply.code().zip(theirs.code()).is_some_and(|(a, b)| same_error("", a, b));
+        Ok((!is_same).then_some(Mismatch { at, theirs }))
+    }
+
+    /// Describes the item that the search could not get past.
+    fn report(&self, tally: &mut Tally) {
+        let transaction = &self.transactions[self.items[self.furthest].transaction];
+        let Some(Mismatch { at, theirs }) = self.mismatches.get(&self.furthest) else {
+            *tally.undecided.entry("the search gave up".into()).or_default() += 1;
+            return;
+        };
+        let ours = &transaction.statements[*at];
+        if let Reply::Failed { code, message } = theirs
+            && matches!(code.as_str(), "0A000" | "55006")
+        {
+            let why = message.replace(char::is_numeric, "");
+            *tally.undecided.entry(format!("PostgreSQL {why}")).or_default() += 1;
+            return;
+        }
+        let mut detail = format!(
+            "{}\nWeir:       {}\nPostgreSQL: {theirs}",
+            transaction.transcript(*at),
+            ours.reply
+        );
+        for (whose, a, b) in [("Weir", &ours.reply, theirs), ("PostgreSQL", theirs, &ours.reply)] {
+            if !a.rows().is_empty() && !b.rows().is_empty() {
+                detail +=
+                    &format!("\nOnly in {whose}: {}", extra_rows(a, b).iter().take(8).join("  "));
+            }
+        }
+        tally.failures.push(Failure::new(&kind_of(ours, theirs), detail));
+    }
+}
