@@ -48,7 +48,8 @@ bench: build
 	@scripts/prerequisites postgres redis
 	target/release/lanternpost bench --json target/bench.json $(ARGS)
 
-# 100,000 random views, compared with PostgreSQL: make fuzz ARGS="--clusters 16"
+# Ten minutes of random histories, and then 100,000 random views, compared with PostgreSQL.
+# For an hour of histories alone: make fuzz ARGS="histories --minutes 60 --clusters 16"
 .PHONY: fuzz
 fuzz: build
 	@scripts/prerequisites postgres

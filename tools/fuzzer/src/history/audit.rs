@@ -6,6 +6,7 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::catalog::{self, Catalog, Relation, is_opaque};
+use super::connection::Reply;
 use super::session::{Exchange, Session};
 
 /// How many values of a column are looked up. A small table has fewer.
@@ -45,19 +46,22 @@ impl Auditor {
     fn relation(&mut self, session: &mut Session, catalog: &Catalog, of: &Relation) -> Result<()> {
         let (name, is_table) = (&of.name, of.name.starts_with('t'));
         let all = format!("SELECT * FROM {name}");
-        let rows = self.ask(session, &all)?.reply.rows().to_vec();
+        // A view may have been replaced since the catalog was read, so the reply names the columns.
+        let Reply::Done { columns, rows, .. } = self.ask(session, &all)?.reply.clone() else {
+            return Ok(());
+        };
         let mut values = BTreeMap::new();
-        for (at, column) in of.columns.iter().enumerate() {
-            let present = rows.iter().filter_map(|row| row.get(at)?.clone()).unique();
-            let limit = if is_opaque(&column.name) { usize::MAX } else { MAX_VALUES };
+        for (at, column) in columns.iter().enumerate() {
+            let present = rows.iter().filter_map(|row| row[at].clone()).unique();
+            let limit = if is_opaque(column) { usize::MAX } else { MAX_VALUES };
             let present: Vec<_> = present.take(limit).collect();
-            let letter = column.name.chars().next().expect("a column has a name");
+            let letter = column.chars().next().expect("a column has a name");
             let seen = self.seen.entry(letter).or_default();
             seen.extend(present.iter().take(MAX_VALUES).cloned());
             let both = present.iter().chain(seen.iter()).unique().take(limit);
             // Unquoted, a number that is too large for the column is no error.
             let quote = if "inq".contains(letter) { "" } else { "'" };
-            values.insert(&column.name, both.map(|v| format!("{quote}{v}{quote}")).collect_vec());
+            values.insert(column, both.map(|v| format!("{quote}{v}{quote}")).collect_vec());
         }
         // The catalog leaves out the indexes that Weir makes for itself, so every column is tried.
         for (column, values) in values.iter().filter(|(_, values)| !values.is_empty()) {

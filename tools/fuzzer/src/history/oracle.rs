@@ -97,7 +97,7 @@ impl Oracle {
                 _ => self.client.execute(&translate(&ours.sql))?,
             };
             if is_left_to_commit(ours, &theirs)
-                && let Some(undone) = transaction.undoing(at)
+                && let Some(undone) = transaction.undoing(at).filter(|&undone| undone < length)
             {
                 // PostgreSQL has failed, so nothing can be compared until the constraint is gone again.
                 resume_at = undone;

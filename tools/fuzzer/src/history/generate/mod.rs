@@ -16,7 +16,7 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use self::statement::{Focus, Habits, Statements};
-use super::catalog::Catalog;
+use super::catalog::{Catalog, is_of};
 use super::player::Player;
 use super::script::{GUEST, Kind, SESSIONS, Step};
 use super::session::Status;
@@ -24,16 +24,21 @@ use crate::dice::Dice;
 
 /// How many times a session is given a turn.
 const TURNS: usize = 70;
-/// The rows of a large table: more than the executor takes in one batch.
-const LARGE_ROWS: usize = 2500;
+/// The rows of a table whose keys are too large for the cache of rows.
+const LARGE_ROWS: usize = 200;
+/// The rows of a table that the executor cannot take in one batch.
+const HUGE_ROWS: usize = 2500;
 
 /// What a seed chooses for its whole history.
 struct Profile {
     /// The sessions that take part.
     sessions: Vec<usize>,
-    is_large: bool,
+    /// The rows that each table starts with, unless they are small.
+    large_rows: Option<usize>,
     holds: bool,
     races: bool,
+    /// After how many of four reads in a block another session changes what it saw.
+    contention: usize,
     /// The odds of a read, a write and a change of the schema.
     mix: [usize; 3],
 }
@@ -74,12 +79,13 @@ pub fn history(player: &mut Player, seed: u64) -> Result<()> {
     let dice = &Dice::new(seed);
     let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
     sessions.extend(dice.one_in(4).then_some(GUEST));
-    let is_large = dice.one_in(8);
+    let large_rows = dice.one_in(3).then(|| dice.pick(&[LARGE_ROWS, LARGE_ROWS, HUGE_ROWS]));
     let profile = Profile {
         sessions,
-        is_large,
+        large_rows,
         holds: !dice.one_in(3),
         races: dice.one_in(4),
+        contention: dice.pick(&[0, 1, 1, 3]),
         mix: dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1], [5, 3, 1]]),
     };
     let mut generator = Generator {
@@ -100,14 +106,14 @@ pub fn history(player: &mut Player, seed: u64) -> Result<()> {
 impl Generator<'_> {
     fn statements<'a>(&'a self, catalog: &'a Catalog) -> Statements<'a> {
         let Generator { dice, habits, focus, .. } = self;
-        Statements { dice, catalog, habits, focus, is_large: self.profile.is_large }
+        Statements { dice, catalog, habits, focus, is_large: self.profile.large_rows.is_some() }
     }
 
     fn set_up(&mut self) -> Result<()> {
         let dice = self.dice;
         for _ in 0..dice.pick(&[1, 2, 2, 2, 3]) {
             self.prepare(|statements| statements.create_table())?;
-            let rows = if self.profile.is_large { LARGE_ROWS } else { dice.pick(&[0, 4, 6, 8, 8]) };
+            let rows = self.profile.large_rows.unwrap_or_else(|| dice.pick(&[0, 4, 6, 8, 8]));
             self.prepare(|statements| statements.fill(rows))?;
         }
         for _ in 0..dice.within(0..=4) {
@@ -145,7 +151,7 @@ impl Generator<'_> {
         let (running, mut free): (Vec<usize>, Vec<usize>) = (self.profile.sessions.iter())
             .partition(|&&session| self.player.sessions[session].running.is_some());
         free.retain(|&session| self.may_go_on(session));
-        if free.is_empty() || (was_running && dice.one_in(12)) {
+        if free.is_empty() || (was_running && dice.one_in(16)) {
             self.player.play(Step::Release)?;
         } else if was_running && self.player.is_held && dice.one_in(20) {
             let interrupt = Step::Interrupt { session: dice.pick(&running) };
@@ -160,8 +166,8 @@ impl Generator<'_> {
         }
         let has_changed =
             self.notice_replies()? || was_running != self.player.is_anything_running();
-        // Reading all of a large table takes long.
-        if has_changed && (!self.profile.is_large || dice.one_in(8)) {
+        // Reading all of a huge table takes long.
+        if has_changed && (self.profile.large_rows != Some(HUGE_ROWS) || dice.one_in(8)) {
             self.audit()?;
             self.notice_replies()?;
         }
@@ -223,25 +229,21 @@ impl Generator<'_> {
         let dice = self.dice;
         if !self.is_in_block(session) {
             let mut mix = self.profile.mix;
-            if self.player.is_held && self.player.is_anything_running() {
-                // A migration is pending, and the point is to work on its tables meanwhile.
-                mix[1] += 4;
+            if self.look_at_pending() {
+                mix = [2, 8, 1];
+            } else if self.player.is_held && session != GUEST && dice.one_in(3) {
+                return self.begin(session, [0, 0, 1], dice.within(1..=2));
             }
             if dice.one_in(2) {
                 let sql = self.statements(&self.catalog).any(mix, session == GUEST);
                 return self.send(session, sql);
             }
-            self.send(session, "BEGIN".into())?;
-            self.blocks[session] = Block {
-                catalog: self.catalog.clone(),
-                mix: dice.pick(&[mix, mix, [mix[0], mix[1], 0], [mix[0], 0, mix[2]]]),
-                statements_left: dice.within(1..=5),
-                ..Block::default()
-            };
-            if self.player.sessions[session].running.is_some() {
-                return Ok(());
-            }
+            let without =
+                [[mix[0], mix[1], 0], [mix[0], mix[1], 0], [1, 1, 1], [mix[0], 0, mix[2]]];
+            let mix = if dice.one_in(3) { mix } else { dice.pick(&without) };
+            return self.begin(session, mix, dice.within(1..=5));
         }
+        self.look_at_pending();
         let mut block = std::mem::take(&mut self.blocks[session]);
         let mut sql = block.next.take().unwrap_or_else(|| self.next_in_block(session, &mut block));
         let defers = block.catalog.parts.iter().any(|part| part.definition.contains("DEFERRED"));
@@ -253,10 +255,36 @@ impl Generator<'_> {
         self.blocks[session] = block;
         let is_read = Kind::of(&sql) == Kind::Read;
         self.send(session, sql)?;
-        if is_read && dice.one_in(2) {
+        if is_read && dice.below(4) < self.profile.contention {
             self.contend_with(session)?;
         }
         Ok(())
+    }
+
+    fn begin(&mut self, session: usize, mix: [usize; 3], statements_left: usize) -> Result<()> {
+        self.send(session, "BEGIN".into())?;
+        let catalog = self.catalog.clone();
+        self.blocks[session] = Block { catalog, mix, statements_left, ..Block::default() };
+        if self.player.sessions[session].running.is_some() { Ok(()) } else { self.act(session) }
+    }
+
+    /// If a migration is held pending, says so, and brings what one of its statements names into focus.
+    fn look_at_pending(&self) -> bool {
+        let statements = self.profile.sessions.iter().flat_map(|&session| {
+            let running = self.player.sessions[session].running.as_deref();
+            let block = self.player.exchanges(session).iter().rev().map(|it| it.sql.as_str());
+            let block = block.take_while(move |&sql| running == Some("COMMIT") && sql != "BEGIN");
+            running.into_iter().chain(block)
+        });
+        let changes = statements.filter(|sql| self.player.is_held && Kind::of(sql) == Kind::Ddl);
+        let Some(sql) = self.dice.any(changes) else { return false };
+        let names = sql.split(|c: char| !c.is_alphanumeric());
+        for name in
+            self.dice.shuffled(names.filter(|name| name.len() == 2 && is_of(name, "tvmins")))
+        {
+            self.focus.borrow_mut().look_at(name);
+        }
+        true
     }
 
     /// Has another session change a row that the block of `reader` may just have seen.

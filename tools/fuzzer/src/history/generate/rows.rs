@@ -65,9 +65,8 @@ impl<'a> Statements<'a> {
                 let (condition, returning) = (s.condition(table, "")?, s.maybe(4, " RETURNING id"));
                 Some(format!("DELETE FROM {} WHERE {condition}{returning}", table.name))
             }),
-            ("truncate", 1, |s| {
-                // Any table, since the one in focus is seldom the one that others refer to.
-                let table = s.dice.any(s.catalog.relations("t"))?;
+            ("truncate", 2, |s| {
+                let table = s.table()?;
                 Some(format!(
                     "TRUNCATE {}{}",
                     table.name,
@@ -78,17 +77,21 @@ impl<'a> Statements<'a> {
         ])
     }
 
-    /// A write to a row whose id was in the last reply.
+    /// A write to the rows of some table whose ids were in the last reply.
     pub fn change_recent_row(&self) -> Option<String> {
-        let id = self.dice.any(self.focus.borrow().values.clone())?;
-        let table = self.dice.any(self.catalog.relations("t"))?;
-        match self.dice.one_in(2) {
-            true => Some(format!("DELETE FROM {} WHERE id = {id}", table.name)),
-            false => self.update_one(table, &id.to_string()),
-        }
+        let ids = self.focus.borrow().values.iter().unique().join(", ");
+        let table = self.dice.any(self.catalog.relations("t")).filter(|_| !ids.is_empty())?;
+        let column = self.dice.any(table.columns("i")).filter(|column| column.name != "id");
+        let write = match column.filter(|_| self.dice.one_in(2)) {
+            Some(set) => {
+                format!("UPDATE {} SET {} = {}", table.name, set.name, self.new_value(set))
+            }
+            None => format!("DELETE FROM {}", table.name),
+        };
+        Some(format!("{write} WHERE id IN ({ids})"))
     }
 
-    /// The first rows of the newest table. Some columns have few values, and others one for each row.
+    /// The first rows of the table that was used last. Some columns have few values, and others one for each row.
     pub fn fill(&self, rows: usize) -> Option<String> {
         let table = self.last_relation()?;
         let columns = table.columns("ins");

@@ -13,7 +13,7 @@ impl<'a> Statements<'a> {
     pub fn create_view(&self) -> Option<String> {
         let name = self.new_name(self.dice.pick(&['m', 'm', 'm', 'v']), 5)?;
         let columns = self.dice.shuffled(COLUMNS.map(String::from));
-        if self.dice.one_in(5) {
+        if self.dice.one_in(4) {
             let from = self.source(&name)?;
             let columns = from.columns("i").iter().map(|column| column.name.clone()).collect_vec();
             let query = format!("SELECT * FROM {}{}", from.name, self.filter(from, ""));
@@ -28,8 +28,8 @@ impl<'a> Statements<'a> {
         let view = self.relation("vm")?;
         let mut columns = view.columns("i").iter().map(|column| column.name.clone()).collect_vec();
         let unused = COLUMNS.into_iter().filter(|name| !columns.iter().any(|used| used == name));
-        columns.extend(self.dice.any(unused).filter(|_| self.dice.one_in(2)).map(String::from));
-        if view.name.starts_with('m') && self.dice.one_in(2) {
+        columns.extend(self.dice.any(unused).filter(|_| self.dice.one_in(3)).map(String::from));
+        if view.name.starts_with('m') && !self.dice.one_in(3) {
             columns = self.dice.shuffled(columns);
             columns.truncate(columns.len().saturating_sub(self.dice.pick(&[0, 0, 0, 1])));
         }
@@ -51,7 +51,11 @@ impl<'a> Statements<'a> {
 
     fn source(&self, view: &str) -> Option<&'a Relation> {
         let views = self.catalog.relations("vm").into_iter().filter(|other| other.name != view);
-        self.dice.any(views).filter(|_| self.dice.one_in(2)).or_else(|| self.table())
+        let source =
+            self.dice.any(views).filter(|_| self.dice.one_in(2)).or_else(|| self.table())?;
+        // What a view reads is worth changing next.
+        self.focus.borrow_mut().look_at(&source.name);
+        Some(source)
     }
 
     /// A query that gives `columns`, and does not name `view`.
