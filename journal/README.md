@@ -55,6 +55,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 ## Migrations
 
 - [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
+- [migrations-meet-transactions](migrations-meet-transactions.md): pending constraints leave the catalog, and open transactions are carried over.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes.
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards.
 

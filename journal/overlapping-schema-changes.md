@@ -28,3 +28,5 @@ rejected: a tool's "version 7 applied" would then survive a version 7 that faile
 PostgreSQL's concurrent builds do. The drills showed that this lets a migration that is then aborted fail a write, so such a write
 now waits for the outcome. Aborting the migration instead would never delay a writer, but one that then rolled back would have cost
 an hour's work. A foreign key that is being checked also waits where it will later cascade, because a cascade could not be undone.
+
+The last two paragraphs describe the first design. [Migrations meet transactions](migrations-meet-transactions.md) says what replaced it, and why.

@@ -46,6 +46,9 @@ pub struct Submission {
     pub snapshot: Position,
     /// What must not have changed since the snapshot.
     pub reads: Vec<Read>,
+    /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
+    /// they were at the snapshot, like those of the tables that it writes.
+    pub reads_any_schema: bool,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
@@ -78,6 +81,7 @@ impl Submission {
             id,
             snapshot,
             reads: vec![],
+            reads_any_schema: false,
             commands: vec![],
             changes: vec![],
             amendments: vec![],

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::Edit;
+use weir_plan::{Constraint, Edit};
 use weir_types::{IndexId, TableId};
 
 use crate::WorkerId;
@@ -26,6 +26,9 @@ impl MigrationId {
 pub struct Migration {
     /// Indexes, declared but not ready, that need the rows older than they are.
     pub backfill: Vec<IndexId>,
+    /// The constraints that old rows have yet to be checked against. No write that breaks one of them
+    /// commits while the migration runs.
+    pub constraints: Vec<Constraint>,
     /// The edits that make the result visible.
     pub publish: Vec<Edit>,
     /// The edits that remove what was declared, should the migration fail.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Catalog, Edit};
+use weir_plan::{Catalog, Constraint, Edit};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
 const ABORTS_REMEMBERED: usize = 32;
+/// How many dropped sequences keep their count of draws.
+const DROPPED_SEQUENCES_REMEMBERED: usize = 256;
 
 /// Everything that the log says, except rows. The default is the state before the first entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -142,6 +144,12 @@ impl ClusterState {
         closing.all(|(&other, running)| other == id || running.migration.loads != table)
     }
 
+    /// The constraints that are being added, each with its migration.
+    pub fn pending_constraints(&self) -> impl Iterator<Item = (MigrationId, &Constraint)> {
+        let all = self.migrations.iter();
+        all.flat_map(|(&id, running)| running.migration.constraints.iter().map(move |c| (id, c)))
+    }
+
     /// The running bulk loads, each with its table.
     pub fn loads(&self) -> impl Iterator<Item = (MigrationId, TableId)> {
         self.migrations.iter().filter_map(|(&id, running)| Some((id, running.migration.loads?)))
@@ -224,7 +232,11 @@ impl ClusterState {
 
     fn edit(&mut self, edits: &[Edit]) {
         Arc::make_mut(&mut self.catalog).apply(edits);
-        Arc::make_mut(&mut self.drawn).retain(|&id, _| self.catalog.sequence(id).is_some());
+        // A transaction that began before a sequence was dropped may go on drawing from it.
+        let dropped = self.drawn.keys().filter(|&&id| self.catalog.sequence(id).is_none());
+        for id in Vec::from_iter(dropped.rev().skip(DROPPED_SEQUENCES_REMEMBERED).copied()) {
+            Arc::make_mut(&mut self.drawn).remove(&id);
+        }
     }
 
     fn migration(&self, id: MigrationId) -> Result<&RunningMigration> {

@@ -5,66 +5,13 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use weir_expr::{Aggregate, Comparison, Context, Expr};
 use weir_plan::{
-    Catalog, Check, Column, ForeignKey, Index, JoinKey, JoinKind, Lookup, Plan, Selection, Table,
-    Target,
+    Constraint, ForeignKey, Index, JoinKey, JoinKind, Lookup, Plan, Selection, Table, Target,
 };
-use weir_types::{Key, Result, Row, ShardId, TableId, Value};
+use weir_types::{Key, Result, Row, ShardId, Value};
 
 use crate::planner::Planner;
 use crate::run::{self, pages};
 use crate::{Transaction, violation};
-
-/// Something that must be true of all the rows of a table.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Constraint {
-    /// This column has no NULL.
-    NotNull(TableId, usize),
-    /// No row fails the check.
-    Check(TableId, Check),
-    /// Every reference has its referent.
-    ForeignKey(TableId, ForeignKey),
-    /// No two rows share a key of this index.
-    Unique(Arc<Index>),
-}
-
-impl Constraint {
-    /// What `after` demands that `before` does not, whatever it is called.
-    pub fn added(before: &Catalog, after: &Catalog) -> Vec<Constraint> {
-        let mut added = Vec::new();
-        for table in after.tables() {
-            let old = before.table(table.id);
-            let was_not_null =
-                |c| old.and_then(|old| old.columns.get(c)).is_some_and(|c: &Column| c.not_null);
-            let columns =
-                (0..table.columns.len()).filter(|&c| table.columns[c].not_null && !was_not_null(c));
-            added.extend(columns.map(|column| Constraint::NotNull(table.id, column)));
-            let checks = table.checks.iter().filter(|new| {
-                old.iter().flat_map(|old| &old.checks).all(|old| old.expr != new.expr)
-            });
-            added.extend(checks.map(|check| Constraint::Check(table.id, check.clone())));
-            let keys = table.foreign_keys.iter().filter(|new| {
-                let mut old = old.iter().flat_map(|old| &old.foreign_keys);
-                old.all(|old| (&old.columns, old.references) != (&new.columns, new.references))
-            });
-            added.extend(keys.map(|key| Constraint::ForeignKey(table.id, key.clone())));
-        }
-        let unique = after
-            .indexes()
-            .filter(|index| index.is_exclusive() && before.index(index.id).is_none());
-        added.extend(unique.cloned().map(Constraint::Unique));
-        added
-    }
-
-    /// The table whose rows it constrains.
-    pub fn table(&self) -> TableId {
-        match self {
-            Constraint::NotNull(table, _)
-            | Constraint::Check(table, _)
-            | Constraint::ForeignKey(table, _) => *table,
-            Constraint::Unique(index) => index.table,
-        }
-    }
-}
 
 impl Transaction {
     /// Fails if any row breaks `constraint`. If the snapshot has a unique index, all of its rows must

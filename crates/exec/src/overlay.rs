@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use weir_plan::{Catalog, Column, Index};
 use weir_types::{Change, IndexId, Key, PackedRow, Row, TableId};
 
@@ -37,7 +38,18 @@ impl Overlay {
     }
 
     pub fn touches(&self, table: TableId) -> bool {
-        self.versions.range((table, Key::EMPTY)..).next().is_some_and(|((id, _), _)| *id == table)
+        self.versions(table).next().is_some()
+    }
+
+    /// The version of each row of `table` that has been written.
+    pub fn versions(&self, table: TableId) -> impl Iterator<Item = &Version> {
+        let versions = self.versions.range((table, Key::EMPTY)..);
+        versions.take_while(move |((id, _), _)| *id == table).map(|(_, version)| version)
+    }
+
+    /// The tables that have been written.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.versions.keys().map(|(table, _)| *table).dedup()
     }
 
     pub fn get(&self, id: &RowId) -> Option<&Version> {

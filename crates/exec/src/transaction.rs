@@ -3,6 +3,8 @@
 //! A statement sees the writes of those before it and none of its own. One that fails leaves the
 //! writes as they were, but what it read stays recorded, because its error was an observation too.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -97,6 +99,33 @@ impl Transaction {
         }
     }
 
+    /// A transaction on the same snapshot and catalog that has read and written nothing.
+    pub fn blank(&self) -> Transaction {
+        let Shared { snapshot, stored, budget, .. } = &*self.scope.shared;
+        let mut blank = Transaction::new(snapshot.clone(), stored.clone(), budget.clone());
+        blank.set_catalog(self.scope.catalog.clone());
+        blank
+    }
+
+    /// Moves on to a later `snapshot`, whose catalog is `stored`. Nothing that the transaction has
+    /// read may have changed in between. Its rows get the columns of `catalog`, as older rows do.
+    /// No savepoint is valid afterwards.
+    pub fn move_to(
+        &mut self,
+        snapshot: Arc<dyn Snapshot>,
+        stored: Arc<Catalog>,
+        catalog: Arc<Catalog>,
+    ) {
+        let Shared { budget, reads, stock, .. } = &*self.scope.shared;
+        let (mut reads, stock) = (take(&mut *reads.lock()), take(&mut *stock.lock()));
+        // Revisions were bound to the old columns, and checked against the old constraints.
+        reads.forget_revisions();
+        let (budget, reads, stock) = (budget.clone(), reads.into(), stock.into());
+        self.scope.shared = Arc::new(Shared { snapshot, stored, budget, reads, stock });
+        self.undo.clear();
+        self.set_catalog(catalog);
+    }
+
     /// The present writes and catalog.
     pub fn savepoint(&self) -> Savepoint {
         Savepoint {
@@ -123,6 +152,22 @@ impl Transaction {
     /// Whether any row has been written.
     pub fn has_writes(&self) -> bool {
         !self.scope.overlay.is_empty()
+    }
+
+    /// Whether any row of `table` has been written.
+    pub fn has_written(&self, table: TableId) -> bool {
+        self.scope.overlay.touches(table)
+    }
+
+    /// The tables of the snapshot that it has read or written.
+    pub fn tables(&self) -> BTreeSet<TableId> {
+        let stored = &self.scope.shared.stored;
+        let read = self.reads().into_iter().filter_map(|read| match read {
+            Read::Table(table) | Read::Schema(table) => Some(table),
+            Read::Key(index, _) | Read::Presence(index, _) => Some(stored.index(index)?.table),
+        });
+        let used = read.chain(self.scope.overlay.tables());
+        used.filter(|&table| stored.table(table).is_some()).collect()
     }
 
     /// Says which session the statements from now on draw from sequences for.
@@ -170,7 +215,7 @@ impl Transaction {
     }
 
     /// What must be unchanged since the snapshot, and the net change to each row.
-    pub fn finish(self) -> (Vec<Read>, Vec<Change>) {
+    pub fn finish(&self) -> (Vec<Read>, Vec<Change>) {
         (self.reads(), self.scope.overlay.changes(&self.scope.catalog))
     }
 

@@ -79,9 +79,13 @@ impl Object {
         }
     }
 
-    /// A view being built has no claim to its name yet: the one that it replaces still serves.
+    /// What is being built has no claim to its name yet. A view that it replaces still serves.
     fn is_visible(&self) -> bool {
-        !matches!(self, Object::View(view) if !view.ready)
+        match self {
+            Object::View(view) => view.ready,
+            Object::Index(index) => index.ready,
+            Object::Table(_) | Object::Sequence(_) => true,
+        }
     }
 
     fn greatest_id(&self) -> u32 {
@@ -117,7 +121,7 @@ macro_rules! put_edit_from {
 put_edit_from!(Table, Index, View, Sequence);
 
 /// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ids {
     next: u32,
 }
@@ -127,6 +131,16 @@ impl Ids {
     pub fn allocate(&mut self) -> u32 {
         self.next += 1;
         self.next - 1
+    }
+
+    /// How many ids were handed out between `earlier` and this.
+    pub fn since(&self, earlier: &Ids) -> u32 {
+        self.next - earlier.next
+    }
+
+    /// The source as it will be after handing out `count` ids.
+    pub fn skip(&self, count: u32) -> Ids {
+        Ids { next: self.next + count }
     }
 }
 
@@ -212,7 +226,7 @@ impl Catalog {
         self.objects.get(&id)
     }
 
-    /// The object that SQL knows by this name. Views that are not ready have none.
+    /// The object that SQL knows by this name. What is not ready has none.
     pub fn named(&self, name: &str) -> Option<&Object> {
         self.object(*self.directory.names.get(name)?)
     }

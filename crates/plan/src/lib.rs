@@ -6,6 +6,7 @@
 mod amendment;
 mod catalog;
 mod changes;
+mod constraint;
 mod display;
 mod excerpt;
 mod flow;
@@ -19,6 +20,7 @@ mod write;
 pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use changes::{ChangedRows, Changes};
+pub use constraint::Constraint;
 pub use excerpt::Excerpt;
 pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Shortcut, Window};
 pub use lookup::{

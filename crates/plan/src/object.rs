@@ -188,7 +188,7 @@ pub struct Index {
     pub unique: bool,
     /// Whether it was declared as a constraint rather than as an index.
     pub constraint: bool,
-    /// Whether its backfill is done. Until then it is maintained, but must not be read.
+    /// Whether it has been published. Until then it is maintained, but no statement knows of it.
     pub ready: bool,
     /// Whether Weir made it, for a view, rather than a user.
     pub implicit: bool,

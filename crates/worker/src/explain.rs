@@ -32,7 +32,7 @@ pub(crate) fn explain(statement: &Statement, catalog: &Catalog, head: &Arc<Step>
 fn rehearse(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
     let mut draft = Draft::new(head);
     let mut text = String::new();
-    for notice in draft.stage(ddl)? {
+    for notice in draft.stage(ddl, head.entry.time)? {
         section(&mut text, "Note", notice.message);
     }
     let (catalog, (indexes, readers)) = (draft.catalog(), draft.work());

@@ -40,17 +40,21 @@ impl Workspace {
     /// A workspace whose rows are charged to `room`.
     pub(crate) fn within(room: Room, worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Self {
         let (catalog, budget) = (step.state.catalog.clone(), room.budget().clone());
-        let _pin = worker.pins().pin(step.position);
-        let snapshot = Arc::new(StoreAt {
-            worker: worker.clone(),
-            step,
-            purpose,
-            room,
-            foreseen: OnceLock::new(),
-            _pin,
-        });
+        let snapshot = StoreAt::new(worker, step, purpose, room);
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
         Workspace { transaction, snapshot }
+    }
+
+    /// Moves on to a later `step`, up to which nothing that was read has changed, and to `catalog`.
+    pub(crate) fn move_to(&mut self, step: Arc<Step>, catalog: Arc<Catalog>) {
+        let (StoreAt { worker, purpose, room, .. }, stored) =
+            (&*self.snapshot, step.state.catalog.clone());
+        self.snapshot = StoreAt::new(worker, step, *purpose, room.clone());
+        self.transaction.move_to(self.snapshot.clone(), stored, catalog);
+    }
+
+    pub(crate) fn worker(&self) -> &Worker {
+        &self.snapshot.worker
     }
 
     pub(crate) fn step(&self) -> &Arc<Step> {
@@ -134,13 +138,14 @@ impl Workspace {
         (self.transaction.reads(), self.step().position)
     }
 
-    /// Asks the log only whether what has been read so far is still current.
+    /// Asks the log only whether the rows that have been read so far are still current.
     pub(crate) fn validation(&self) -> Submission {
-        Submission { reads: self.transaction.reads(), ..self.snapshot.submission() }
+        let reads = self.transaction.reads();
+        Submission { reads, reads_any_schema: true, ..self.snapshot.submission() }
     }
 
     /// Asks the log to commit the writes.
-    pub(crate) fn submission(mut self) -> Submission {
+    pub(crate) fn submission(&mut self) -> Submission {
         let amendments = self.transaction.take_amendments();
         let (reads, changes) = self.transaction.finish();
         Submission { reads, changes, amendments, ..self.snapshot.submission() }
@@ -191,6 +196,11 @@ struct StoreAt {
 }
 
 impl StoreAt {
+    fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose, room: Room) -> Arc<StoreAt> {
+        let (_pin, foreseen) = (worker.pins().pin(step.position), OnceLock::new());
+        Arc::new(StoreAt { worker: worker.clone(), step, purpose, room, foreseen, _pin })
+    }
+
     fn submission(&self) -> Submission {
         Submission::new(self.worker.stream().next_id(), self.step.position)
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::Submission;
+use weir_cluster::{MigrationId, Submission};
 use weir_log::{Refusal, Step};
 use weir_plan::Catalog;
 use weir_sql::Statement;
@@ -25,6 +25,7 @@ use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 use crate::Worker;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
+use crate::migration::{Committing, Readiness};
 use crate::outcome::Outcome;
 use crate::room::Room;
 use crate::session::Input;
@@ -75,6 +76,9 @@ pub(crate) enum Verdict {
     Settled { at: Position, result: Result<Outcome> },
     /// With no effect, because the catalog has changed. It must be bound again.
     Outdated,
+    /// With no effect, because it breaks a constraint that this migration is adding. It must be run
+    /// again once the migration is over.
+    Awaits(MigrationId),
 }
 
 impl Verdict {
@@ -85,7 +89,7 @@ impl Verdict {
     fn position(&self) -> Position {
         match self {
             Verdict::Settled { at, .. } => *at,
-            Verdict::Outdated => Position::default(),
+            Verdict::Outdated | Verdict::Awaits(_) => Position::default(),
         }
     }
 }
@@ -133,8 +137,8 @@ struct Attempt {
     submission: Submission,
     /// How long it took.
     run: Duration,
-    /// For each job, its result; `None` if it is outdated.
-    results: Vec<Option<Result<Outcome>>>,
+    /// For each job, its verdict if the log accepts the submission, less the position.
+    verdicts: Vec<Verdict>,
 }
 
 impl Attempt {
@@ -209,12 +213,12 @@ impl Worker {
         let jobs: Vec<&Job> = jobs.iter().collect();
         let Ok(attempt) = self.attempt(&jobs, recency).await else { return Some(Vec::new()) };
         // A job must not overtake one that is to be run again, nor fail for another's size.
-        let must_wait = |(job, result): (&&Job, &Option<Result<Outcome>>)| match result {
-            Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => true,
-            Some(Err(error)) => self.migrations().casts_doubt_on(error, &job.binding.catalog),
-            result => result.is_none(),
+        let must_wait = |verdict: &Verdict| match verdict {
+            Verdict::Settled { result: Err(error), .. } => error.code == SqlState::OUT_OF_MEMORY,
+            Verdict::Settled { .. } => false,
+            Verdict::Outdated | Verdict::Awaits(_) => true,
         };
-        if jobs.iter().zip(&attempt.results).any(must_wait) {
+        if attempt.verdicts.iter().any(must_wait) {
             return Some(Vec::new());
         }
         let too_large = |verdict: &Verdict| {
@@ -305,10 +309,10 @@ impl Worker {
         }
         jobs.iter().for_each(|job| job.last_values.restore(&job.values_before));
         let began_running = Instant::now();
-        let mut results = Vec::new();
+        let mut verdicts = Vec::new();
         for job in jobs {
             if !Arc::ptr_eq(&job.binding.catalog, &catalog) {
-                results.push(None);
+                verdicts.push(Verdict::Outdated);
                 continue;
             }
             let (before, drawn) = (workspace.transaction.savepoint(), job.last_values.save());
@@ -317,7 +321,7 @@ impl Worker {
             match &result {
                 Err(error) if is_transient(error) => return Err(error.clone()),
                 // It may fit once it is the first, and has a transaction and a turn of its own.
-                Err(error) if error.code == SqlState::OUT_OF_MEMORY && !results.is_empty() => {
+                Err(error) if error.code == SqlState::OUT_OF_MEMORY && !verdicts.is_empty() => {
                     workspace.transaction.roll_back(&before);
                     job.last_values.restore(&drawn);
                     break;
@@ -325,24 +329,39 @@ impl Worker {
                 Err(_) => workspace.transaction.roll_back(&before),
                 Ok(_) => {}
             }
-            results.push(Some(result));
+            verdicts.push(Verdict::Settled { at: Position::default(), result });
             if began_running.elapsed() > MAX_COMBINING_TIME {
                 break;
             }
         }
-        Ok(Attempt { catalog, submission: workspace.submission(), run: started.elapsed(), results })
+        let position = workspace.step().position;
+        let submission =
+            match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await? {
+                Readiness::Ready(submission) => submission,
+                // Only the job that breaks the constraint is to wait, so it is sought by halves.
+                Readiness::Awaits(_) if verdicts.len() > 1 => {
+                    let (half, head) = (&jobs[..verdicts.len() / 2], self.stream().head());
+                    return Box::pin(self.try_attempt(half, head)).await;
+                }
+                Readiness::Awaits(id) => {
+                    verdicts = vec![Verdict::Awaits(id)];
+                    Submission::new(self.stream().next_id(), position)
+                }
+            };
+        Ok(Attempt { catalog, submission, run: started.elapsed(), verdicts })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
     async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, results, .. } = attempt;
-        let is_moot = |result: &Option<Result<Outcome>>| match result {
-            Some(Err(error)) => {
+        let Attempt { submission, run, verdicts, .. } = attempt;
+        let is_moot = |verdict: &Verdict| match verdict {
+            Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
             }
-            other => other.is_none(),
+            Verdict::Settled { .. } => false,
+            Verdict::Outdated | Verdict::Awaits(_) => true,
         };
-        let moot = results.iter().all(is_moot);
+        let moot = verdicts.iter().all(is_moot);
         let outcome = if moot {
             Ok(Position::default())
         } else {
@@ -351,17 +370,19 @@ impl Worker {
         if let Err(Refusal::Conflict { .. }) = outcome {
             return None;
         }
-        let verdict = |result| match (result, &outcome) {
-            (None, _) => Verdict::Outdated,
-            (Some(result), &Ok(at)) => {
-                self.metrics().writes.inc_by(u64::from(Result::is_ok(&result)));
+        let confirm = |verdict| match (verdict, &outcome) {
+            (Verdict::Settled { result, .. }, &Ok(at)) => {
+                self.metrics().writes.inc_by(u64::from(result.is_ok()));
                 Verdict::Settled { at, result }
             }
             // It changed nothing, whatever became of the others.
-            (Some(Err(_)), Err(Refusal::Unknown)) => Verdict::failed(Refusal::Unavailable.into()),
-            (Some(_), Err(refusal)) => Verdict::failed(refusal.clone().into()),
+            (Verdict::Settled { result: Err(_), .. }, Err(Refusal::Unknown)) => {
+                Verdict::failed(Refusal::Unavailable.into())
+            }
+            (Verdict::Settled { .. }, Err(refusal)) => Verdict::failed(refusal.clone().into()),
+            (unsettled, _) => unsettled,
         };
-        Some(results.into_iter().map(verdict).collect())
+        Some(verdicts.into_iter().map(confirm).collect())
     }
 }
 

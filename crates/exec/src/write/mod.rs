@@ -14,6 +14,7 @@ use weir_types::{HashSet, Result, Row, TableId};
 
 use self::amend::Candidate;
 use self::writer::{Edit, Writer};
+use crate::overlay::fit;
 use crate::planner::Planner;
 use crate::run;
 use crate::scope::Scope;
@@ -61,19 +62,20 @@ impl Transaction {
     }
 
     /// The rows that a `COPY` makes of these lines, checked against the constraints that concern a
-    /// row alone. Nothing is written.
+    /// row alone. Nothing is written. The statement knows its table as `bound`, which may be out of date.
     pub async fn rows_of_copy(
         &mut self,
-        copy: &CopyIn,
+        (copy, bound): (&CopyIn, &Table),
         lines: &[Row],
         context: &Context<'_>,
     ) -> Result<Vec<Row>> {
         let writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
         let rows = writer.compute(&copy.row, lines).await?.into_iter();
-        let rows = rows.filter_map(|row| Edit::new(&table, None, row).new);
+        let rows = rows.filter_map(|row| Edit::new(bound, None, row).new);
         let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
-        let check = |row: Row| {
+        let check = |mut row: Row| {
+            fit(&mut row, &table.columns);
             writer.check_row(&table, &row)?;
             let mut exclusive = indexes.iter().filter(|index| index.is_exclusive());
             exclusive.try_for_each(|index| index.covers(&row).map(drop)).map(|()| row)

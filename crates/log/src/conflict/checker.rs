@@ -9,7 +9,7 @@ use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
-use weir_plan::Read;
+use weir_plan::{Index, Read};
 use weir_planted::Bug;
 use weir_types::{Change, Position, TableId};
 
@@ -58,6 +58,8 @@ struct Batch<'a> {
     entry: Entry,
     changes: Vec<Change>,
     span: Span,
+    /// The indexes that were dropped within the memory of the history.
+    dropped: Vec<Arc<Index>>,
     refused: Vec<(SubmissionId, Refusal)>,
 }
 
@@ -88,7 +90,9 @@ impl Checker {
         self.time = self.time.max(wall_clock_micros);
         self.reservations.expire(wall_clock_micros);
         let voters_before = self.state.voters.clone();
+        let spans = self.proposed.iter().chain(history.newest_first());
         let mut batch = Batch {
+            dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
             entry: Entry { time: self.time, ..Entry::default() },
             changes: Vec::new(),
             span: Span::new(self.position),
@@ -159,11 +163,13 @@ impl Batch<'_> {
             state.check(command).map_err(Refusal::Rejected)?;
             Arc::make_mut(&mut state).apply_command(command);
         }
-        self.span.backfills(&submission.commands, &state);
+        self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
-        self.span.write(&submission.changes, &state.catalog, self.history.max_tokens());
+        self.dropped.extend(self.span.dropped.iter().cloned());
+        let indexes = (&*state.catalog, &self.dropped[..]);
+        self.span.write(&submission.changes, indexes, self.history.max_tokens());
         self.checker.latest.record(&submission, &state.catalog);
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
@@ -171,8 +177,8 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// The last write after the snapshot to anything that the submission depends on. It depends on
-    /// the definition of every table that it touches, whether it says so or not.
+    /// The last write after the snapshot to anything that the submission depends on. That includes
+    /// the definition of every table that it writes, and as a rule of those that it reads.
     fn conflict(&self, submission: &Submission) -> Option<Position> {
         let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
         if submission.reads.is_empty() && submission.changes.is_empty() {
@@ -197,8 +203,10 @@ impl Batch<'_> {
                 Read::Schema(table) => (Some(*table), None),
                 Read::Table(table) => (Some(*table), any_row(*table)),
                 Read::Key(index, key) | Read::Presence(index, key) => {
-                    match catalog.index(*index).map(|index| index.table) {
-                        None => (None, missing()),
+                    let dropped = || self.dropped.iter().find(|other| other.id == *index);
+                    match catalog.index(*index).or_else(dropped).map(|index| index.table) {
+                        // Nothing is known of what was written under its keys.
+                        None => (None, Some(self.span.last)),
                         Some(table) if key.is_empty() => (Some(table), any_row(table)),
                         Some(table) => {
                             let token = Token::of_read(read, *index, key);
@@ -207,7 +215,8 @@ impl Batch<'_> {
                     }
                 }
             };
-            tables.extend(table);
+            let is_gone = |table: &TableId| catalog.table(*table).is_none();
+            tables.extend(table.filter(|table| !submission.reads_any_schema || is_gone(table)));
             last = last.max(written);
         }
         tables.dedup();

@@ -70,8 +70,10 @@ impl History {
         let (_, span) = self.spans.back_mut().expect("one is open");
         span.last = position;
         span.edit(before, after);
-        span.write(&Vec::from_iter(entry.changes.iter()), after, self.max_tokens);
-        span.backfills(&entry.commands, state);
+        let dropped = Vec::from_iter(self.newest_first().flat_map(|span| &span.dropped).cloned());
+        let (_, span) = self.spans.back_mut().expect("one is open");
+        span.write(&Vec::from_iter(entry.changes.iter()), (after, &dropped), self.max_tokens);
+        span.migrate(&entry.commands, state);
         span.verdicts.extend(entry.ids.iter().map(|&id| (id, Ok(position))));
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
     }

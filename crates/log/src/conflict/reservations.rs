@@ -98,7 +98,7 @@ impl Reservations {
         let mut span = Span::new(born);
         let mut known = submission.changes.clone();
         known.retain(|change| catalog.table(change.table).is_some());
-        span.write(&known, catalog, max_tokens);
+        span.write(&known, (catalog, &[]), max_tokens);
         ahead.any(|Reservation { tables, keys, .. }| {
             span.tables.keys().any(|table| tables.contains(table))
                 || keys.iter().any(|&(table, token)| span.written(table, token).is_some())

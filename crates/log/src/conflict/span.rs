@@ -6,8 +6,10 @@
 //! one more, which is all that a read of the key's presence meets. A span may shed its tokens to save
 //! memory, and then any write to a table meets every read of it.
 
-use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
-use weir_plan::{Catalog, Index, Read, Table};
+use std::sync::Arc;
+
+use weir_cluster::{Backfill, ClusterState, Command, MigrationId, SubmissionId};
+use weir_plan::{Catalog, Constraint, Index, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -55,6 +57,9 @@ pub struct Span {
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
     pub tables: HashMap<TableId, Position>,
+    /// The indexes that were dropped here, from tables that kept their rows. Open transactions may have
+    /// read through them, so changes go on writing their tokens for as long as this span is remembered.
+    pub dropped: Vec<Arc<Index>>,
     /// `None` once they have been shed.
     pub tokens: Option<HashMap<Token, Position>>,
     pub verdicts: HashMap<SubmissionId, Verdict>,
@@ -76,15 +81,22 @@ impl Span {
     }
 
     /// Records changes at the last position, shedding the tokens rather than exceed `max_tokens`.
-    pub fn write(&mut self, changes: &[Change], catalog: &Catalog, max_tokens: usize) {
+    /// They write tokens for the indexes of `catalog`, and for those `dropped` from it.
+    pub fn write(
+        &mut self,
+        changes: &[Change],
+        (catalog, dropped): (&Catalog, &[Arc<Index>]),
+        max_tokens: usize,
+    ) {
         for run in changes.chunk_by(|a, b| a.table == b.table) {
             let table = catalog.table(run[0].table).expect("accepted changes have a table");
-            let indexes = catalog.indexes_of(table.id);
+            let dropped = dropped.iter().filter(|index| index.table == table.id);
+            let indexes = catalog.indexes_of(table.id).iter().chain(dropped);
             self.tables.insert(table.id, self.last);
             for change in run {
                 self.tokens.take_if(|tokens| tokens.len() > max_tokens);
                 let Some(tokens) = &mut self.tokens else { break };
-                for index in indexes {
+                for index in indexes.clone() {
                     let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, index));
                     let after = key(&change.after);
                     let lost = key(&change.before).filter(|key| Some(key) != after.as_ref());
@@ -105,42 +117,55 @@ impl Span {
 
     /// Records, at the last position, each table whose writers must now act differently.
     ///
-    /// Views and plain indexes ask nothing of a writer. Those that read through an index that is
-    /// dropped are refused because the index is gone, which spares the table's other writers.
+    /// Views and plain indexes ask nothing of a writer.
     pub fn edit(&mut self, before: &Catalog, after: &Catalog) {
         if before.version() == after.version() {
             return;
         }
         self.catalog = self.last;
-        let mut altered = Vec::new();
-        altered.extend(before.tables().filter(|t| after.table(t.id) != Some(t)).map(|t| t.id));
-        let new_unique =
-            after.indexes().filter(|i| i.is_exclusive() && before.index(i.id) != Some(i));
-        altered.extend(new_unique.map(|index| index.table));
-        for table in after.tables() {
-            let old = before.table(table.id).map_or(&[][..], |old| &old.foreign_keys);
-            let new = table.foreign_keys.iter().filter(|key| !old.contains(key));
-            altered.extend(new.filter_map(|key| Some(after.index(key.references)?.table)));
+        for old in before.tables() {
+            let new = after.table(old.id);
+            if new != Some(old) {
+                self.schemas.insert(old.id, self.last);
+            }
+            // `TRUNCATE` and bulk loads write rows by giving a table a new primary index.
+            if new.is_none_or(|new| new.primary != old.primary) {
+                self.tables.insert(old.id, self.last);
+                continue;
+            }
+            let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
+            self.dropped.extend(gone.cloned());
         }
-        self.schemas.extend(altered.into_iter().map(|table| (table, self.last)));
+        let made = after.tables().filter(|table| before.table(table.id).is_none());
+        self.schemas.extend(made.map(|table| (table.id, self.last)));
+        self.constrain(&Constraint::added(before, after), after);
     }
 
-    /// Records the backfills that `commands` complete. They have been applied to `state`.
+    /// Records what `commands` ask of writers on behalf of migrations. They have been applied to `state`.
     ///
-    /// A unique index is checked for duplicates once it is complete. A writer that looked in it
-    /// before then may have missed one, so it must not commit afterwards. A transaction that holds
-    /// its migration has read the whole table instead.
-    pub fn backfills(&mut self, commands: &[Command], state: &ClusterState) {
+    /// A writer must have met the constraints that are being added. Old rows are checked once the
+    /// migration's indexes are complete, and a writer that looked in one before then may have missed a
+    /// row, so it must look again.
+    pub fn migrate(&mut self, commands: &[Command], state: &ClusterState) {
         for command in commands {
-            let mut unheld = state.migrations.values().filter(|m| m.migration.holder.is_none());
-            if let Command::Backfill(index, Backfill { done: true, .. }) = command
-                && let Some(index) =
-                    state.catalog.index(*index).filter(|index| index.is_exclusive())
-                && unheld.any(|running| running.backfills.contains_key(&index.id))
-            {
-                self.schemas.insert(index.table, self.last);
+            let running = match command {
+                Command::Declare { base, migration: Some(_), .. } => {
+                    state.migrations.get(&MigrationId::declared_on(*base))
+                }
+                Command::Backfill(index, Backfill { done: true, .. }) => {
+                    state.migrations.values().find(|m| m.backfills.contains_key(index))
+                }
+                _ => None,
+            };
+            if let Some(running) = running {
+                self.constrain(&running.migration.constraints, &state.catalog);
             }
         }
+    }
+
+    fn constrain(&mut self, constraints: &[Constraint], catalog: &Catalog) {
+        let tables = constraints.iter().flat_map(|constraint| constraint.tables(catalog));
+        self.schemas.extend(tables.map(|table| (table, self.last)));
     }
 
     /// Extends this span, which has no tokens or verdicts, over the one that follows it.

@@ -8,7 +8,8 @@ use weir_cluster::{
 };
 use weir_expr::Expr;
 use weir_plan::{
-    Amendment, Column, Edit, ForeignKey, Index, ObjectId, Read, ReferentialAction, Revision, Table,
+    Amendment, Column, Constraint, Edit, ForeignKey, Index, Object, ObjectId, Read,
+    ReferentialAction, Revision, Table,
 };
 use weir_types::{Change, IndexId, Key, PackedRow, Position, TableId, Type, Value};
 
@@ -337,11 +338,40 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
 }
 
 #[test]
-fn a_read_through_a_dropped_index_is_refused() {
+fn a_read_through_a_dropped_index_meets_just_the_writes_to_its_key() {
     let mut log = Log::new(PLENTY);
-    let reader = log.begin(vec![key(BY_STORY, &[2])], vec![]);
-    let at = log.declare(vec![Edit::Remove(ObjectId::Index(BY_STORY))]);
-    assert_eq!(log.submit(&reader), Err(Refusal::Conflict { at }));
+    let [quiet, busy, slow] =
+        [2, 3, 4].map(|story| log.begin(vec![key(BY_STORY, &[story])], vec![]));
+    log.declare(vec![Edit::Remove(ObjectId::Index(BY_STORY))]);
+    let at = log.write(vec![insert(VOTES, [1, 3, 0])]);
+    assert!(log.submit(&quiet).is_ok());
+    assert_eq!(log.submit(&busy), Err(Refusal::Conflict { at }));
+
+    // Once the index is forgotten, nothing vouches for the read, however late its snapshot.
+    log.idle(70);
+    let slow = Submission { snapshot: log.history.last(), ..slow };
+    assert!(matches!(log.submit(&slow), Err(Refusal::Conflict { .. })));
+}
+
+#[test]
+fn reads_can_be_confirmed_across_a_new_column_but_not_across_a_truncation() {
+    let mut log = Log::new(PLENTY);
+    let mut validation =
+        |read| Submission { reads_any_schema: true, ..log.begin(vec![read], vec![]) };
+    let [early, by_key, whole] =
+        [key(PRIMARY, &[1]), key(PRIMARY, &[1]), Read::Table(VOTES)].map(&mut validation);
+    let mut widened = table(VOTES, PRIMARY);
+    widened.columns.push(Column::new("note", Type::Text));
+    log.declare(vec![widened.clone().into()]);
+    assert!(log.submit(&early).is_ok());
+    log.declare(vec![
+        Edit::Remove(ObjectId::Index(PRIMARY)),
+        index(NEW_INDEX, VOTES, &[0, 1], true),
+        Table { primary: NEW_INDEX, ..widened }.into(),
+    ]);
+    for late in [by_key, whole] {
+        assert!(matches!(log.submit(&late), Err(Refusal::Conflict { .. })));
+    }
 }
 
 #[test]
@@ -350,10 +380,7 @@ fn a_transaction_may_fill_the_table_that_it_creates() {
     let (id, base) = (TableId(20_019), log.state.catalog.version());
     let edits = vec![table(id, NEW_INDEX).into(), index(NEW_INDEX, id, &[0], true)];
     let commands = vec![Command::Declare { base, edits, migration: None }];
-    let create = Submission {
-        commands,
-        ..log.begin(vec![key(NEW_INDEX, &[1])], vec![insert(id, [1, 0, 0])])
-    };
+    let create = Submission { commands, ..log.begin(vec![], vec![insert(id, [1, 0, 0])]) };
     assert!(log.submit(&create).is_ok());
     assert_eq!(Vec::from_iter(log.last_entry.changes.iter()), create.changes);
 }
@@ -361,8 +388,10 @@ fn a_transaction_may_fill_the_table_that_it_creates() {
 #[test]
 fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_complete() {
     let mut log = Log::new(PLENTY);
-    let migration = Some(Migration { backfill: vec![NEW_INDEX], ..Migration::default() });
-    let edits = vec![index(NEW_INDEX, VOTES, &[2], true)];
+    let Edit::Put(Object::Index(unique)) = index(NEW_INDEX, VOTES, &[2], true) else { panic!() };
+    let (backfill, constraints) = (vec![NEW_INDEX], vec![Constraint::Unique(unique)]);
+    let migration = Some(Migration { backfill, constraints, ..Migration::default() });
+    let edits = vec![index(NEW_INDEX, VOTES, &[2], false)];
     log.command(Command::Declare { base: log.state.catalog.version(), edits, migration });
     let early = log.begin(vec![key(NEW_INDEX, &[5])], vec![insert(VOTES, [1, 1, 5])]);
     log.command(Command::Backfill(NEW_INDEX, Backfill { done: true, ..Backfill::default() }));

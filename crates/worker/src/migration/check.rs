@@ -15,14 +15,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use weir_cluster::{MigrationId, WorkerId};
-use weir_exec::{Constraint, Page, Snapshot, Transaction};
+use weir_exec::{Page, Snapshot, Transaction};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Found, Lookup, Target};
+use weir_plan::{Constraint, Found, Lookup, Target};
 use weir_store::Priority;
 use weir_types::{Error, Position, Result, SequenceId, ShardId, SqlState, TableId};
 
-use super::conclude::pending_constraints;
 use super::{Migrations, cut_off};
 
 /// A check that yields to clients may take very long. One whose worker goes down is not waited for.
@@ -49,11 +48,14 @@ impl Migrations {
     }
 
     /// Fails with the error of a row that breaks a constraint of a migration that is backfilled.
-    /// Otherwise it goes on until every shard has been checked.
+    /// Otherwise it goes on until every shard has been checked, or the migration is over.
     pub(super) async fn check(&self, id: MigrationId) -> Result<()> {
         let checked = Mutex::new(BTreeSet::new());
         loop {
             let step = self.0.stream.head();
+            if !step.state.migrations.contains_key(&id) {
+                return Ok(());
+            }
             let placement = &step.state.placement;
             let mut left: BTreeMap<Option<WorkerId>, Vec<ShardId>> = BTreeMap::new();
             for (shard, _) in placement.shards().filter(|(s, _)| !checked.lock().contains(s)) {
@@ -96,13 +98,11 @@ impl Migrations {
 
     async fn check_shard(self, Check { id, since, shard }: Check) -> Result<()> {
         let step = self.reach(since).await.map_err(|_| cut_off())?;
-        if !step.state.migrations.contains_key(&id) {
-            return Err(cut_off());
-        }
+        let running = step.state.migrations.get(&id).ok_or_else(cut_off)?;
         let catalog = &step.state.catalog;
-        for constraint in pending_constraints(&step.state, id) {
+        for constraint in &running.migration.constraints {
             let table = constraint.table();
-            let is_reflexive = matches!(&constraint, Constraint::ForeignKey(_, key)
+            let is_reflexive = matches!(constraint, Constraint::ForeignKey(_, key)
                 if catalog.index(key.references).is_some_and(|index| index.table == table));
             // Its scans for referents could not be told from those for references.
             if is_reflexive && shard != ShardId(0) {
@@ -114,7 +114,7 @@ impl Migrations {
             let transaction =
                 Transaction::new(Arc::new(snapshot), catalog.clone(), room.budget().clone());
             let mut turn = room.turn_to_write();
-            while let Err(error) = transaction.verify(&constraint, step.entry.time).await {
+            while let Err(error) = transaction.verify(constraint, step.entry.time).await {
                 turn.wait_after(error).await?;
             }
         }

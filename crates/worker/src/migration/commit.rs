@@ -1,38 +1,28 @@
 //! Getting a schema change into the log, along with the reads and writes of its transaction.
 //!
-//! The statements are applied afresh to the latest catalog on every attempt, so a change fails only
-//! if it no longer makes sense there, or if something that its transaction read has changed.
+//! A lone statement is bound to the latest catalog, and bound again if another change gets there
+//! first. A transaction's statements were bound when they ran: what they made of the catalog is merged
+//! with what others have made of it since, and the transaction fails if the two meet.
+//!
+//! A change takes effect where it is published, so that is where its transaction's reads must hold
+//! and its rows are written. The gateway *holds* such a migration, and publishes it itself.
 
+use std::sync::Arc;
+
+use tokio::time::sleep;
 use weir_cluster::{Command, MigrationId, Submission};
-use weir_exec::Transaction;
-use weir_log::Refusal;
-use weir_plan::{ObjectId, Read};
-use weir_sql::ddl::Ddl;
-use weir_types::{Change, Error, Notice, Position, Result, SequenceId, SqlState};
+use weir_log::{Refusal, Step};
+use weir_types::{Error, Notice, Position, Result, SqlState};
 
-use super::footprint::{self, Footprint};
-use super::phases::{Checks, Phases};
+use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
+use super::draft::{Request, published};
+use super::footprint::Footprint;
+use super::phases::Phases;
 use super::{Draft, Migrations, concurrent_change, cut_off};
 use crate::interrupt::Guard;
 
 /// How often a change may lose the race for the catalog before it gives up.
 pub(super) const MAX_ATTEMPTS: usize = 1000;
-
-/// All that is to appear at one position.
-pub(super) struct Proposal {
-    statements: Vec<Ddl>,
-    /// What must not have changed since `snapshot`.
-    reads: Vec<Read>,
-    snapshot: Position,
-    writes: Option<Writes>,
-}
-
-/// Rows and sequence values, named by the ids of the draft that they were written against.
-struct Writes {
-    draft: Draft,
-    changes: Vec<Change>,
-    draws: Vec<(SequenceId, u64)>,
-}
 
 /// How an attempt to declare a change ended, unless it failed.
 enum Attempt {
@@ -40,7 +30,7 @@ enum Attempt {
     Done(Position),
     /// It became a migration at this position, which the cluster will see through.
     Declared(Position),
-    /// It became a migration at this position, which is to be published along with the writes.
+    /// It became a migration at this position, which is to be published along with its transaction.
     Held(Position, Hold),
     /// It must wait for this migration.
     Blocked(MigrationId),
@@ -48,92 +38,27 @@ enum Attempt {
     Overtaken,
 }
 
-impl Proposal {
-    pub fn alone(ddl: Ddl) -> Proposal {
-        Proposal { statements: vec![ddl], reads: Vec::new(), snapshot: Position(0), writes: None }
-    }
-
-    /// For commands that are no statement, if `reads` are as they were at `snapshot`.
-    pub fn of_reads(reads: Vec<Read>, snapshot: Position) -> Proposal {
-        Proposal { statements: Vec::new(), reads, snapshot, writes: None }
-    }
-
-    pub fn reads(&self) -> &[Read] {
-        &self.reads
-    }
-
-    /// A transaction that has written rows checks its new constraints itself, so as to see them.
-    pub async fn of(draft: Draft, transaction: Transaction) -> Result<Proposal> {
-        let (statements, snapshot) = (draft.statements().to_vec(), draft.origin().position);
-        let draws = transaction.private_draws();
-        let has_written = transaction.has_writes() || !draws.is_empty();
-        for constraint in draft.constraints().iter().filter(|_| has_written) {
-            transaction.verify(constraint, draft.origin().entry.time).await?;
-        }
-        let (reads, changes) = transaction.finish();
-        let writes = has_written.then_some(Writes { draft, changes, draws });
-        Ok(Proposal { statements, reads, snapshot, writes })
-    }
-}
-
-impl Writes {
-    /// The same writes against `draft`, in which the objects that they create may have other ids.
-    fn translated(&self, draft: &Draft) -> Result<(Vec<Command>, Vec<Change>)> {
-        let translate = |id: ObjectId| {
-            let ours = self.draft.catalog().object(id)?;
-            let theirs = draft.catalog().named(ours.name())?.id();
-            let is_new = self.draft.base().object(id).is_none();
-            (if is_new { draft.base().object(theirs).is_none() } else { theirs == id })
-                .then_some(theirs)
-        };
-        let reserve = |&(id, to)| match translate(ObjectId::Sequence(id)) {
-            Some(ObjectId::Sequence(sequence)) => Some(Command::Reserve { sequence, from: 0, to }),
-            _ => None,
-        };
-        let change = |change: &Change| match translate(ObjectId::Table(change.table)) {
-            Some(ObjectId::Table(table)) => Some(Change { table, ..change.clone() }),
-            _ => None,
-        };
-        // An `IF NOT EXISTS` may now add a constraint that was never checked.
-        let constrained = |draft: &Draft| -> Vec<_> {
-            let table = |id| draft.catalog().table(id).map(|table| table.name.clone());
-            draft.constraints().iter().map(|constraint| table(constraint.table())).collect()
-        };
-        let commands: Option<_> = self.draws.iter().map(reserve).collect();
-        let translated = commands.zip(self.changes.iter().map(change).collect());
-        translated
-            .filter(|_| constrained(draft) == constrained(&self.draft))
-            .ok_or_else(concurrent_change)
-    }
-}
-
 impl Migrations {
-    /// Returns once every connection sees the change, and its new views can be read.
-    pub(super) async fn carry_out(
+    /// Runs a lone statement. Returns once every connection sees the change.
+    pub(super) async fn run_alone(
         &self,
-        mut proposal: Proposal,
+        request: &Request,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
-            let (mut draft, mut notices) = (Draft::new(&self.latest().await?), Vec::new());
-            for ddl in &proposal.statements {
-                notices.extend(draft.stage(ddl)?);
-            }
-            self.advance(&mut proposal, draft.origin().position).await?;
-            let attempt = self.attempt(&proposal, &draft).await?;
+            let step = self.latest().await?;
+            let mut draft = Draft::new(&step);
+            request.authorize(&step.state.catalog)?;
+            let notices = draft.stage(&request.ddl, step.entry.time)?;
+            let attempt = self.attempt(&draft, None).await?;
             drop(turn);
             let position = match attempt {
                 Attempt::Done(position) => position,
-                Attempt::Declared(position) => {
-                    self.outcome(draft.migration_id(), position, guard).await?
-                }
-                Attempt::Held(position, hold) => {
-                    proposal.snapshot = position;
-                    self.publish(proposal, &draft, hold, guard).await?
-                }
+                Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
+                Attempt::Held(..) => unreachable!("only a transaction holds its migration"),
                 Attempt::Blocked(id) => {
-                    guard.run(async { self.end_of(id).await.map_err(harmless) }).await?;
+                    guard.run(self.outlast(id)).await?;
                     continue;
                 }
                 Attempt::Overtaken => continue,
@@ -144,95 +69,136 @@ impl Migrations {
         Err(concurrent_change())
     }
 
-    /// Moves the proposal's snapshot up to the committed `position`, if its reads hold there.
-    ///
-    /// The log cannot tell a table that a submission creates from one that was dropped after its
-    /// snapshot, so it refuses such writes unless the snapshot has the latest catalog.
-    pub(super) async fn advance(&self, proposal: &mut Proposal, position: Position) -> Result<()> {
-        if !proposal.reads.is_empty() {
-            self.0
-                .stream
-                .submit(self.submission(proposal, Vec::new(), Vec::new()))
-                .await
-                .map_err(harmless)?;
+    /// Commits a transaction that has made `staged` of the catalog. Returns once every connection sees it.
+    pub(super) async fn run_transaction(
+        &self,
+        staged: &Draft,
+        mut transaction: Committing,
+        guard: &Guard,
+    ) -> Result<Position> {
+        let mut attempts = 0..MAX_ATTEMPTS;
+        while !attempts.is_empty() {
+            let turn = self.0.turn.lock().await;
+            let step = self.latest().await?;
+            let draft = staged.merged_into(&step)?;
+            transaction.move_to(&step, draft.catalog().clone()).await?;
+            let attempt = self.attempt(&draft, Some(&mut transaction)).await?;
+            drop(turn);
+            let position = match attempt {
+                Attempt::Done(position) => position,
+                Attempt::Declared(at) => self.outcome(draft.migration_id(), at, guard).await?,
+                Attempt::Held(at, hold) => self.publish(transaction, at, hold, guard).await?,
+                Attempt::Blocked(id) => {
+                    guard.run(transaction.wait_for(id)).await?;
+                    continue;
+                }
+                Attempt::Overtaken => {
+                    attempts.next();
+                    continue;
+                }
+            };
+            self.announce(&draft, position, guard).await;
+            return Ok(position);
         }
-        proposal.snapshot = position;
-        Ok(())
+        Err(concurrent_change())
     }
 
-    async fn attempt(&self, proposal: &Proposal, draft: &Draft) -> Result<Attempt> {
-        let writes = proposal.writes.as_ref().map(|writes| writes.translated(draft)).transpose()?;
-        let checks = if writes.is_some() { Checks::InTransaction } else { Checks::Online };
-        let (draws, changes) = writes.unwrap_or_default();
-        let mut phases = Phases::of(draft, checks)?;
-        let blocker = Footprint::blocker(draft, &phases);
-        if let Some(id) = blocker.or_else(|| footprint::unheeded(draft, &changes)) {
+    /// Tries to declare `draft`. Its `transaction`, if it has one, has been moved to its origin.
+    async fn attempt(
+        &self,
+        draft: &Draft,
+        transaction: Option<&mut Committing>,
+    ) -> Result<Attempt> {
+        let mut phases = Phases::of(draft)?;
+        if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));
         }
+        let origin = draft.origin().position;
+        let mut submission = self.empty_submission(origin);
+        if let Some(transaction) = transaction {
+            submission = match submission_of(transaction, None).await? {
+                Readiness::Ready(submission) => submission,
+                Readiness::Awaits(id) => return Ok(Attempt::Blocked(id)),
+            };
+        }
+        let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let attempt = match &mut phases.migration {
-            None if phases.edits.is_empty() && changes.is_empty() => {
-                Some(Attempt::Done(draft.origin().position))
-            }
-            None => {
-                let commands = [vec![phases.declaration(draft)], draws].concat();
-                self.race(proposal, commands, changes).await?.map(Attempt::Done)
-            }
-            Some(_) if checks == Checks::Online => {
-                let commands = vec![phases.declaration(draft)];
-                self.race(proposal, commands, Vec::new()).await?.map(Attempt::Declared)
-            }
-            Some(migration) => {
+            None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
+            Some(migration) if has_effects || !submission.reads.is_empty() => {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
-                let declared =
-                    self.race(proposal, vec![phases.declaration(draft)], Vec::new()).await;
-                declared.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
+                let declared = self.race(phases.declaration(draft), self.empty_submission(origin));
+                declared.await.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
+            }
+            migration => {
+                let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
+                self.race(phases.declaration(draft), submission).await?.map(ending)
             }
         };
         Ok(attempt.unwrap_or(Attempt::Overtaken))
     }
 
-    /// Commits the writes together with the publication, once the backfill is done.
+    /// Does the work of a migration that was `declared`, and commits `transaction` with its publication.
     async fn publish(
         &self,
-        mut proposal: Proposal,
-        draft: &Draft,
+        mut transaction: Committing,
+        declared: Position,
         hold: Hold,
         guard: &Guard,
     ) -> Result<Position> {
-        let writes =
-            proposal.writes.take().expect("only writes make a transaction hold a migration");
-        let (draws, changes) = writes.translated(draft)?;
-        let commands = [vec![Command::Publish(hold.id)], draws].concat();
-        self.reach(proposal.snapshot).await.map_err(harmless)?;
-        let prepared = self
-            .until(|step| step.state.migrations.get(&hold.id).is_none_or(|m| m.is_backfilled()));
-        guard.run(prepared).await.map_err(harmless)?;
-        for _ in 0..MAX_ATTEMPTS {
-            let step = self.latest().await?;
-            if !step.state.migrations.contains_key(&hold.id) {
-                return Err(step
-                    .state
-                    .abort_reason(hold.id)
-                    .cloned()
-                    .unwrap_or_else(concurrent_change));
+        self.reach(declared).await.map_err(harmless)?;
+        let prepared = async {
+            let is_backfilled =
+                |step: &Step| step.state.migrations.get(&hold.id).is_none_or(|m| m.is_backfilled());
+            self.until(is_backfilled).await?;
+            self.prepare(hold.id).await
+        };
+        // A conflict ends the work early, and a long wait makes none of its own.
+        let keep_up = async {
+            loop {
+                sleep(REFRESH_INTERVAL).await;
+                match hold.carry(&mut transaction, &self.0.stream.head()).await {
+                    Err(error) if error.code != SqlState::CANNOT_CONNECT_NOW => return error,
+                    _ => {}
+                }
             }
-            self.advance(&mut proposal, step.position).await?;
-            if let Some(position) = self.race(&proposal, commands.clone(), changes.clone()).await? {
+        };
+        let work = async {
+            tokio::select! {
+                biased;
+                outcome = prepared => outcome,
+                error = keep_up => Err(error),
+            }
+        };
+        if let Err(error) = guard.run(work).await.map_err(harmless) {
+            // If this fails, the migration is abandoned a moment later.
+            let _ = self.abort(hold.id, error.clone()).await;
+            return Err(error);
+        }
+        for _ in 0..MAX_ATTEMPTS {
+            hold.carry(&mut transaction, &self.latest().await?).await?;
+            // Waiting for another migration while holding one could deadlock.
+            let Readiness::Ready(submission) =
+                submission_of(&mut transaction, Some(hold.id)).await?
+            else {
+                break;
+            };
+            if let Some(position) = self.race(Command::Publish(hold.id), submission).await? {
                 return Ok(position);
             }
         }
         Err(concurrent_change())
     }
 
-    /// Where the commands and changes took effect, or `None` if they lost a race and had none.
+    /// Submits `command` ahead of all else in `submission`. Gives the position where they took effect,
+    /// or `None` if they lost a race and had none.
     pub(super) async fn race(
         &self,
-        proposal: &Proposal,
-        commands: Vec<Command>,
-        changes: Vec<Change>,
+        command: Command,
+        mut submission: Submission,
     ) -> Result<Option<Position>> {
-        match self.0.stream.submit(self.submission(proposal, commands, changes)).await {
+        submission.commands.insert(0, command);
+        match self.0.stream.submit(submission).await {
             Ok(position) => Ok(Some(position)),
             Err(Refusal::Conflict { .. }) => Ok(None),
             Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
@@ -242,14 +208,8 @@ impl Migrations {
         }
     }
 
-    pub(super) fn submission(
-        &self,
-        proposal: &Proposal,
-        commands: Vec<Command>,
-        changes: Vec<Change>,
-    ) -> Submission {
-        let empty = Submission::new(self.0.stream.next_id(), proposal.snapshot);
-        Submission { reads: proposal.reads.clone(), commands, changes, ..empty }
+    pub(super) fn empty_submission(&self, snapshot: Position) -> Submission {
+        Submission::new(self.0.stream.next_id(), snapshot)
     }
 
     /// A position at which the migration declared at `declared` has been published.
@@ -286,6 +246,21 @@ impl Migrations {
     }
 }
 
+/// The reads and writes of a transaction that changes the schema, with its draws from the sequences
+/// that it made.
+async fn submission_of(
+    transaction: &mut Committing,
+    own: Option<MigrationId>,
+) -> Result<Readiness> {
+    let mut readiness = transaction.prepare(own).await?;
+    if let Readiness::Ready(submission) = &mut readiness {
+        let draws = transaction.transaction().private_draws().into_iter();
+        submission.commands =
+            draws.map(|(sequence, to)| Command::Reserve { sequence, from: 0, to }).collect();
+    }
+    Ok(readiness)
+}
+
 /// The error for a step that leaves nothing that SQL can see, even if its own outcome is unknown.
 pub(super) fn harmless(error: impl Into<Error>) -> Error {
     let error = error.into();
@@ -302,6 +277,22 @@ impl Hold {
     pub fn new(migrations: &Migrations, id: MigrationId) -> Hold {
         migrations.0.held.lock().push(id);
         Hold { migrations: migrations.clone(), id }
+    }
+
+    /// Fails if the migration has been aborted by `step`.
+    pub fn check(&self, step: &Step) -> Result<()> {
+        if step.state.migrations.contains_key(&self.id) {
+            return Ok(());
+        }
+        Err(step.state.abort_reason(self.id).cloned().unwrap_or_else(cut_off))
+    }
+
+    /// Carries `transaction` over to `step`, as if the migration were published there.
+    async fn carry(&self, transaction: &mut Committing, step: &Arc<Step>) -> Result<()> {
+        self.check(step)?;
+        let mut catalog = published(&step.state);
+        Arc::make_mut(&mut catalog).apply(&step.state.migrations[&self.id].migration.publish);
+        transaction.move_to(step, catalog).await
     }
 }
 

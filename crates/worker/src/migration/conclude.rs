@@ -1,8 +1,7 @@
 //! The end of a migration: checking old rows, building and warming views, and publishing or aborting.
 
-use weir_cluster::{ClusterState, Command, MigrationId};
-use weir_exec::Constraint;
-use weir_plan::{Catalog, Edit, ObjectId};
+use weir_cluster::{Command, MigrationId};
+use weir_plan::{Edit, ObjectId};
 use weir_types::Result;
 
 use super::Migrations;
@@ -11,12 +10,20 @@ use super::phases::predecessor;
 impl Migrations {
     /// Sees through a migration whose backfill is done.
     pub(super) async fn conclude(&self, id: MigrationId) -> Result<()> {
+        let end = match self.prepare(id).await {
+            Ok(()) => Command::Publish(id),
+            Err(error) => Command::Abort(id, error),
+        };
+        self.submit(end).await
+    }
+
+    /// Does what remains between a migration's backfill and its publication. Fails with the error of a
+    /// row that breaks one of its constraints.
+    pub(super) async fn prepare(&self, id: MigrationId) -> Result<()> {
         let step = self.0.stream.head();
         let Some(running) = step.state.migrations.get(&id) else { return Ok(()) };
-        if !pending_constraints(&step.state, id).is_empty()
-            && let Err(error) = self.check(id).await
-        {
-            return self.submit(Command::Abort(id, error)).await;
+        if !running.migration.constraints.is_empty() {
+            self.check(id).await?;
         }
         let catalog = &step.state.catalog;
         for edit in &running.migration.undo {
@@ -28,17 +35,6 @@ impl Migrations {
                 }
             }
         }
-        self.submit(Command::Publish(id)).await
+        Ok(())
     }
-}
-
-/// The constraints that a running migration has declared, and must check.
-pub(super) fn pending_constraints(state: &ClusterState, id: MigrationId) -> Vec<Constraint> {
-    let undo = &state.migrations[&id].migration.undo;
-    if undo.is_empty() {
-        return Vec::new();
-    }
-    let mut without = Catalog::clone(&state.catalog);
-    without.apply(undo);
-    Constraint::added(&without, &state.catalog)
 }

@@ -3,46 +3,108 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_cluster::MigrationId;
-use weir_exec::Constraint;
+use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Step;
-use weir_plan::{Catalog, Edit, Index, Object, Reader};
+use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId};
+use weir_sql::Needs;
 use weir_sql::ddl::{Compile, Ddl, OldRows};
 use weir_types::{Notice, Result, TableId};
+
+use super::concurrent_change;
+use super::footprint::Footprint;
+use super::phases::difference;
 
 const COMPILE: Compile = |plan, key, catalog, index_for| {
     weir_dataflow::compile(plan, key, catalog, index_for).map(|made| (made.flow, made.notices))
 };
 
-/// DDL statements, and the catalog that they lead to.
+/// A DDL statement, and who asks for it.
+#[derive(Clone)]
+pub(crate) struct Request {
+    pub ddl: Ddl,
+    pub role: RoleId,
+    pub needs: Needs,
+}
+
+impl Request {
+    /// Fails unless `catalog` allows it.
+    pub(super) fn authorize(&self, catalog: &Catalog) -> Result<()> {
+        self.needs.check(self.role, catalog)
+    }
+}
+
+/// The catalog that some DDL statements lead to.
 #[derive(Clone)]
 pub(crate) struct Draft {
     origin: Arc<Step>,
     base: Arc<Catalog>,
     catalog: Arc<Catalog>,
-    statements: Vec<Ddl>,
+    /// Where the ids end that nobody else will use.
+    reserved: Ids,
+    /// The new constraints that its transaction has checked itself, by reading their tables.
+    settled: Vec<Constraint>,
+    /// Its transaction's statements, which must still be allowed at the commit.
+    requests: Vec<Request>,
+}
+
+/// The catalog without what running migrations have declared.
+pub(super) fn published(state: &ClusterState) -> Arc<Catalog> {
+    let mut catalog = state.catalog.clone();
+    let undos = state.migrations.values().map(|running| &running.migration.undo);
+    for undo in undos.filter(|undo| !undo.is_empty()) {
+        Arc::make_mut(&mut catalog).apply(undo);
+    }
+    catalog
 }
 
 impl Draft {
     /// No changes yet to the catalog at `origin`.
     pub fn new(origin: &Arc<Step>) -> Draft {
-        let mut base = origin.state.catalog.clone();
-        let undos = origin.state.migrations.values().map(|running| &running.migration.undo);
-        for undo in undos.filter(|undo| !undo.is_empty()) {
-            Arc::make_mut(&mut base).apply(undo);
-        }
-        Draft { origin: origin.clone(), catalog: base.clone(), base, statements: Vec::new() }
+        let base = published(&origin.state);
+        let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
+        Draft { origin, base, catalog, reserved, settled: Vec::new(), requests: Vec::new() }
     }
 
-    /// Adds a statement, unless it fails.
-    pub fn stage(&mut self, ddl: &Ddl) -> Result<Vec<Notice>> {
-        let (catalog, notices) = ddl.apply(&self.catalog, self.origin.entry.time, COMPILE)?;
+    /// Adds a statement that runs at the time `now`, unless it fails.
+    pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
+        let (catalog, notices) = ddl.apply(&self.catalog, now, COMPILE)?;
         self.catalog = Arc::new(catalog);
-        self.statements.push(ddl.clone());
         Ok(notices)
     }
 
-    /// Gives `tables` new indexes. That is no statement, so the draft cannot be replayed.
+    pub(super) fn has_reserved_its_ids(&self) -> bool {
+        self.catalog.ids() <= self.reserved
+    }
+
+    /// Has later statements take their ids from `ids`, of which `count` are reserved.
+    pub(super) fn use_ids(&mut self, ids: Ids, count: u32) {
+        self.reserved = ids.skip(count);
+        Arc::make_mut(&mut self.catalog).apply(&[Edit::Take(ids)]);
+    }
+
+    pub(super) fn remember(&mut self, request: Request) {
+        self.requests.push(request);
+    }
+
+    pub(super) fn settle(&mut self, constraint: Constraint) {
+        self.settled.push(constraint);
+    }
+
+    /// The same changes to the catalog at a later `step`. Fails if others have since made a change that
+    /// would not have come out the same in the other order, or have taken away the right to make these.
+    pub(super) fn merged_into(&self, step: &Arc<Step>) -> Result<Draft> {
+        assert!(self.has_reserved_its_ids());
+        self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
+        let mut merged = Draft { settled: self.settled.clone(), ..Draft::new(step) };
+        let [ours, theirs] = [&self.catalog, &merged.base].map(|to| difference(&self.base, to));
+        if !Footprint::commute(&ours, &theirs, &self.base) {
+            return Err(concurrent_change());
+        }
+        Arc::make_mut(&mut merged.catalog).apply(&ours);
+        Ok(merged)
+    }
+
+    /// Gives `tables` new indexes.
     pub(super) fn renew(&mut self, tables: &[TableId], rows: OldRows) -> Result<()> {
         self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows, COMPILE)?);
         Ok(())
@@ -81,22 +143,16 @@ impl Draft {
         &self.base
     }
 
-    pub(super) fn statements(&self) -> &[Ddl] {
-        &self.statements
-    }
-
     pub(super) fn migration_id(&self) -> MigrationId {
         MigrationId::declared_on(self.origin.state.catalog.version())
     }
 
-    /// The constraints that it adds, apart from the primary keys of its new tables.
-    pub(super) fn constraints(&self) -> Vec<Constraint> {
+    /// The constraints that it adds, and that old rows have yet to be checked against.
+    pub(super) fn unchecked_constraints(&self) -> Vec<Constraint> {
         let mut added = Constraint::added(&self.base, &self.catalog);
-        added.retain(|constraint| match constraint {
-            Constraint::Unique(index) => {
-                self.catalog.tables().all(|table| table.primary != index.id)
-            }
-            _ => true,
+        added.retain(|constraint| {
+            !constraint.holds_by_default(&self.base, &self.catalog)
+                && !self.settled.iter().any(|settled| settled.is_same_rule(constraint))
         });
         added
     }

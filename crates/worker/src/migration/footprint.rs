@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use weir_cluster::{ClusterState, MigrationId};
-use weir_exec::Constraint;
 use weir_expr::Expr;
 use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, RoleId, Table, View};
 use weir_sql::ddl::unused_indexes;
-use weir_types::{Change, TableId};
+use weir_types::TableId;
 
 use super::Draft;
 use super::phases::Phases;
@@ -47,6 +46,11 @@ impl Footprint {
         let mut running = draft.origin().state.migrations.iter();
         let meets = |edits: &[Edit]| ours.meets(&Footprint::of(edits, draft.base()));
         running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
+    }
+
+    /// Whether two sets of edits to `base` come out the same in either order.
+    pub fn commute(ours: &[Edit], theirs: &[Edit], base: &Catalog) -> bool {
+        !Footprint::of(ours, base).meets(&Footprint::of(theirs, base))
     }
 
     fn meets(&self, other: &Footprint) -> bool {
@@ -168,20 +172,4 @@ pub(super) fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
         state.loads().any(|(_, table)| reshapes(std::slice::from_ref(edit), catalog, table))
     };
     unused.into_iter().map(Edit::Remove).filter(|edit| !is_loading(edit)).collect()
-}
-
-/// A running migration whose constraints `changes` ought to have met. A draft does not show them.
-pub(super) fn unheeded(draft: &Draft, changes: &[Change]) -> Option<MigrationId> {
-    let state = &draft.origin().state;
-    let binds = |constraint: &Constraint| {
-        let parent = match constraint {
-            Constraint::ForeignKey(_, key) => state.catalog.index(key.references).map(|i| i.table),
-            _ => None,
-        };
-        changes
-            .iter()
-            .any(|change| change.table == constraint.table() || Some(change.table) == parent)
-    };
-    let mut running = state.migrations.keys().copied();
-    running.find(|&id| super::conclude::pending_constraints(state, id).iter().any(binds))
 }

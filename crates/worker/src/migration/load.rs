@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Absorption, Command, Loaded, Migration};
+use weir_cluster::{Absorption, Command, Loaded, Migration, Submission};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, CopyIn, Read, Table};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
-use weir_types::{Position, Result, Row, SqlState};
+use weir_types::{Error, Position, Result, Row, SqlState};
 
-use super::commit::{Hold, MAX_ATTEMPTS, Proposal, harmless};
+use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
 use super::phases::Phases;
 use super::{Draft, Migrations, concurrent_change, cut_off, detached};
@@ -40,9 +40,10 @@ pub struct Load {
     guard: Guard,
     room: Room,
     hold: Hold,
-    /// What its transaction has read.
-    proposal: Proposal,
+    observed: Observed,
     copy: CopyIn,
+    /// The table as `copy` knows it.
+    table: Table,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -50,12 +51,34 @@ pub struct Load {
     reported: (Instant, u64),
 }
 
+/// What a load's transaction has read, and a position up to which none of it has changed.
+struct Observed {
+    reads: Vec<Read>,
+    snapshot: Position,
+}
+
+impl Observed {
+    fn submission(&self, migrations: &Migrations) -> Submission {
+        let empty = migrations.empty_submission(self.snapshot);
+        Submission { reads: self.reads.clone(), reads_any_schema: true, ..empty }
+    }
+
+    /// Moves the snapshot up to the committed `position`, if the reads hold there.
+    async fn advance(&mut self, migrations: &Migrations, position: Position) -> Result<()> {
+        if !self.reads.is_empty() {
+            migrations.0.stream.submit(self.submission(migrations)).await.map_err(harmless)?;
+        }
+        self.snapshot = position;
+        Ok(())
+    }
+}
+
 impl Migrations {
     /// Declares a load into `table`, once no migration is changing that.
     async fn declare_load(
         &self,
         table: &Table,
-        proposal: &mut Proposal,
+        observed: &mut Observed,
     ) -> Result<(Hold, Position)> {
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
@@ -68,15 +91,16 @@ impl Migrations {
                 self.end_of(id).await?;
                 continue;
             }
-            if draft.base().table(table.id).is_none_or(|now| now.columns != table.columns) {
-                return Err(concurrent_change());
+            if draft.base().table(table.id).is_none() {
+                let message = format!("relation \"{}\" does not exist", table.name);
+                return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
             }
             let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table.id));
             let migration = Some(Migration { holder, loads, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
-            self.advance(proposal, draft.origin().position).await?;
+            observed.advance(self, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
-            if let Some(declared) = self.race(proposal, vec![declaration], Vec::new()).await? {
+            if let Some(declared) = self.race(declaration, observed.submission(self)).await? {
                 return Ok((hold, declared));
             }
         }
@@ -109,8 +133,8 @@ impl Load {
         now: i64,
     ) -> Result<Load> {
         let (flights, flight_bytes) = guard.run(lease_flights(&room)).await?;
-        let mut proposal = Proposal::of_reads(reads, snapshot);
-        let declaring = worker.migrations().declare_load(table, &mut proposal);
+        let mut observed = Observed { reads, snapshot };
+        let declaring = worker.migrations().declare_load(table, &mut observed);
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
@@ -123,7 +147,8 @@ impl Load {
             guard,
             room,
             hold,
-            proposal,
+            observed,
+            table: table.clone(),
             now,
         })
     }
@@ -152,7 +177,10 @@ impl Load {
             Workspace::within(self.room.clone(), &self.worker, head, Purpose::Writing);
         let mut turn = self.room.turn_to_write();
         loop {
-            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
+            match transaction
+                .rows_of_copy((&self.copy, &self.table), lines, &Context::at(self.now))
+                .await
+            {
                 Err(error) => turn.wait_after(error).await?,
                 rows => return rows,
             }
@@ -167,9 +195,9 @@ impl Load {
         let rate = (rows - before) as f64 / then.elapsed().as_secs_f64().max(0.001);
         let loaded = Loaded { rows, rows_per_second: rate as u64, closing };
         let head = self.worker.stream().head();
-        migrations.advance(&mut self.proposal, head.position).await?;
-        let report = vec![Command::Load(self.hold.id, loaded)];
-        match migrations.race(&self.proposal, report, Vec::new()).await {
+        self.observed.advance(migrations, head.position).await?;
+        let report = Command::Load(self.hold.id, loaded);
+        match migrations.race(report, self.observed.submission(migrations)).await {
             Err(_) if !closing => Ok(false),
             taken => Ok(taken?.is_some()),
         }
@@ -195,8 +223,8 @@ impl Load {
         (reads, snapshot): (Vec<Read>, Position),
     ) -> Result<Position> {
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
-        if reads != self.proposal.reads() {
-            self.proposal = Proposal::of_reads(reads, snapshot);
+        if reads != self.observed.reads {
+            self.observed = Observed { reads, snapshot };
         }
         detached(async move {
             guard.run(self.take_turn()).await.map_err(harmless)?;
@@ -224,19 +252,23 @@ impl Load {
         let (migrations, tables) = (self.worker.migrations().clone(), [self.copy.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
-        let (mut draft, mut edits) = migrations.renewal(&tables, OldRows::Kept, guard).await?;
+        let renew = async || {
+            // A table can be dropped only once its loads have been aborted.
+            migrations.renewal(&tables, OldRows::Kept, guard).await?.ok_or_else(concurrent_change)
+        };
+        let (mut draft, mut edits) = renew().await?;
         let mut losses = Losses::default();
         for _ in 0..MAX_ATTEMPTS {
             let (started, mut at) = (Instant::now(), self.worker.stream().head());
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
-                (draft, edits) = migrations.renewal(&tables, OldRows::Kept, guard).await?;
+                (draft, edits) = renew().await?;
                 at = self.worker.stream().head();
             }
-            migrations.advance(&mut self.proposal, at.position).await?;
+            self.observed.advance(&migrations, at.position).await?;
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
-            let mut submission =
-                migrations.submission(&self.proposal, vec![renewal, absorption], Vec::new());
+            let commands = vec![renewal, absorption];
+            let mut submission = Submission { commands, ..self.observed.submission(&migrations) };
             submission.reads.extend(self.checked_against(draft.base()));
             let run = started.elapsed();
             match self.worker.contend(submission, run, Retry::Ours, &mut losses).await {
@@ -278,15 +310,5 @@ impl Load {
                 orphan(table, key, parent.expect("a foreign key has a referent"), &row)
             }
         })
-    }
-}
-
-impl Hold {
-    /// Fails if the migration has been aborted by `step`.
-    fn check(&self, step: &Step) -> Result<()> {
-        if step.state.migrations.contains_key(&self.id) {
-            return Ok(());
-        }
-        Err(step.state.abort_reason(self.id).cloned().unwrap_or_else(cut_off))
     }
 }

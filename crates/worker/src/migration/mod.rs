@@ -1,7 +1,7 @@
 //! Schema changes on a live cluster.
 //!
 //! A change that needs no work on old rows is one entry in the log. Any other is *declared*, which
-//! starts its indexes, constraints and readers where SQL cannot see them; then backfilled, checked
+//! starts its indexes, constraints and readers where no statement can see them; then backfilled, checked
 //! and built; and then *published* or *aborted* by one more entry. All of its progress is in the
 //! log, so it outlives the statement and any worker.
 //!
@@ -9,10 +9,10 @@
 //! running migration whose [`Footprint`] it meets, and for no other.
 
 mod backfill;
+mod carry;
 mod check;
 mod commit;
 mod conclude;
-mod doubt;
 mod draft;
 mod driver;
 mod footprint;
@@ -21,6 +21,7 @@ mod pace;
 mod phases;
 mod progress;
 mod renewal;
+mod staging;
 #[cfg(test)]
 mod tests;
 
@@ -30,16 +31,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
-use weir_exec::Transaction;
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
-use weir_sql::ddl::Ddl;
 use weir_store::Shards;
 use weir_types::{Error, Notice, Position, Result, SqlState};
 use weir_views::Views;
 
-use self::commit::Proposal;
-pub(crate) use self::draft::Draft;
+pub(crate) use self::carry::{Committing, Readiness};
+pub(crate) use self::draft::{Draft, Request};
 pub use self::load::Load;
 pub(crate) use self::pace::Traffic;
 pub use self::progress::MigrationFacts;
@@ -86,35 +85,34 @@ impl Migrations {
 
     /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,
     /// and is undone if `guard` stops it in time.
-    pub async fn run(&self, ddl: &Ddl, guard: Guard) -> Result<(Position, Vec<Notice>)> {
-        let (this, ddl) = (self.clone(), ddl.clone());
-        detached(async move {
-            let ddl = this.cancel_for(ddl).await?;
-            this.carry_out(Proposal::alone(ddl), &guard).await
-        })
-        .await
+    pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
+        let this = self.clone();
+        detached(async move { this.run_alone(&this.cancel_for(request).await?, &guard).await })
+            .await
     }
 
     /// Commits a transaction that has changed the schema. All of it appears at one position.
     pub async fn commit(
         &self,
         draft: Draft,
-        transaction: Transaction,
+        transaction: Committing,
         guard: Guard,
     ) -> Result<Position> {
-        let (this, proposal) = (self.clone(), guard.run(Proposal::of(draft, transaction)).await?);
-        Ok(detached(async move { this.carry_out(proposal, &guard).await }).await?.0)
+        let this = self.clone();
+        detached(async move { this.run_transaction(&draft, transaction, &guard).await }).await
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than
     /// wait for it. Returns the statement that then remains to be run.
-    async fn cancel_for(&self, ddl: Ddl) -> Result<Ddl> {
-        let Some(remainder) = ddl.drop_if_exists() else { return Ok(ddl) };
-        let doomed = Draft::new(&self.latest().await?).cancelled_by(&ddl);
+    async fn cancel_for(&self, request: Request) -> Result<Request> {
+        let Some(ddl) = request.ddl.drop_if_exists() else { return Ok(request) };
+        let step = self.latest().await?;
+        request.authorize(&step.state.catalog)?;
+        let doomed = Draft::new(&step).cancelled_by(&request.ddl);
         for &id in &doomed {
             self.abort(id, canceled("a DROP")).await?;
         }
-        Ok(if doomed.is_empty() { ddl } else { remainder })
+        Ok(if doomed.is_empty() { request } else { Request { ddl, ..request } })
     }
 
     /// Undoes a running migration, whoever began it.
@@ -132,6 +130,11 @@ impl Migrations {
             Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => Ok(false),
             outcome => outcome.map(|()| true),
         }
+    }
+
+    /// Waits for the end of a migration that is in the way of something not yet done.
+    pub async fn outlast(&self, id: MigrationId) -> Result<()> {
+        self.end_of(id).await.map(drop).map_err(commit::harmless)
     }
 
     async fn end_of(&self, id: MigrationId) -> Result<Arc<Step>> {
@@ -159,7 +162,7 @@ impl Migrations {
 
     /// Submits a command that depends on no rows.
     async fn submit(&self, command: Command) -> Result<()> {
-        let empty = Submission::new(self.0.stream.next_id(), self.0.stream.head().position);
+        let empty = self.empty_submission(self.0.stream.head().position);
         self.0.stream.submit(Submission { commands: vec![command], ..empty }).await?;
         Ok(())
     }

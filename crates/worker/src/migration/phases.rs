@@ -1,28 +1,16 @@
 //! Splits the way from one catalog to another into what is declared and what is published.
 //!
-//! Nothing that is declared can be seen from SQL, except that new constraints already bind new
-//! writes. So a draft of any number of statements appears at one position, or not at all.
+//! Nothing that is declared can be seen from SQL: new columns are hidden, new indexes and views are
+//! not ready, and new constraints are not in the catalog at all. So a draft of any number of
+//! statements appears at one position, or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_cluster::{Command, Migration};
-use weir_exec::Constraint;
-use weir_plan::{
-    Catalog, Column, Edit, Flow, ForeignKey, Index, ObjectId, Reader, ReferentialAction, Table,
-    View,
-};
+use weir_plan::{Catalog, Column, Constraint, Edit, Flow, Index, ObjectId, Reader, Table, View};
 use weir_types::{Error, ReaderId, Result, TableId, ViewId};
 
 use super::{Draft, footprint};
-
-/// Who checks a new constraint against old rows.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Checks {
-    /// The migration, while writes go on.
-    Online,
-    /// The transaction that adds it, which conflicts with any write to the table meanwhile.
-    InTransaction,
-}
 
 pub(super) struct Phases {
     /// What takes effect at once.
@@ -31,26 +19,20 @@ pub(super) struct Phases {
 }
 
 impl Phases {
-    pub fn of(draft: &Draft, checks: Checks) -> Result<Phases> {
+    pub fn of(draft: &Draft) -> Result<Phases> {
         let (base, mut target) = (draft.base(), Catalog::clone(draft.catalog()));
         target.apply(&footprint::sweep(&target, &draft.origin().state));
         let publish = difference(base, &target);
         let mut declared = Declared::new(base, &target);
         declared.indexes();
-        if checks == Checks::Online {
-            draft
-                .constraints()
-                .iter()
-                .try_for_each(|constraint| declared.constraint(constraint))?;
-        }
+        declared.constraints(draft.unchecked_constraints())?;
         let is_old = |index| target.index(index).is_some_and(|i| base.table(i.table).is_some());
         let mut readers: Vec<&Reader> = draft.new_readers().collect();
         readers.retain(|reader| reader.flow.indexes().into_iter().all(is_old));
         let builds = readers.iter().any(|reader| matches!(reader.flow, Flow::Whole { .. }));
         let warms = readers.iter().any(|reader| predecessor(base, &target, reader).is_some());
-        // A transaction's reads would have to hold for as long as the build took, so it does not wait.
-        let builds = (builds || warms) && checks == Checks::Online;
-        if declared.migration.backfill.is_empty() && !declared.constrains && !builds {
+        let Migration { backfill, constraints, .. } = &declared.migration;
+        if backfill.is_empty() && constraints.is_empty() && !builds && !warms {
             return Ok(Phases { edits: publish, migration: None });
         }
         declared.readers(&readers);
@@ -76,7 +58,6 @@ struct Declared<'a> {
     migration: Migration,
     /// The old tables, as they are to be meanwhile.
     tables: BTreeMap<TableId, Table>,
-    constrains: bool,
 }
 
 impl<'a> Declared<'a> {
@@ -91,49 +72,31 @@ impl<'a> Declared<'a> {
             tables.insert(table.id, table);
         }
         let (edits, migration) = (vec![Edit::Take(target.ids())], Migration::default());
-        Declared { base, target, edits, migration, tables, constrains: false }
+        Declared { base, target, edits, migration, tables }
     }
 
     fn indexes(&mut self) {
         for index in self.target.indexes() {
             if self.base.index(index.id).is_none() && self.base.table(index.table).is_some() {
-                self.edits.push(Index { ready: false, ..Index::clone(index) }.into());
+                let (unique, partial) = (false, None);
+                let hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
+                self.edits.push(hidden.into());
                 self.migration.backfill.push(index.id);
                 self.migration.undo.push(Edit::Remove(ObjectId::Index(index.id)));
             }
         }
     }
 
-    /// Makes `constraint` bind new writes, unless no row can break it.
-    fn constraint(&mut self, constraint: &Constraint) -> Result<()> {
-        let id = constraint.table();
-        let (Some(old), Some(table)) = (self.base.table(id), self.tables.get_mut(&id)) else {
-            return Ok(());
+    fn constraints(&mut self, constraints: Vec<Constraint>) -> Result<()> {
+        let refers_to_new_key = |constraint: &Constraint| {
+            matches!(constraint, Constraint::ForeignKey(_, key)
+                if self.base.index(key.references).is_none())
         };
-        // Until it is published, a new column has the same value in every row.
-        let uniform =
-            |c: usize| (c >= old.columns.len()).then(|| table.columns[c].missing.is_null());
-        match constraint {
-            Constraint::NotNull(_, column) if uniform(*column) == Some(false) => return Ok(()),
-            Constraint::NotNull(_, column) => table.columns[*column].not_null = true,
-            Constraint::Check(_, check) => table.checks.push(check.clone()),
-            Constraint::ForeignKey(_, key) => {
-                if key.columns.iter().any(|&column| uniform(column) == Some(true)) {
-                    return Ok(());
-                }
-                if self.base.index(key.references).is_none() {
-                    let what =
-                        "adding a key and a reference to it from existing rows in one transaction";
-                    return Err(Error::unsupported(what).with_hint("Commit the key first."));
-                }
-                // What a cascade did could not be undone if the migration were aborted.
-                let (on_delete, on_update) =
-                    (ReferentialAction::NoAction, ReferentialAction::NoAction);
-                table.foreign_keys.push(ForeignKey { on_delete, on_update, ..key.clone() });
-            }
-            Constraint::Unique(_) => {}
+        if constraints.iter().any(refers_to_new_key) {
+            let what = "adding a key and a reference to it from existing rows in one statement";
+            return Err(Error::unsupported(what).with_hint("Add the key first."));
         }
-        self.constrains = true;
+        self.migration.constraints = constraints;
         Ok(())
     }
 

@@ -7,8 +7,6 @@ use weir_plan::{Edit, Object};
 use weir_types::{Row, Value};
 use weir_views::{Build, Views};
 
-use super::conclude::pending_constraints;
-
 /// A running migration. The counts are estimates, and absent if it scans nothing or has just begun.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MigrationFacts {
@@ -95,7 +93,7 @@ fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> M
     MigrationFacts {
         id: id.0,
         objects: subjects(running).join(", "),
-        phase: phase(state, id, running).to_owned(),
+        phase: phase(running).to_owned(),
         rows_done: scans.then_some(done),
         rows_expected: expected.sum::<Option<u64>>().filter(|_| scans),
         rows_per_second: (!running.is_backfilled()).then_some(rate),
@@ -113,10 +111,10 @@ fn subjects(running: &RunningMigration) -> Vec<&str> {
     named.collect()
 }
 
-fn phase(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> &'static str {
+fn phase(running: &RunningMigration) -> &'static str {
     if !running.is_backfilled() {
         "backfilling"
-    } else if !pending_constraints(state, id).is_empty() {
+    } else if !running.migration.constraints.is_empty() {
         "checking"
     } else {
         "building"

@@ -9,7 +9,7 @@ use weir_sql::{Environment, Statement};
 use weir_types::Position;
 
 use super::footprint::{Footprint, sweep};
-use super::phases::{Checks, Phases};
+use super::phases::Phases;
 use super::{Draft, concurrent_change};
 
 struct NoSettings;
@@ -47,14 +47,14 @@ impl Log {
         let state = Arc::new(self.0.clone());
         let mut draft =
             Draft::new(&Arc::new(Step { position: Position(1), entry: Entry::default(), state }));
-        statements(script).iter().for_each(|ddl| drop(draft.stage(ddl).unwrap()));
+        statements(script).iter().for_each(|ddl| drop(draft.stage(ddl, 0).unwrap()));
         draft
     }
 
     /// The migration that it starts, if any, or else the one that it must wait for.
     fn declare(&mut self, script: &str) -> Result<Option<MigrationId>, MigrationId> {
         let draft = self.draft(script);
-        let phases = Phases::of(&draft, Checks::Online).unwrap();
+        let phases = Phases::of(&draft).unwrap();
         Footprint::blocker(&draft, &phases).map_or(Ok(()), Err)?;
         let id = phases.migration.is_some().then(|| draft.migration_id());
         self.0.apply_command(&phases.declaration(&draft));

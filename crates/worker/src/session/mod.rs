@@ -37,14 +37,12 @@ pub(crate) use self::recall::Recalled;
 use self::transaction::Transaction;
 use crate::interrupt::{Guard, Interrupt};
 use crate::losses::Losses;
+use crate::migration::Request;
 use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::room::Room;
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
 use crate::{Ticket, Turnstile, Worker, explain, writes};
-
-/// How often the tables that a `TRUNCATE` names may turn out to have changed.
-const MAX_REBINDS: usize = 16;
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -227,9 +225,11 @@ impl Session {
                 }
             }
             Statement::Ddl(ddl) => {
-                self.check_writable(ddl.tag())?;
-                self.migrate(ddl).await?;
-                Outcome::done(ddl.tag())
+                let tag = ddl.tag();
+                self.check_writable(tag)?;
+                let (ddl, role, needs) = (ddl.clone(), self.role, binding.needs.clone());
+                Box::pin(self.migrate(Request { ddl, role, needs })).await?;
+                Outcome::done(tag)
             }
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
@@ -292,11 +292,11 @@ impl Session {
         error
     }
 
-    async fn migrate(&mut self, ddl: &weir_sql::ddl::Ddl) -> Result<()> {
+    async fn migrate(&mut self, request: Request) -> Result<()> {
         if self.transaction.is_some() {
-            return self.stage(ddl).await;
+            return self.stage(request).await;
         }
-        let (position, notices) = self.worker.migrations().run(ddl, self.guard.clone()).await?;
+        let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
         self.horizon = None;
         self.notices.extend(notices);
@@ -305,21 +305,15 @@ impl Session {
 
     /// A `TRUNCATE` that is a transaction of its own, and so need not name any row.
     async fn truncate(&mut self, statement: &Prepared) -> Result<Outcome> {
-        let mut rebinds = 0..MAX_REBINDS;
         loop {
             let step = self.guard.run(self.worker.latest()).await?;
             let binding = self.rebind(statement, &step.state.catalog).await?;
             let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
             let verb = writes::verb(&binding.statement);
             self.check_writable(verb)?;
-            match self.worker.migrations().truncate(tables, &self.guard).await {
-                Err(error)
-                    if error.code == SqlState::SERIALIZATION_FAILURE
-                        && rebinds.next().is_some() => {}
-                position => {
-                    (self.floor, self.horizon) = (self.floor.max(position?), None);
-                    return Ok(Outcome::done(verb));
-                }
+            if let Some(at) = self.worker.migrations().truncate(tables, &step, &self.guard).await? {
+                (self.floor, self.horizon) = (self.floor.max(at), None);
+                return Ok(Outcome::done(verb));
             }
         }
     }

@@ -17,7 +17,6 @@ use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Read};
 use weir_sql::Isolation;
-use weir_sql::ddl::Ddl;
 use weir_types::{Error, Position, Result, SqlState, Value};
 
 use super::control::outside_block;
@@ -25,7 +24,7 @@ use super::cursor::Cursor;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::Retry;
-use crate::migration::{Draft, Load, concurrent_change};
+use crate::migration::{Committing, Draft, Load, Request};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
 use crate::statement::{Prepared, Source};
@@ -354,16 +353,10 @@ impl Session {
 
     /// `result`, unless it is an error that a newer snapshot might not have given.
     async fn confirm<T>(&mut self, result: Result<T>) -> Result<T> {
-        let guard = self.guard.clone();
-        let data = self.data();
         match result {
             // A constraint may have been broken only by rows that are gone by now.
-            Err(error) if depends_on_rows(&error) && data.draft.is_none() => {
-                let (validation, step) =
-                    (data.workspace.validation(), data.workspace.step().clone());
-                if guard.run(self.worker.migrations().outlast(&error, &step.state)).await? {
-                    return Err(concurrent_change());
-                }
+            Err(error) if depends_on_rows(&error) => {
+                let validation = self.data().workspace.validation();
                 let refusal = self.worker.submit(validation).await.err();
                 Err(self.refused(refusal.ok_or(error)?).await)
             }
@@ -372,14 +365,15 @@ impl Session {
     }
 
     /// Adds a DDL statement to the transaction.
-    pub(super) async fn stage(&mut self, ddl: &Ddl) -> Result<()> {
+    pub(super) async fn stage(&mut self, request: Request) -> Result<()> {
         self.ensure_snapshot().await?;
         let (guard, now) = (self.guard.clone(), self.now());
+        let migrations = self.worker.migrations().clone();
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
-        let notices = draft.stage(ddl)?;
-        data.workspace.transaction.set_catalog(draft.catalog().clone());
+        let staging = migrations.stage(request, (draft, &mut data.workspace.transaction), now);
+        let notices = guard.run(staging).await.map_err(expired)?;
         self.notices.extend(notices);
         Ok(())
     }
@@ -409,19 +403,16 @@ impl Session {
 
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
         let guard = self.guard.clone();
-        let position = match data.draft {
-            _ if let Some(load) = data.load => {
-                load.commit(guard, data.workspace.observed()).await?
-            }
-            Some(draft) => {
-                let transaction = data.workspace.transaction;
-                self.worker.migrations().commit(draft, transaction, guard).await.map_err(expired)?
-            }
-            None => {
-                let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
-                let (submission, run) = (data.workspace.submission(), data.pinned.elapsed());
-                self.worker.contend(submission, run, retry, &mut self.losses).await?
-            }
+        let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
+        let position = if let Some(load) = data.load {
+            load.commit(guard, data.workspace.observed()).await?
+        } else {
+            let transaction = Committing::new(data.workspace, self.now(), retry);
+            let committed = match data.draft {
+                Some(draft) => self.worker.migrations().commit(draft, transaction, guard).await,
+                None => transaction.commit(data.pinned.elapsed(), &mut self.losses, &guard).await,
+            };
+            committed.map_err(expired)?
         };
         self.worker.metrics().writes.inc_by(data.writes);
         Ok(position)

@@ -72,16 +72,12 @@ impl Session {
     ) -> Result<Outcome> {
         loop {
             let binding = self.current_binding(statement).await?;
-            let catalog = binding.catalog.clone();
             let job = self.job(binding, input.clone(), saved);
             let verdict = self.worker.write(job, Recency::Stored(self.floor)).await;
-            match self.conclude(verdict) {
-                Some(Err(error)) if self.worker.migrations().casts_doubt_on(&error, &catalog) => {
-                    let head = self.worker.stream().head();
-                    self.guard.run(self.worker.migrations().outlast(&error, &head.state)).await?;
-                }
-                Some(result) => return result,
-                None => {}
+            if let Verdict::Awaits(id) = verdict {
+                self.guard.run(self.worker.migrations().outlast(id)).await?;
+            } else if let Some(result) = self.conclude(verdict) {
+                return result;
             }
         }
     }
@@ -134,7 +130,7 @@ impl Session {
         Job { binding, input, guard, room, last_values, values_before }
     }
 
-    /// The result of a job, unless it is to be bound again.
+    /// The result of a job, unless it is to be run again.
     fn conclude(&mut self, verdict: Verdict) -> Option<Result<Outcome>> {
         let Verdict::Settled { at, result } = verdict else { return None };
         self.floor = self.floor.max(at);

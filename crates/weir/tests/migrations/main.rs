@@ -1,5 +1,7 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
+mod transactions;
+
 use std::io::Write;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -166,7 +168,7 @@ fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
     client.batch_execute("INSERT INTO t VALUES (-1, 0, 0, 1); ROLLBACK")?;
     client.batch_execute(statements)?;
     assert_eq!(code(other.batch_execute("SELECT FROM notes")), "42P01");
-    // This takes the ids that the open transaction had given its own objects.
+    // This must not take the ids that the open transaction has given its own objects.
     other.batch_execute("CREATE TABLE unrelated (id serial PRIMARY KEY)")?;
     client.batch_execute("COMMIT")?;
 
@@ -176,9 +178,15 @@ fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
     assert_eq!(code(other.batch_execute("INSERT INTO t VALUES (-1, 0, 0, -9)")), "23505");
 
     // The new constraint was checked without this write, so the transaction cannot commit.
-    client.batch_execute("BEGIN; DELETE FROM notes; ALTER TABLE t ADD CHECK (a < 50)")?;
+    client.batch_execute("BEGIN; DELETE FROM t WHERE id = 7; ALTER TABLE t ADD CHECK (a < 50)")?;
     other.batch_execute("UPDATE t SET a = 50 WHERE id = 0")?;
     assert_eq!(code(client.batch_execute("COMMIT")), "40001");
+
+    // If it has not written to the table, the migration checks that, and finds the row.
+    client.batch_execute("BEGIN; DELETE FROM notes; ALTER TABLE t ADD CHECK (a < 51)")?;
+    other.batch_execute("UPDATE t SET a = 51 WHERE id = 0")?;
+    assert_eq!(code(client.batch_execute("COMMIT")), "23514");
+    assert_eq!(number(&mut other, "SELECT count(*) FROM notes")?, 3);
     Ok(())
 }
 

@@ -1,0 +1,114 @@
+//! Constraints, apart from the catalog that declares them.
+//!
+//! A catalog holds only constraints that are true of all its rows. One that is still being checked
+//! is a value of this type in its migration, where no statement can see it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_types::TableId;
+
+use crate::{Catalog, Check, ForeignKey, Index, Table};
+
+/// Something that must be true of all the rows of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Constraint {
+    /// This column has no NULL.
+    NotNull(TableId, usize),
+    /// No row fails the check.
+    Check(TableId, Check),
+    /// Every reference has its referent.
+    ForeignKey(TableId, ForeignKey),
+    /// No two rows share a key of this index.
+    Unique(Arc<Index>),
+}
+
+impl Constraint {
+    /// What `after` demands of the tables of `before` that `before` does not.
+    pub fn added(before: &Catalog, after: &Catalog) -> Vec<Constraint> {
+        let mut added = Vec::new();
+        for table in after.tables() {
+            let Some(old) = before.table(table.id) else { continue };
+            if old == table && before.indexes_of(table.id) == after.indexes_of(table.id) {
+                continue;
+            }
+            let known = Constraint::of(old, before);
+            let is_new = |new: &Constraint| !known.iter().any(|old| old.is_same_rule(new));
+            added.extend(Constraint::of(table, after).into_iter().filter(is_new));
+        }
+        added
+    }
+
+    fn of(table: &Table, catalog: &Catalog) -> Vec<Constraint> {
+        let columns = (0..table.columns.len()).filter(|&column| table.columns[column].not_null);
+        let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
+        (columns.map(|column| Constraint::NotNull(table.id, column)))
+            .chain(table.checks.iter().map(|check| Constraint::Check(table.id, check.clone())))
+            .chain(table.foreign_keys.iter().map(|k| Constraint::ForeignKey(table.id, k.clone())))
+            .chain(unique.cloned().map(Constraint::Unique))
+            .collect()
+    }
+
+    /// Whether the two are met by the same rows, whatever they are called.
+    pub fn is_same_rule(&self, other: &Constraint) -> bool {
+        use Constraint::*;
+        self.table() == other.table()
+            && match (self, other) {
+                (NotNull(_, a), NotNull(_, b)) => a == b,
+                (Check(_, a), Check(_, b)) => a.expr == b.expr,
+                (ForeignKey(_, a), ForeignKey(_, b)) => {
+                    (&a.columns, a.references) == (&b.columns, b.references)
+                }
+                (Unique(a), Unique(b)) => (a.id, a.predicate()) == (b.id, b.predicate()),
+                _ => false,
+            }
+    }
+
+    /// The table whose rows it constrains.
+    pub fn table(&self) -> TableId {
+        match self {
+            Constraint::NotNull(table, _)
+            | Constraint::Check(table, _)
+            | Constraint::ForeignKey(table, _) => *table,
+            Constraint::Unique(index) => index.table,
+        }
+    }
+
+    /// The tables to which a write can break it: its own, and the one that it refers to.
+    pub fn tables(&self, catalog: &Catalog) -> impl Iterator<Item = TableId> + use<> {
+        let parent = match self {
+            Constraint::ForeignKey(_, key) => catalog.index(key.references).map(|i| i.table),
+            _ => None,
+        };
+        std::iter::once(self.table()).chain(parent)
+    }
+
+    /// The columns of its table that it is about.
+    pub fn columns(&self) -> Vec<usize> {
+        match self {
+            Constraint::NotNull(_, column) => vec![*column],
+            Constraint::Check(_, check) => check.expr.columns().into_iter().collect(),
+            Constraint::ForeignKey(_, key) => key.columns.clone(),
+            Constraint::Unique(index) => {
+                let filtered = index.predicate().into_iter().flat_map(|p| p.columns());
+                index.columns.iter().copied().chain(filtered).collect()
+            }
+        }
+    }
+
+    /// Whether the rows of `before` meet it because of the value that a column of `after`, which they
+    /// lack, has in all of them.
+    pub fn holds_by_default(&self, before: &Catalog, after: &Catalog) -> bool {
+        let (Some(old), Some(new)) = (before.table(self.table()), after.table(self.table())) else {
+            return false;
+        };
+        let is_null = |column: usize| {
+            (column >= old.columns.len()).then(|| new.columns[column].missing.is_null())
+        };
+        match self {
+            Constraint::NotNull(_, column) => is_null(*column) == Some(false),
+            Constraint::ForeignKey(_, key) => key.columns.iter().any(|&c| is_null(c) == Some(true)),
+            Constraint::Check(..) | Constraint::Unique(_) => false,
+        }
+    }
+}

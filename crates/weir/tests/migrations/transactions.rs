@@ -1,0 +1,286 @@
+//! Schema changes that meet transactions: their own, and those of others.
+
+use std::io::Write;
+use std::thread::{self, JoinHandle};
+
+use anyhow::Result;
+use postgres::{Client, NoTls};
+use weir_harness::{Cluster, text_rows};
+
+use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
+
+const RESUME: &str = "ALTER SYSTEM RESET weir.max_backfill_rate";
+
+/// The outcome of each statement in turn, joined by spaces.
+fn codes(client: &mut Client, statements: &str) -> String {
+    let codes = statements.split(';').map(|sql| code(client.batch_execute(sql)));
+    Vec::from_iter(codes).join(" ")
+}
+
+/// The rows of a query, as `a,b c,d`.
+fn rows(client: &mut Client, sql: &str) -> Result<String> {
+    let row = |row: Vec<Option<String>>| {
+        Vec::from_iter(row.into_iter().map(|value| value.unwrap_or("null".into()))).join(",")
+    };
+    Ok(Vec::from_iter(text_rows(client, sql)?.into_iter().map(row)).join(" "))
+}
+
+fn meanwhile(cluster: &Cluster, statements: &str) -> Result<JoinHandle<String>> {
+    let (mut client, statements) = (connect(cluster, 2)?, statements.to_owned());
+    Ok(thread::spawn(move || codes(&mut client, &statements)))
+}
+
+#[test]
+fn an_open_transaction_is_carried_over_a_migration() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    load(&mut admin, 100)?;
+    admin.batch_execute("CREATE INDEX by_b ON t (b); CREATE TABLE p (id bigint PRIMARY KEY)")?;
+    admin.batch_execute("INSERT INTO p SELECT generate_series(0, 49)")?;
+    for (id, change) in (1000..).zip([
+        "ALTER TABLE t ADD c int NOT NULL DEFAULT 7",
+        "CREATE INDEX ON t (c, a)",
+        "ALTER TABLE t ALTER c SET DEFAULT 8",
+        "ALTER TABLE t ALTER c TYPE bigint",
+        "ALTER TABLE t RENAME c TO d",
+        "ALTER TABLE t ADD CHECK (a >= 0), ALTER a SET NOT NULL",
+        "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES p",
+        "ALTER TABLE t ADD UNIQUE (b); DROP INDEX by_b",
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(d) FROM t",
+        "ALTER TABLE t ADD e int; UPDATE t SET e = 1 WHERE id = 99",
+        "ALTER TABLE t DROP e",
+    ]) {
+        writer.batch_execute(&format!(
+            "BEGIN; INSERT INTO t (id, a, b) VALUES ({id}, 1, {id});
+             UPDATE t SET a = (a + 1) % 50 WHERE id = {id} % 50; SELECT FROM t WHERE b = {id}"
+        ))?;
+        admin.batch_execute(change)?;
+        // A write to another row shows that the transaction has not come to depend on the whole table.
+        admin.batch_execute("UPDATE t SET a = (a + 1) % 50 WHERE id = 98")?;
+        let end = "SAVEPOINT s; INSERT INTO p VALUES (1); ROLLBACK TO s; COMMIT";
+        assert_eq!(codes(&mut writer, end), "ok 23505 ok ok", "{change}");
+    }
+    assert_index_is_exact(&mut admin)?;
+    let by_default =
+        "SELECT d, count(*) FROM t WHERE d IN (7, 8) AND id >= 1000 GROUP BY d ORDER BY d";
+    assert_eq!(rows(&mut admin, by_default)?, "7,3 8,8");
+    assert_eq!(rows(&mut admin, "SELECT * FROM total")?, "111,785");
+    Ok(())
+}
+
+#[test]
+fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let refers = "ALTER TABLE c ADD FOREIGN KEY (y, x) REFERENCES p (b, a)";
+    for (write, change, expected) in [
+        ("INSERT INTO c VALUES (2, NULL, 1)", "ALTER TABLE c ALTER x SET NOT NULL", "23502"),
+        ("INSERT INTO c VALUES (2, 1, 2)", "ALTER TABLE c ADD CHECK (1 / (y - 2) < 9)", "22012"),
+        ("UPDATE c SET x = -1", "ALTER TABLE c ADD CHECK (x > 0)", "23514"),
+        ("INSERT INTO c VALUES (2, 1, 1)", "CREATE UNIQUE INDEX ON c (x)", "23505"),
+        ("INSERT INTO c VALUES (2, 5, 1), (3, 5, 1)", "CREATE UNIQUE INDEX ON c (x)", "23505"),
+        ("INSERT INTO c VALUES (2, 1, 1)", "CREATE UNIQUE INDEX ON c (x) WHERE id > 1", "ok"),
+        ("UPDATE c SET id = 2", "CREATE UNIQUE INDEX ON c (x)", "ok"),
+        ("INSERT INTO c VALUES (2, 2, 1)", refers, "23503"),
+        ("DELETE FROM p WHERE a = 1", refers, "23503"),
+        ("DELETE FROM p WHERE a = 3", refers, "ok"),
+        ("DELETE FROM p WHERE a = 3; INSERT INTO c VALUES (2, 3, 4)", refers, "23503"),
+        ("DELETE FROM c; DELETE FROM p", refers, "ok"),
+        ("INSERT INTO p VALUES (5, 6); INSERT INTO c VALUES (2, 5, 6)", refers, "ok"),
+        ("INSERT INTO c VALUES (2, 1, 1)", "DROP TABLE c", "42P01"),
+        ("SELECT FROM c; INSERT INTO p VALUES (5, 6)", "DROP TABLE c", "42P01"),
+        ("SELECT FROM c; INSERT INTO p VALUES (5, 6)", "TRUNCATE c", "40001"),
+    ] {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS c, p;
+             CREATE TABLE p (a int, b int, PRIMARY KEY (a, b)); INSERT INTO p VALUES (1, 3), (3, 4);
+             CREATE TABLE c (id int PRIMARY KEY, x int, y int); INSERT INTO c VALUES (1, 1, 3);
+             CREATE INDEX ON c (y, x)",
+        )?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        admin.batch_execute(change)?;
+        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{write}, then {change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_constraint_that_a_transaction_adds_fails_its_statement() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY);
+         CREATE TABLE t (id int PRIMARY KEY, p int CONSTRAINT fk REFERENCES p,
+                         x int CONSTRAINT positive CHECK (x > 0), y int NOT NULL);
+         INSERT INTO t VALUES (8, NULL, 1, 1), (9, NULL, 1, 1)",
+    )?;
+    for (drop, row, add, expected) in [
+        (
+            "DROP CONSTRAINT fk",
+            "1, 99, 1, 1",
+            "ADD CONSTRAINT fk FOREIGN KEY (p) REFERENCES p",
+            "23503",
+        ),
+        (
+            "DROP CONSTRAINT positive",
+            "2, NULL, -1, 1",
+            "ADD CONSTRAINT positive CHECK (x > 0)",
+            "23514",
+        ),
+        ("ALTER y DROP NOT NULL", "3, NULL, 1, NULL", "ALTER y SET NOT NULL", "23502"),
+    ] {
+        let script = format!(
+            "BEGIN; ALTER TABLE t {drop}; INSERT INTO t VALUES ({row}); ALTER TABLE t {add}; COMMIT"
+        );
+        assert_eq!(codes(&mut client, &script), format!("ok ok ok {expected} ok"));
+    }
+    let script = "BEGIN; SAVEPOINT s; ALTER TABLE t ADD UNIQUE (x); ROLLBACK TO s;
+                  ALTER TABLE t ADD CHECK (id < 9); ROLLBACK TO s;
+                  DELETE FROM t WHERE id = 9; ALTER TABLE t ADD UNIQUE (x); COMMIT;
+                  INSERT INTO t VALUES (7, NULL, 1, 1)";
+    assert_eq!(codes(&mut client, script), "ok ok 23505 ok 23514 ok ok ok ok 23505");
+    assert_eq!(rows(&mut client, "SELECT id FROM t")?, "8");
+    Ok(())
+}
+
+#[test]
+fn what_commits_is_what_was_bound() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    load(&mut client, 2)?;
+    client.batch_execute(
+        "BEGIN; ALTER TABLE t ADD made timestamptz DEFAULT now(); CREATE INDEX ON t (made);
+         UPDATE t SET a = 9 WHERE id = 0; CREATE TABLE u (id int PRIMARY KEY)",
+    )?;
+    let facts = "SELECT DISTINCT made, 'u'::regclass::oid FROM t";
+    let before = rows(&mut client, facts)?;
+    assert_eq!(rows(&mut client, "SELECT DISTINCT made = now() FROM t")?, "t");
+    admin.batch_execute("CREATE TABLE other (id int PRIMARY KEY)")?;
+    client.batch_execute("COMMIT")?;
+    assert_eq!(rows(&mut admin, facts)?, before);
+
+    // A name that has come to mean something else is not resolved again.
+    client.batch_execute("BEGIN; DROP TABLE u")?;
+    admin.batch_execute("ALTER TABLE u RENAME TO v; ALTER TABLE other RENAME TO u")?;
+    assert_eq!(codes(&mut client, "COMMIT; SELECT FROM u, v"), "40001 ok");
+
+    for (begun, meanwhile) in [
+        ("ALTER ROLE app PASSWORD 'stolen'", "DROP ROLE app; CREATE ROLE app LOGIN SUPERUSER"),
+        ("DROP TABLE u", "ALTER ROLE app NOSUPERUSER"),
+    ] {
+        admin.batch_execute("DROP ROLE IF EXISTS app; CREATE ROLE app LOGIN SUPERUSER")?;
+        let address = cluster.workers[0].sql();
+        let mut app = Client::connect(&format!("postgresql://app@{address}/weir"), NoTls)?;
+        app.batch_execute(&format!("BEGIN; {begun}"))?;
+        admin.batch_execute(meanwhile)?;
+        assert_eq!(codes(&mut app, "COMMIT"), "42501");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transactions_reads_must_hold_where_its_migration_is_published() -> Result<()> {
+    let cluster = cluster()?;
+    let mut other = connect(&cluster, 1)?;
+    load(&mut other, 20_000)?;
+    other.batch_execute("CREATE TABLE old (id int PRIMARY KEY)")?;
+    let script = "BEGIN; SELECT FROM old; DROP TABLE old; CREATE INDEX ON t (a); COMMIT";
+    let (_, _, migration) = stalled(&cluster, script)?;
+    assert_eq!(codes(&mut other, &format!("INSERT INTO old VALUES (1); {RESUME}")), "ok ok");
+    assert_eq!(migration.join().unwrap(), "40001");
+    assert_eq!(number(&mut other, "SELECT count(*) FROM old")?, 1);
+
+    // A tool that records its migrations does not conflict with writes to the table that it alters.
+    let script = "BEGIN; ALTER TABLE t ADD UNIQUE (b), ADD CHECK (a < 50); DELETE FROM old; COMMIT";
+    let (_, _, migration) = stalled(&cluster, script)?;
+    assert_eq!(codes(&mut other, &format!("INSERT INTO t VALUES (-1, 1, -1); {RESUME}")), "ok ok");
+    assert_eq!(migration.join().unwrap(), "ok");
+    assert_eq!(codes(&mut other, "INSERT INTO t VALUES (-2, 1, -1)"), "23505");
+    Ok(())
+}
+
+#[test]
+fn a_migration_that_fails_has_changed_no_answer_and_no_outcome() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    client.batch_execute(
+        "CREATE INDEX ON t (a, b); INSERT INTO t VALUES (-1, 7, NULL);
+         CREATE TABLE p (id bigint PRIMARY KEY); INSERT INTO p VALUES (3);
+         CREATE ROLE web LOGIN",
+    )?;
+    let script = "ALTER TABLE t ADD CONSTRAINT one UNIQUE (b, a), ALTER b SET NOT NULL,
+                  ADD CHECK (1 / (a - 77) < 5), ADD FOREIGN KEY (a) REFERENCES p";
+    let (_, token, migration) = stalled(&cluster, script)?;
+    assert_eq!(
+        rows(&mut client, "SELECT id FROM t WHERE a = 7 ORDER BY b NULLS FIRST LIMIT 1")?,
+        "-1"
+    );
+    let constraints =
+        "SELECT count(*) FROM pg_constraint WHERE conrelid = 't'::regclass AND contype <> 'n'";
+    assert_eq!(number(&mut client, constraints)?, 1);
+    assert_eq!(codes(&mut client, "SELECT 'one'::regclass"), "42P01");
+    let writes = [
+        "INSERT INTO t VALUES (-2, 3, -9), (-3, 3, -9) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES (-4, 77, -4)",
+        "BEGIN; INSERT INTO t VALUES (-5, 99, NULL); COMMIT",
+        "BEGIN; ALTER ROLE web PASSWORD 'x'; INSERT INTO t VALUES (-6, 99, -6); COMMIT",
+        "TRUNCATE p CASCADE",
+    ]
+    .map(|write| meanwhile(&cluster, write).unwrap());
+    // They are on their way by the time that these have been made.
+    (0..50).try_for_each(|_| client.batch_execute("UPDATE t SET id = id WHERE id = 0"))?;
+    token.cancel_query(NoTls)?;
+    assert_eq!(migration.join().unwrap(), "57014");
+    assert_eq!(writes.map(|w| w.join().unwrap()), ["ok", "ok", "ok ok ok", "ok ok ok ok", "ok"]);
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t")?, 20_006);
+    Ok(())
+}
+
+#[test]
+fn no_write_gets_past_a_constraint_that_is_then_published() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    client.batch_execute(
+        "CREATE TABLE p (id bigint PRIMARY KEY); INSERT INTO p SELECT generate_series(0, 49);
+         CREATE ROLE web LOGIN",
+    )?;
+    let mut open = Vec::new();
+    for write in [
+        "INSERT INTO t VALUES (-1, 99, -1)",
+        "ALTER ROLE web PASSWORD 'x'; INSERT INTO t VALUES (-2, 99, -2)",
+        "INSERT INTO t VALUES (-3, 1, -3); DELETE FROM p WHERE id = 1",
+    ] {
+        open.push_mut(connect(&cluster, 2)?).batch_execute(&format!("BEGIN; {write}"))?;
+    }
+    let script = "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES p, ADD UNIQUE (b)";
+    let (_, _, migration) = stalled(&cluster, script)?;
+    let commit = |mut client: Client| thread::spawn(move || codes(&mut client, "COMMIT"));
+    let commits = Vec::from_iter(open.into_iter().map(commit));
+    client.batch_execute("INSERT INTO t VALUES (-4, 2, -4)")?;
+    let skipped = meanwhile(&cluster, "INSERT INTO t VALUES (-5, 2, -4) ON CONFLICT DO NOTHING")?;
+    (0..50).try_for_each(|_| client.batch_execute("UPDATE t SET id = id WHERE id = 0"))?;
+    client.batch_execute(RESUME)?;
+    assert_eq!([migration, skipped].map(|done| done.join().unwrap()), ["ok", "ok"]);
+    assert_eq!(Vec::from_iter(commits.into_iter().map(|c| c.join().unwrap())), ["23503"; 3]);
+    assert_eq!(rows(&mut client, "SELECT id FROM t WHERE id < 0")?, "-4");
+    Ok(())
+}
+
+#[test]
+fn a_staged_copy_that_waited_for_a_new_column_gets_its_default() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    load(&mut client, 20_000)?;
+    let (_, _, migration) = stalled(&cluster, "ALTER TABLE t ADD c int DEFAULT 7, ADD UNIQUE (b)")?;
+    loader.batch_execute("SET weir.copy = 'staged'; BEGIN; SELECT FROM t WHERE id = 0")?;
+    client.batch_execute(RESUME)?;
+    assert_eq!(migration.join().unwrap(), "ok");
+    let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+    writeln!(copy, "-1\t1\t-1")?;
+    copy.finish()?;
+    loader.batch_execute("COMMIT")?;
+    assert_eq!(rows(&mut client, "SELECT c FROM t WHERE id = -1")?, "7");
+    Ok(())
+}

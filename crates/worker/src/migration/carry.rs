@@ -1,0 +1,169 @@
+//! Gets a transaction's writes past the schema changes that its statements did not see.
+//!
+//! A statement knows only the published catalog of its snapshot. By the commit there may be a newer
+//! one, and constraints that are still being added. Neither fails the transaction by itself:
+//!
+//! - It is *carried over* to the newer catalog. The log confirms that the rows it read are unchanged,
+//!   its rows get the new columns as older rows do, and they are checked against the new constraints.
+//! - If its rows break a constraint that is still being added, it waits to see whether that is
+//!   published. So a migration that is aborted has failed no write, and one that is published has let
+//!   none through.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use weir_cluster::{MigrationId, Submission};
+use weir_exec::{Recheck, Transaction};
+use weir_log::{Refusal, Step};
+use weir_plan::{Amendment, Catalog, Constraint};
+use weir_types::{Error, Position, Result, SqlState};
+
+use super::commit::MAX_ATTEMPTS;
+use super::concurrent_change;
+use crate::interrupt::Guard;
+use crate::losses::{Losses, Retry};
+use crate::workspace::Workspace;
+
+/// A transaction that waits moves its snapshot on this often. The log tells one row from another
+/// only for the last minute.
+pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A transaction that has run its last statement.
+pub(crate) struct Committing {
+    workspace: Workspace,
+    /// The catalog of the snapshot that its statements ran on.
+    known: Arc<Catalog>,
+    /// The value of `now()`.
+    now: i64,
+    retry: Retry,
+}
+
+/// Whether a transaction can go to the log.
+pub(crate) enum Readiness {
+    /// It can, as this.
+    Ready(Submission),
+    /// Its rows break a constraint that this migration is adding.
+    Awaits(MigrationId),
+}
+
+impl Committing {
+    /// `retry` says who would run the transaction again after a conflict.
+    pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
+        Committing { known: workspace.step().state.catalog.clone(), workspace, now, retry }
+    }
+
+    pub fn transaction(&self) -> &Transaction {
+        &self.workspace.transaction
+    }
+
+    /// Commits a transaction that has not changed the schema, and took `run` to make.
+    pub async fn commit(
+        mut self,
+        run: Duration,
+        losses: &mut Losses,
+        guard: &Guard,
+    ) -> Result<Position> {
+        let worker = self.workspace.worker().clone();
+        let mut attempts = 0..MAX_ATTEMPTS;
+        loop {
+            match guard.run(self.prepare(None)).await? {
+                Readiness::Ready(submission) => {
+                    let submission = Submission { reads_any_schema: true, ..submission };
+                    match worker.contend(submission, run, self.retry, losses).await {
+                        Err(Refusal::Conflict { .. })
+                            if self.may_be_outdated() && attempts.next().is_some() => {}
+                        verdict => return Ok(verdict?),
+                    }
+                }
+                Readiness::Awaits(id) => Box::pin(guard.run(self.wait_for(id))).await?,
+            }
+            let head = worker.stream().head();
+            Box::pin(self.move_to(&head, head.state.catalog.clone())).await?;
+        }
+    }
+
+    /// Whether a conflict may be the doing of a migration, and not of a row that its statements read.
+    fn may_be_outdated(&self) -> bool {
+        let head = self.workspace.worker().stream().head();
+        head.state.catalog.version() != self.workspace.step().state.catalog.version()
+            || head.state.pending_constraints().next().is_some()
+    }
+
+    /// Returns when the migration has ended, or the snapshot is due to be moved on.
+    pub async fn wait_for(&self, id: MigrationId) -> Result<()> {
+        let end = timeout(REFRESH_INTERVAL, self.workspace.worker().migrations().outlast(id)).await;
+        end.unwrap_or(Ok(()))
+    }
+
+    /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
+    /// read has changed.
+    pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
+        let (worker, validation) = (self.workspace.worker(), self.workspace.validation());
+        // The verdict is from after `step`, which is committed.
+        let refusal = match validation.reads.is_empty() {
+            true => None,
+            false => worker.submit(validation).await.err(),
+        };
+        if let Some(Refusal::Conflict { at }) = refusal {
+            worker.catch_up(at).await;
+        }
+        let latest = worker.stream().head().state.catalog.clone();
+        let tables = self.transaction().tables().into_iter();
+        let mut dropped = tables.filter(|&table| latest.table(table).is_none());
+        if let Some(table) = dropped.find_map(|table| self.known.table(table)) {
+            let message = format!("relation \"{}\" does not exist", table.name);
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message)
+                .with_detail("It was dropped while this transaction was open."));
+        }
+        refusal.map_or(Ok(()), Err)?;
+        self.workspace.move_to(step.clone(), catalog);
+        Ok(())
+    }
+
+    /// Checks the writes against the constraints at the present snapshot that the statements did not
+    /// know, but for those of its `own` migration. Fails if they break one that is published.
+    pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
+        let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
+        if !Arc::ptr_eq(&self.known, &state.catalog) {
+            for constraint in Constraint::added(&self.known, &state.catalog) {
+                match self.recheck(&constraint).await? {
+                    Recheck::Holds(more) => reads.extend(more),
+                    // Run again, it may take another course, as by `ON CONFLICT` or a cascade.
+                    Recheck::Broken(_) if self.retry == Retry::Ours => {
+                        return Err(concurrent_change());
+                    }
+                    Recheck::Broken(error) => return Err(error),
+                }
+            }
+        }
+        let pending =
+            Vec::from_iter(state.pending_constraints().filter(|(id, _)| Some(*id) != own));
+        for (id, constraint) in &pending {
+            match self.recheck(constraint).await? {
+                Recheck::Holds(more) => reads.extend(more),
+                Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
+            }
+        }
+        let mut submission = self.workspace.submission();
+        submission.reads.append(&mut reads);
+        // The leader would redo an update without regard to a constraint that is not published.
+        let is_free = |amendment: &Amendment| !pending.iter().any(|(_, c)| may_break(amendment, c));
+        submission.amendments.retain(is_free);
+        Ok(Readiness::Ready(submission))
+    }
+
+    async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {
+        let mut tables = constraint.tables(&self.workspace.step().state.catalog);
+        match tables.any(|table| self.transaction().has_written(table)) {
+            true => Box::pin(self.transaction().recheck(constraint, self.now)).await,
+            false => Ok(Recheck::Holds(Vec::new())),
+        }
+    }
+}
+
+fn may_break(amendment: &Amendment, constraint: &Constraint) -> bool {
+    let mut assignments = amendment.revisions.iter().flat_map(|r| r.assignments.iter().flatten());
+    amendment.table == constraint.table()
+        && assignments.any(|(column, _)| constraint.columns().contains(column))
+}

@@ -1,0 +1,93 @@
+//! A DDL statement inside a transaction.
+//!
+//! It is bound once, to the transaction's catalog. The objects that it makes have their final ids from
+//! the start, and a constraint that it adds is checked before it returns.
+
+use weir_cluster::Command;
+use weir_exec::Transaction;
+use weir_plan::{Constraint, Edit, Ids};
+use weir_types::{Notice, Result, SqlState};
+
+use super::commit::{MAX_ATTEMPTS, harmless};
+use super::{Draft, Migrations, Request, concurrent_change};
+
+/// How many ids a transaction reserves beyond those that it needs, for its next statements.
+const SPARE_IDS: u32 = 64;
+
+impl Migrations {
+    /// Adds a statement to `draft`, and has `transaction` see the result. After a failure the
+    /// transaction must be rolled back.
+    pub async fn stage(
+        &self,
+        request: Request,
+        (draft, transaction): (&mut Draft, &mut Transaction),
+        now: i64,
+    ) -> Result<Vec<Notice>> {
+        let before = draft.catalog().clone();
+        let notices = loop {
+            let mut trial = draft.clone();
+            let notices = trial.stage(&request.ddl, now)?;
+            if trial.has_reserved_its_ids() {
+                *draft = trial;
+                break notices;
+            }
+            let count = trial.catalog().ids().since(&draft.catalog().ids()) + SPARE_IDS;
+            draft.use_ids(self.reserve_ids(count).await?, count);
+        };
+        draft.remember(request);
+        transaction.set_catalog(draft.catalog().clone());
+        for constraint in Constraint::added(&before, draft.catalog()) {
+            if !constraint.holds_by_default(&before, draft.catalog()) {
+                impose(constraint, draft, transaction, now).await?;
+            }
+        }
+        Ok(notices)
+    }
+
+    /// Takes `count` ids that nobody else will use, and gives their source.
+    async fn reserve_ids(&self, count: u32) -> Result<Ids> {
+        let _turn = self.0.turn.lock().await;
+        for _ in 0..MAX_ATTEMPTS {
+            let step = self.latest().await?;
+            let (base, ids) = (step.state.catalog.version(), step.state.catalog.ids());
+            let take = Command::Declare {
+                base,
+                edits: vec![Edit::Take(ids.skip(count))],
+                migration: None,
+            };
+            let taken = self.race(take, self.empty_submission(step.position)).await;
+            if taken.map_err(harmless)?.is_some() {
+                return Ok(ids);
+            }
+        }
+        Err(concurrent_change())
+    }
+}
+
+/// Fails if a row that the transaction sees breaks a constraint that it has just added.
+///
+/// If the transaction has not written to the tables, this look is only for the sake of an early error:
+/// the migration checks them again while others go on writing. Otherwise nobody else can see what must
+/// be checked, and the tables become part of what the transaction has read.
+async fn impose(
+    constraint: Constraint,
+    draft: &mut Draft,
+    transaction: &Transaction,
+    now: i64,
+) -> Result<()> {
+    let has_new_referent = matches!(&constraint, Constraint::ForeignKey(_, key)
+        if draft.base().index(key.references).is_none());
+    let is_written = constraint.tables(draft.catalog()).any(|table| transaction.has_written(table));
+    if !is_written && !has_new_referent {
+        match transaction.blank().verify(&constraint, now).await {
+            // Finding duplicates without an index takes memory, which the migration does not need.
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => return Ok(()),
+            // The error tells the client of a row, so the read that finds it must be on record.
+            Err(_) => {}
+            Ok(()) => return Ok(()),
+        }
+    }
+    transaction.verify(&constraint, now).await?;
+    draft.settle(constraint);
+    Ok(())
+}
