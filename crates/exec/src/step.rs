@@ -98,6 +98,8 @@ pub(crate) struct Join {
     pub method: Method,
     /// Whether the driver is the plan's right side.
     pub swapped: bool,
+    /// If so, all of the left side. A failure on the right does not count if this has no row.
+    pub whole_left: Option<Step>,
     pub driver_key: Vec<usize>,
     pub other_key: Vec<usize>,
     /// A row of the driver with NULL in one of these columns has no partner.

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
-use weir_types::{Error, Json, Key, Result, Row, SqlState, Type, Value, check_size, fuel};
+use weir_types::{
+    Error, Json, JsonText, Key, Result, Row, SqlState, Type, Value, check_size, fuel,
+};
 
 use crate::aggregate::division;
 use crate::cast::{Method, convert};
@@ -230,8 +232,12 @@ fn in_order<'a>(rows: &'a Bag<Row>, aggregate: &Aggregate) -> Result<Vec<&'a [Va
     let mut rows: Vec<_> =
         rows.counts.iter().map(|(row, &count)| (row, count.max(0) as usize)).collect();
     if aggregate.distinct {
-        rows.sort_by_cached_key(|(row, _)| Key::of(&row[..arity]));
-        rows.dedup_by_key(|(row, _)| Key::of(&row[..arity]));
+        // Texts of `json` do not compare as the values that they were made of, which it sorts by.
+        let by_order =
+            aggregate.function == AggregateFunction::JsonAgg && !aggregate.order.is_empty();
+        let key = |row: &Row| Key::of(if by_order { &row[arity..] } else { &row[..arity] });
+        rows.sort_by_cached_key(|(row, _)| key(row));
+        rows.dedup_by_key(|(row, _)| key(row));
         rows.iter_mut().for_each(|(_, count)| *count = 1);
     }
     rows.sort_by(|(a, _), (b, _)| {
@@ -265,7 +271,17 @@ fn finish_ordered(rows: &[&[Value]], function: &AggregateFunction) -> Result<Val
             let parts: Vec<_> = parts.flatten().skip(1).collect();
             Ok((!parts.is_empty()).then(|| parts.concat()).into())
         }
-        AggregateFunction::JsonAgg => Ok(documents().to_string().into()),
+        AggregateFunction::JsonAgg => {
+            let mut text = String::from("[");
+            for (index, row) in rows.iter().enumerate() {
+                if index > 0 {
+                    text.push_str(", ");
+                    text.extend(row[0].as_str().and(row.get(1)).and_then(Value::as_str));
+                }
+                text.push_str(row[0].as_str().unwrap_or("null"));
+            }
+            JsonText::into_value(text + "]")
+        }
         AggregateFunction::JsonbAgg => documents().into_value(),
         AggregateFunction::JsonbObjectAgg => {
             let members: Option<Vec<_>> =

@@ -29,7 +29,7 @@ pub enum AggregateFunction {
     StringAgg,
     /// The values as an array.
     ArrayAgg,
-    /// The documents as a `json` array.
+    /// The documents as a `json` array. A second argument goes before each but the first, unless it is NULL.
     JsonAgg,
     /// The documents as a `jsonb` array.
     JsonbAgg,
@@ -104,6 +104,13 @@ impl Aggregate {
     /// `count(*)`.
     pub fn count_rows() -> Self {
         Self::new(AggregateFunction::Count, Vec::new())
+    }
+
+    /// Has `json_agg` start a line for each value, as PostgreSQL's does for arrays and rows.
+    pub fn break_lines(&mut self) {
+        if self.function == AggregateFunction::JsonAgg {
+            self.args.push(Expr::literal("\n "));
+        }
     }
 
     /// The arguments and the filter.

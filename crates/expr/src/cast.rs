@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_types::datetime::{self, DAY, Zone};
-use weir_types::{Error, Json, Numeric, Result, SqlState, Type, Value, check_size, fuel};
+use weir_types::{Error, Json, JsonText, Numeric, Result, SqlState, Type, Value, check_size, fuel};
 
 use crate::builtins::checked_float;
 use crate::function::{CALL_FUEL, USUAL_RATE};
@@ -77,8 +77,10 @@ pub(crate) enum Method {
     Truncate,
     /// The text format, which for a boolean or a `character(n)` differs from the cast to text.
     Print,
-    /// As `to_jsonb` does.
+    /// As `to_json` or `to_jsonb` does.
     Document,
+    /// To the text that names a member of an object.
+    Name,
 }
 
 /// A conversion from one type to another.
@@ -105,9 +107,9 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
         | (Oid | RegClass | RegNamespace | RegType, Oid | RegClass | RegNamespace | RegType)
         | (Float4, Float8)
         | (Numeric(_), Numeric(None))
-        | (Bpchar(_), Bpchar(None))
+        | (Text | Varchar(_), Bpchar(None))
         | (Timestamp | TimestampTz, Timestamp | TimestampTz) => true,
-        (_, Text | Varchar(None)) => from.is_string(),
+        (_, Text | Varchar(None)) => from.is_string() && *from != Bpchar(None),
         _ => from == to,
     }
 }
@@ -128,6 +130,7 @@ impl Cast {
 /// Converts to or from `timestamptz`, by way of the time that the clocks of `zone` show.
 fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone) -> Result<Value> {
     use Type::*;
+    let is_for_document = matches!(method, Method::Document | Method::Name);
     match (&value, from, to) {
         (Value::Null, ..) => Ok(value),
         (Value::Array(elements), Array(from), Array(to)) => {
@@ -140,13 +143,13 @@ fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone)
         }
         (Value::Timestamp(local), Timestamp, _) => zone.to_utc(*local).map(Value::Timestamp),
         (Value::Date(date), ..) => zone.to_utc(datetime::midnight(*date)?).map(Value::Timestamp),
-        (Value::Array(_), ..) if method != Method::Document => {
+        (Value::Array(_), ..) if !is_for_document => {
             Value::from(value.shown_in(zone, false).to_text(&Text))
                 .fit(to, method == Method::Truncate)
         }
         _ => {
             let shown = if from.element().is_some() { Type::array(Text) } else { Text };
-            convert(value.shown_in(zone, method == Method::Document), &shown, to, method)
+            convert(value.shown_in(zone, is_for_document), &shown, to, method)
         }
     }
 }
@@ -155,18 +158,32 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
     use Type::*;
     let converted = match (&value, from, to) {
         (Value::Null, ..) => return Ok(value),
+        (Value::Array(_), ..) | (_, Json | Jsonb, _) if method == Method::Name => {
+            let message = "key value must be scalar, not array, composite, or json";
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        (Value::Float(_), ..) if method == Method::Name => value.to_text(from).into(),
+        _ if method == Method::Name => weir_types::Json::of(&value, from)?.unquoted(),
+        (.., Json) if method == Method::Document => {
+            return JsonText::into_value(JsonText::of(&value, from)?);
+        }
         _ if method == Method::Document => return weir_types::Json::of(&value, from)?.into_value(),
         (_, Int2Vector, Array(_)) => return convert(value, &Type::array(Int2), to, method),
         (Value::Array(elements), Array(from), Array(to)) => {
             let mut size = 0;
             let elements = elements.iter().map(|element| {
                 let element = convert(element.clone(), from, to, method)?;
-                size += element.heap_size();
+                size += size_of::<Value>() + element.heap_size();
                 check_size(size).map(|()| element)
             });
             Value::Array(elements.collect::<Result<_>>()?)
         }
         _ if method == Method::Print => value.to_text(from).into(),
+        // Without a length in the type, the padding must be in the value.
+        (_, Bpchar(Some(_)), Bpchar(None)) => value.to_text(from).into(),
+        (Value::Text(text), Bpchar(None), Text | Varchar(_) | Name) => {
+            text.trim_end_matches(' ').into()
+        }
         (Value::Text(_), ..) if to.is_string() => value,
         (Value::Text(text), ..) => Value::parse_text(&to.base(), text)?,
         (Value::Bool(bool), _, Text | Varchar(_) | Bpchar(_)) => bool.to_string().into(),

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use smallvec::SmallVec;
-use weir_types::{Error, Result, Row, SequenceId, SqlState, Value, fuel};
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value, check_size, fuel};
 
 use crate::{Comparison, Expr};
 
@@ -156,7 +156,9 @@ impl Expr {
             Self::Array(all) => {
                 let element =
                     |expr: &Expr| expr.eval_in(row, context, room).and_then(|v| room.hold(v));
-                Value::Array(all.iter().map(element).collect::<Result<_>>()?)
+                let array = Value::Array(all.iter().map(element).collect::<Result<_>>()?);
+                check_size(array.heap_size())?;
+                array
             }
             Self::Cast(cast, operand) => cast.apply(eval(operand)?)?,
             Self::Call(function, args) => {

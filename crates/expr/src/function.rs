@@ -59,7 +59,7 @@ pub(crate) enum Slot {
     PrintedArray,
     /// `stringified`: any type but an array, cast to text.
     Stringified,
-    /// `document`: any type, passed as `jsonb`.
+    /// `document`: any type, passed as `json` if that is the result's type, and otherwise as `jsonb`.
     Document,
 }
 

@@ -53,7 +53,7 @@ impl Needs {
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
             Truncate(tables) => tables.iter().for_each(|&id| on(id, &[Privilege::Truncate])),
-            Chain(steps) => steps.iter().for_each(|step| self.add(step)),
+            Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
             Explain(subject) => self.add(subject),
             Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
             Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}

@@ -40,9 +40,14 @@ pub enum Statement {
     Update(Update),
     /// `DELETE`.
     Delete(Delete),
-    /// The writes of a `WITH` clause, and last the query or write that it belongs to. Each column
+    /// The writes of a `WITH` clause, and the query or write that it belongs to. Each column
     /// that one returns becomes a further parameter for those after it: an array of its values.
-    Chain(Vec<Statement>),
+    Chain {
+        /// The writes, and perhaps a query, in the order in which they run.
+        steps: Vec<Statement>,
+        /// Which of them is the main statement, whose outcome the client is told.
+        main: usize,
+    },
     /// `CALL weir_cancel_migration(id)`.
     CancelMigration(u64),
     /// `TRUNCATE`, of tables that no table outside the list refers to.
@@ -184,7 +189,9 @@ impl Statement {
             | Statement::Insert(Insert { source: plan, .. })
             | Statement::Update(Update { source: plan, .. })
             | Statement::Delete(Delete { source: plan, .. }) => vec![plan],
-            Statement::Chain(steps) => steps.iter_mut().flat_map(Statement::plans_mut).collect(),
+            Statement::Chain { steps, .. } => {
+                steps.iter_mut().flat_map(Statement::plans_mut).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -193,7 +200,7 @@ impl Statement {
     pub fn columns(&self) -> Option<&[OutputColumn]> {
         match self {
             Statement::Query { query, .. } => Some(&query.columns),
-            Statement::Chain(steps) => steps.last()?.columns(),
+            Statement::Chain { steps, main } => steps[*main].columns(),
             Statement::Perform { column, .. } => Some(std::slice::from_ref(column)),
             Statement::Insert(Insert { returning, .. })
             | Statement::Update(Update { returning, .. })

@@ -23,7 +23,7 @@ pub use decode::decode;
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::utf8;
 pub use ids::{IndexId, Position, ReaderId, SequenceId, ShardId, TableId, ViewId};
-pub use json::Json;
+pub use json::{Json, JsonText};
 pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};

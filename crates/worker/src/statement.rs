@@ -109,7 +109,7 @@ impl Binding {
         let inline = || {
             let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
             let steps = match &self.statement {
-                Statement::Chain(steps) => steps,
+                Statement::Chain { steps, .. } => steps,
                 only => std::slice::from_ref(only),
             };
             if !steps.iter().filter_map(plan_of).flat_map(Plan::operators).any(is_view) {

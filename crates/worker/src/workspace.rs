@@ -92,8 +92,8 @@ impl Workspace {
         let (statement, context) = (binding.over_tables()?, &Context::new(input.params(), now));
         let transaction = &mut self.transaction;
         let written = match (statement, input) {
-            (Statement::Chain(steps), _) => {
-                Box::pin(run_chain(transaction, steps, context)).await?
+            (Statement::Chain { steps, main }, _) => {
+                Box::pin(run_chain(transaction, steps, *main, context)).await?
             }
             (Statement::CopyIn(copy), Input::Rows(lines)) => {
                 transaction.copy(copy, lines, context).await?
@@ -165,25 +165,29 @@ async fn run_write(
     }
 }
 
-/// Runs the steps of a [`Statement::Chain`], and gives what the last comes to.
+/// Runs the steps of a [`Statement::Chain`], and gives what the main one comes to.
 async fn run_chain(
     transaction: &mut Transaction,
     steps: &[Statement],
+    main: usize,
     context: &Context<'_>,
 ) -> Result<Written> {
     let (mut chain, mut params) = (transaction.chain(), context.params.to_vec());
-    let mut written = Written::default();
-    for step in steps {
+    let mut outcome = Written::default();
+    for (number, step) in steps.iter().enumerate() {
         let context = &Context::new(&params, context.now);
-        written = match step {
+        let written = match step {
             Statement::Query { query, .. } => chain.collect(query, context).await?,
             write => run_write(&mut chain, write, context).await?,
         };
         let values =
             |column: usize| Vec::from_iter(written.rows.iter().map(|row| row[column].clone()));
         params.extend((0..step.columns().map_or(0, <[_]>::len)).map(|c| Value::from(values(c))));
+        if number == main {
+            outcome = written;
+        }
     }
-    chain.end().await.map(|()| written)
+    chain.end().await.map(|()| outcome)
 }
 
 struct StoreAt {

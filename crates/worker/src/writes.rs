@@ -402,7 +402,7 @@ pub(crate) fn verb(statement: &Statement) -> &'static str {
         Statement::Insert(_) => "INSERT 0",
         Statement::Update(_) => "UPDATE",
         Statement::Delete(_) => "DELETE",
-        Statement::Chain(steps) => steps.last().map_or("", verb),
+        Statement::Chain { steps, main } => verb(&steps[*main]),
         Statement::Query { .. } => "SELECT",
         Statement::Truncate(_) => "TRUNCATE TABLE",
         Statement::CopyIn(_) => "COPY",

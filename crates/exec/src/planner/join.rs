@@ -33,11 +33,13 @@ impl Planner<'_> {
         };
         // A semi join that is driven from the right finds a left row once for each distinct key.
         let reversible = kind == JoinKind::Inner || (kind == JoinKind::Semi && residual.is_none());
+        let mut unused_left = None;
         let (driver, other, swapped) = match whole_right {
             None => (whole_left, Other::new(probed_right, None), false),
             Some(whole) if reversible && (whole.cost < whole_left.cost || !probed_right.probed) => {
                 let probed_left = self.probe(&left, &right)?;
                 if probed_left.probed && probed_left.cost < whole_left.cost {
+                    unused_left = (!whole_left.probed).then_some(whole_left.step);
                     (whole, Other::Probed(probed_left), true)
                 } else {
                     (whole_left, Other::new(probed_right, Some(whole)), false)
@@ -67,6 +69,7 @@ impl Planner<'_> {
             other: other.step,
             method,
             swapped,
+            whole_left: unused_left,
             not_null: strict.map(|(_, &column)| column).collect(),
             driver_key: ours.key,
             other_key: theirs.key,

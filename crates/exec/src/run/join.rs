@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::sync::OnceCell;
@@ -11,7 +12,7 @@ use weir_types::{HashMap, Key, Lease, Result, Row, Value};
 
 use super::{BATCH_ROWS, Batches, Probe, sparse_batches};
 use crate::scope::Scope;
-use crate::step::{Join, Method};
+use crate::step::{Join, Method, Step};
 
 /// Rows of a join's other side, by their key.
 pub(crate) struct Partners {
@@ -49,7 +50,10 @@ impl Partners {
 
 pub(super) fn run<'a>(join: &'a Join, scope: &'a Scope, probe: Probe) -> Batches<'a> {
     let gathered = Arc::new(OnceCell::new());
-    let driver = super::run(&join.driver, scope, probe.clone());
+    let mut driver = super::run(&join.driver, scope, probe.clone());
+    if let Some(left) = &join.whole_left {
+        driver = unless_unreached(driver, left, scope);
+    }
     let split = |rows: Vec<Row>| {
         let chunks = rows.into_iter().chunks(BATCH_ROWS);
         let chunks: Vec<Result<Vec<Row>>> = chunks.into_iter().map(|c| Ok(c.collect())).collect();
@@ -72,6 +76,22 @@ pub(super) fn run<'a>(join: &'a Join, scope: &'a Scope, probe: Probe) -> Batches
         }
     };
     driver.map_ok(split).try_flatten().and_then(pair_up).try_flatten().boxed()
+}
+
+/// `right`, ending quietly at a row that fails if `left` has no rows. A subquery that drives its
+/// join is computed first, though as the query is written no row may reach it.
+fn unless_unreached<'a>(right: Batches<'a>, left: &'a Step, scope: &'a Scope) -> Batches<'a> {
+    let next = move |mut right: Batches<'a>| async move {
+        match right.try_next().await {
+            Err(error) if matches!(&error.code.to_string()[..2], "21" | "22") => {
+                let all_empty =
+                    super::run(left, scope, None).try_all(|rows| ready(rows.is_empty()));
+                if all_empty.await? { Ok(None) } else { Err(error) }
+            }
+            batch => Ok(batch?.map(|batch| (batch, right))),
+        }
+    };
+    stream::try_unfold(right, next).boxed()
 }
 
 fn can_match(join: &Join, row: &Row) -> bool {

@@ -1,4 +1,4 @@
-//! Functions of `jsonb`, and the commonest of `json`, which go by way of `jsonb`.
+//! Functions of `jsonb`.
 
 use weir_types::{Error, HashSet, Json, Result, SqlState, Text, Value, check_size, fuel};
 
@@ -37,18 +37,6 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("rows of jsonb_array_elements(jsonb) -> jsonb[]", |a| collect(elements(a.json(0), "extract elements from")?.iter().cloned().map(Value::from))),
     strict("rows of jsonb_array_elements_text(jsonb) -> text[]", |a| collect(elements(a.json(0), "extract elements from")?.iter().map(Json::unquoted))),
     strict("rows of jsonb_object_keys(jsonb) -> text[]", object_keys),
-
-    strict("->(json, text) -> json", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::to_string))),
-    strict("->(json, int4) -> json", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::to_string))),
-    strict("->>(json, text) -> text", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::unquoted))),
-    strict("->>(json, int4) -> text", |a| ok(container(a)?.as_ref().and_then(|json| child(json, a)).map(Json::unquoted))),
-    strict("#>(json, text[]) -> json", |a| ok(descend(&a.text(0).parse()?, a.array(1)).map(Json::to_string))),
-    strict("#>>(json, text[]) -> text", |a| ok(descend(&a.text(0).parse()?, a.array(1)).map(Json::unquoted))),
-    strict("json_typeof(json) -> text", |a| ok(a.text(0).parse::<Json>()?.kind())),
-    strict("json_array_length(json) -> int4", |a| count(elements(&a.text(0).parse()?, "get array length of")?.len())),
-    strict("to_json(document) -> json", |a| ok(a.json(0).to_string())),
-    lenient("json_build_array(document?...) -> json", |a| ok(Json::Array(documents(a)?).to_string())),
-    lenient("json_build_object(document?...) -> json", build_json_object),
 ];
 
 /// The position of an element, where a negative index counts from the end.
@@ -65,11 +53,6 @@ fn child<'a>(json: &'a Json, a: Args) -> Option<&'a Json> {
         (_, Value::Int(0 | -1)) if is_scalar(json) => Some(json),
         (_, name) => json.member(name.as_str()?),
     }
-}
-
-/// The `json` in the first argument, unless it is a scalar.
-fn container(a: Args) -> Result<Option<Json>> {
-    Ok(Some(a.text(0).parse()?).filter(|json| !is_scalar(json)))
 }
 
 fn descend<'a>(json: &'a Json, path: &[Value]) -> Option<&'a Json> {
@@ -268,25 +251,16 @@ fn documents(a: Args) -> Result<Vec<Json>> {
     Ok(a.values.iter().map(|value| value.as_json().cloned().unwrap_or(Json::Null)).collect())
 }
 
-/// Arguments that are names and values by turns.
-fn members(a: Args) -> Result<Vec<(Text, Json)>> {
-    let member = |pair: &[Json]| match pair {
-        [Json::String(name), value] => Ok((name.clone(), value.clone())),
-        [name @ (Json::Number(_) | Json::Bool(_)), value] => {
-            Ok((name.to_string().into(), value.clone()))
-        }
-        [Json::Null, _] => Err(invalid("key must not be null")),
-        [_, _] => Err(invalid("key value must be scalar, not array, composite, or json")),
-        _ => Err(invalid("argument list must have even number of elements")),
-    };
-    documents(a)?.chunks(2).map(member).collect()
+/// The names among arguments that are names and values by turns.
+pub(super) fn names(a: Args) -> Result<Vec<Text>> {
+    if a.values.len() % 2 == 1 {
+        return Err(invalid("argument list must have even number of elements"));
+    }
+    let name =
+        |name: &Value| name.as_str().map(Text::from).ok_or_else(|| invalid("key must not be null"));
+    a.values.iter().step_by(2).map(name).collect()
 }
 
-/// Unlike a `jsonb`, a `json` object keeps its members as they were given.
-fn build_json_object(a: Args) -> Result<Value> {
-    let members: Vec<_> = members(a)?
-        .into_iter()
-        .map(|(name, value)| format!("{} : {value}", Json::String(name)))
-        .collect();
-    ok(format!("{{{}}}", members.join(", ")))
+fn members(a: Args) -> Result<Vec<(Text, Json)>> {
+    Ok(names(a)?.into_iter().zip(documents(a)?.into_iter().skip(1).step_by(2)).collect())
 }

@@ -10,6 +10,7 @@ mod calendar;
 mod catalog;
 mod datetime;
 mod json;
+mod json_text;
 mod matcher;
 mod math;
 mod pattern;
@@ -48,6 +49,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         catalog::TABLE,
         datetime::TABLE,
         json::TABLE,
+        json_text::TABLE,
         math::TABLE,
         pattern::TABLE,
         string::TABLE,

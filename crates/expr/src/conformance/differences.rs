@@ -17,13 +17,10 @@ const KNOWN: &[[&str; 3]] = &[
     [r"^\(NULL\) \+ \(NULL::time without|^nullif.*date", "NULL$", "NULL$"],
     ["^array_agg.*\\[\\]", "^0A000$", ""],
     [r"to_char.*(Infinity|NaN)", "^0A000$", ""],
-    // Of equal values, which one is kept. Trailing spaces are not.
+    // Of equal values, which one is kept.
     ["^(min|max).*(numeric|interval)", "^(numeric: [01]|interval: 1 day)$", r"^(numeric: [01]\.0+|interval: 24:00:00)$"],
-    ["::bpchar$", "", " $"],
-    // `json` is spelled as `jsonb` is, and has its limits.
-    [r#"^"(to_json|json_build_\w+)".*(\[\]|1e)"#, "^json", "^json"],
-    [r#"^"jsonb_build_object".*1e"#, "^jsonb", "^jsonb"],
-    ["1e200000.*json$", "^22003$", ""],
+    // `character` values of no one length cannot be told apart.
+    ["bpchar", "^0A000$", ""],
     // PostgreSQL wraps around, overflows on the way, or computes with an infinity as a number.
     [r"'-\d+'::\w+\)::oid", "^22003$", ""],
     [r#"^"(make_interval|right|overlay)".*'-?214748364"#, "", ""],

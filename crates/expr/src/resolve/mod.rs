@@ -4,6 +4,7 @@
 //! `varchar = text` remain equalities between columns, which planners can trace to indexes.
 
 mod overload;
+mod padding;
 mod zone;
 
 use std::sync::LazyLock;
@@ -66,6 +67,9 @@ static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new
         .map(|(declaration, function)| (Signature::parse(declaration), function))
         .collect()
 });
+
+/// Functions whose arguments are names and values by turns.
+const TAKE_MEMBERS: [&str; 3] = ["json_build_object", "jsonb_build_object", "json of row"];
 
 impl Resolver {
     /// A resolver for a statement whose client gave these parameter types.
@@ -174,6 +178,7 @@ impl Resolver {
     /// Converts the branches of a construct to their [common type](Self::common_type).
     pub fn unify(&mut self, construct: &str, branches: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let ty = Self::common_type(construct, branches.iter().map(|(_, ty)| ty))?;
+        let ty = padding::with_common_length(ty, branches.iter().map(|(expr, ty)| (expr, ty)));
         let exprs =
             branches.into_iter().map(|branch| self.cast(branch, &ty, CastContext::Implicit));
         Ok((exprs.collect::<Result<_>>()?, ty))
@@ -225,10 +230,7 @@ impl Resolver {
     /// Converts two operands so that [`Value::sql_cmp`] compares them as the operator `symbol` should.
     pub fn comparable(&mut self, symbol: &str, left: Typed, right: Typed) -> Result<(Expr, Expr)> {
         let (a, b) = compared_as(symbol, &left.1, &right.1)?;
-        Ok((
-            self.cast(left, &a, CastContext::Implicit)?,
-            self.cast(right, &b, CastContext::Implicit)?,
-        ))
+        Ok((self.compared(left, &a)?, self.compared(right, &b)?))
     }
 
     /// `left IS NOT DISTINCT FROM right`.
@@ -276,8 +278,8 @@ impl Resolver {
             return Ok(self.operator(&name, vec![value, array])?.0);
         };
         let (a, b) = compared_as(symbol, &value.1, element)?;
-        let value = Box::new(self.cast(value, &a, CastContext::Implicit)?);
-        let array = Box::new(self.cast(array, &array_of(b)?, CastContext::Implicit)?);
+        let value = Box::new(self.compared(value, &a)?);
+        let array = Box::new(self.compared(array, &array_of(b)?)?);
         Ok(if all {
             !Expr::Any(comparison.negated(), value, array)
         } else {
@@ -312,8 +314,11 @@ impl Resolver {
                 args = all.into_iter().map(|expr| (expr, ty.clone())).collect();
             }
             ("nullif", [value, other]) => return self.null_if(value.clone(), other.clone()),
-            ("pg_typeof", [(_, ty)]) => {
-                return Ok((Expr::literal(i64::from(ty.oid())), Type::RegType));
+            ("pg_typeof", [(value, ty)]) => {
+                // The operand stays, since it may fail, or be an aggregate or yield rows.
+                let oid = Expr::literal(i64::from(ty.oid()));
+                let is_null = folded(value.clone().is_null());
+                return Ok((folded(Expr::when(is_null, oid.clone(), oid)), Type::RegType));
             }
             ("age", [_]) => {
                 args.insert(0, (self.today(), Type::Date));
@@ -361,7 +366,11 @@ impl Resolver {
             }
             (_, ty) => ty,
         };
-        Ok((Aggregate::new(function.clone(), args), ty))
+        let mut aggregate = Aggregate::new(function.clone(), args);
+        if types.first().is_some_and(|ty| ty.element().is_some()) {
+            aggregate.break_lines();
+        }
+        Ok((aggregate, ty))
     }
 
     fn null_if(&mut self, value: Typed, other: Typed) -> Result<Typed> {
@@ -373,6 +382,15 @@ impl Resolver {
             compared
         };
         let ty = if ty == value.1.base() { value.1.clone() } else { ty };
+        if ty == Type::Bpchar(None) {
+            // What comes back keeps the padding that the comparison ignores.
+            let kept = self.cast(value.clone(), &ty, CastContext::Implicit)?;
+            if kept.children().next().is_some() {
+                Self::refuse_unknown_length(&ty)?;
+            }
+            let equal = self.operator("=", vec![value, other])?.0;
+            return Ok((folded(Expr::when(equal, Expr::NULL, kept)), ty));
+        }
         let (value, other) = self.comparable("=", value, other)?;
         Ok((folded(Expr::Call(Function::known("nullif(T, T)"), vec![value, other])), ty))
     }
@@ -381,6 +399,8 @@ impl Resolver {
     fn arguments(&mut self, signature: &Signature, args: Vec<Typed>) -> Result<(Vec<Expr>, Type)> {
         let element =
             overload::element_type(signature, &types_of(&args)).expect("the overload was chosen");
+        let element = padding::element_type(element, signature, &args);
+        let ignores_padding = padding::is_ignored(signature, &element)?;
         let concrete = |slot: &Slot| match slot {
             Slot::Exactly(ty) => Ok(ty.clone()),
             Slot::Array => array_of(element.clone()),
@@ -396,7 +416,19 @@ impl Resolver {
                 Slot::PrintedArray => self.convert(arg, Type::array(Type::Text), Method::Print),
                 Slot::Document => {
                     let arg = self.settle(arg)?;
-                    self.convert(arg, Type::Jsonb, Method::Document)
+                    if index % 2 == 0 && TAKE_MEMBERS.contains(&signature.name) {
+                        self.convert(arg, Type::Text, Method::Name)
+                    } else if signature.result == Slot::Exactly(Type::Json) {
+                        self.convert(arg, Type::Json, Method::Document)
+                    } else {
+                        self.convert(arg, Type::Jsonb, Method::Document)
+                    }
+                }
+                Slot::Exactly(Type::Text) if index == 0 && padding::is_seen(signature, &arg.1) => {
+                    self.convert(arg, Type::Text, Method::Print)
+                }
+                slot @ (Slot::Element | Slot::Array) if ignores_padding => {
+                    self.compared(arg, &concrete(slot)?)?
                 }
                 Slot::Stringified => self.cast(arg, &Type::Text, CastContext::Explicit)?,
                 slot => self.cast(arg, &concrete(slot)?, CastContext::Implicit)?,

@@ -13,6 +13,7 @@ use weir_types::{Error, Result, SequenceId, Type, Value};
 use super::deferred::Kind;
 use super::introspect::{internal, search};
 use super::scope::WholeRow;
+use super::select::require_groupable;
 use super::session::unknown_setting;
 use super::spread::Spread;
 use super::window::is_window_function;
@@ -53,7 +54,7 @@ impl Binder<'_> {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
         if let ("row_to_json", [row]) = (name, &call.args[..])
-            && let Some(document) = self.row_as_document("json_build_object", row)?
+            && let Some(document) = self.row_as_document("json of row", row)?
         {
             reject_aggregate_syntax(name, call)?;
             return Ok(document);
@@ -82,7 +83,7 @@ impl Binder<'_> {
     /// A function that makes documents may be given a whole row.
     fn arguments(&mut self, name: &str, nodes: &[Node]) -> Result<Vec<Typed>> {
         let builder = match name {
-            "to_json" | "json_agg" => "json_build_object",
+            "to_json" | "json_agg" => "json of row",
             "to_jsonb" | "jsonb_agg" => "jsonb_build_object",
             _ => return self.exprs(nodes),
         };
@@ -142,8 +143,18 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        let written: Vec<Expr> = operands.iter().map(|(expr, _)| expr.clone()).collect();
-        let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
+        let row = match &call.args[..] {
+            [only] => self.whole_row(only)?,
+            _ => None,
+        };
+        let (mut aggregate, ty) = self.resolver.aggregate(name, operands.clone())?;
+        let written = match row {
+            Some(row) => {
+                aggregate.break_lines();
+                row.fields.into_iter().map(|(_, value)| value).collect()
+            }
+            None => operands,
+        };
         aggregate.distinct = call.agg_distinct;
         if let Some(filter) = &call.agg_filter {
             aggregate.filter = Some(self.condition(filter, "FILTER")?);
@@ -155,12 +166,20 @@ impl Binder<'_> {
                 args.push(std::mem::replace(expr, Expr::Column(args.len())));
             }
         }
-        let order = self.sort_keys(&call.agg_order, &mut args)?;
-        if aggregate.distinct && order.iter().any(|key| !written.contains(&args[key.column])) {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
-            );
+        let mut order = self.sort_keys(&call.agg_order, &mut args)?;
+        if aggregate.distinct {
+            written.iter().try_for_each(|(_, ty)| require_groupable(ty))?;
+            if order.iter().any(|key| written.iter().all(|(expr, _)| *expr != args[key.column])) {
+                bail!(
+                    INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+                );
+            }
+            // Distinct values come in their own order, which is not that of their documents.
+            for (expr, _) in written.into_iter().filter(|_| name.starts_with("json")) {
+                order.push(SortKey::ascending(args.len()));
+                args.push(expr);
+            }
         }
         if aggregate.function.is_ordered() {
             aggregate.order = order;
@@ -178,7 +197,8 @@ impl Binder<'_> {
         for node in nodes {
             let by = cast!(node, SortBy);
             keys.push(sort_key(by, args.len())?);
-            args.push(self.settled(ast::required(&by.node)?)?.0);
+            let value = self.expr(ast::required(&by.node)?)?;
+            args.push(self.sortable(value)?);
         }
         Ok(keys)
     }
@@ -204,6 +224,9 @@ impl Binder<'_> {
                 refuse(!integers, "generate_series of other than integers and timestamps")?;
                 let ty = if types.contains(&Type::Int8) { Type::Int8 } else { Type::Int4 };
                 (Series, vec![ty.clone(); types.len()], ty)
+            }
+            ("unnest", [_]) if let Some(element @ Type::Bpchar(_)) = args[0].1.element() => {
+                (Unnest, vec![args[0].1.clone()], element.clone())
             }
             ("unnest", [Type::Array(element)]) => (Unnest, types.clone(), (**element).clone()),
             ("generate_subscripts", [Type::Int2Vector, _]) => {

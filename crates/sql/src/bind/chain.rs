@@ -3,6 +3,8 @@
 //! To the statements after it, what a write returns is parameters: one array for each column. So a
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
+use std::collections::BTreeSet;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use pg_query::{Node, NodeEnum};
@@ -24,9 +26,7 @@ impl Binder<'_> {
             return Ok(main);
         }
         self.writes.push(main);
-        let mut chain = Statement::Chain(std::mem::take(&mut self.writes));
-        chain.plans_mut().into_iter().for_each(|plan| renumber(plan, self.resolver.params.len()));
-        Ok(chain)
+        Ok(schedule(std::mem::take(&mut self.writes), self.resolver.params.len()))
     }
 
     fn step(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
@@ -68,14 +68,53 @@ impl Binder<'_> {
     }
 }
 
-/// Has the parameters for returned columns start at `first`.
-fn renumber(plan: &mut Plan, first: usize) {
-    for expr in plan.exprs_mut() {
-        expr.visit_mut(&mut |node| {
-            if let Expr::Param(number @ MAX_PARAMS..) = node {
-                *number -= MAX_PARAMS - first;
+/// Puts `steps`, of which the main statement is the last, in the order in which PostgreSQL runs
+/// them: the writes that it reads, then itself, then the rest from last to first. The parameters for
+/// what they return are numbered to match, from `first_param`.
+fn schedule(mut steps: Vec<Statement>, first_param: usize) -> Statement {
+    let widths = steps.iter().map(|step| step.columns().map_or(0, <[_]>::len));
+    // The step that returns each parameter.
+    let sources: Vec<usize> = widths.enumerate().flat_map(|(step, n)| repeat_n(step, n)).collect();
+    let mut order = Vec::new();
+    let mut main = 0;
+    for step in (0..steps.len()).rev() {
+        // A step reads only earlier ones, which must run before it.
+        let (mut needed, mut waiting) = (BTreeSet::new(), vec![step]);
+        while let Some(next) = waiting.pop() {
+            if !order.contains(&next) && needed.insert(next) {
+                visit_returned(&mut steps[next], &mut |p| waiting.push(sources[*p - MAX_PARAMS]));
             }
-        });
+        }
+        order.extend(needed);
+        if step + 1 == steps.len() {
+            main = order.len() - 1;
+        }
     }
-    plan.children_mut().into_iter().for_each(|input| renumber(input, first));
+    let mut rank = vec![0; steps.len()];
+    order.iter().enumerate().for_each(|(at, &step)| rank[step] = at);
+    let mut params: Vec<usize> = (0..sources.len()).collect();
+    params.sort_by_key(|&param| rank[sources[param]]);
+    let mut numbers = vec![0; params.len()];
+    params.iter().enumerate().for_each(|(at, &param)| numbers[param] = first_param + at);
+    for step in &mut steps {
+        visit_returned(step, &mut |param| *param = numbers[*param - MAX_PARAMS]);
+    }
+    let mut ranked: Vec<(usize, Statement)> = rank.into_iter().zip(steps).collect();
+    ranked.sort_by_key(|(rank, _)| *rank);
+    Statement::Chain { steps: ranked.into_iter().map(|(_, step)| step).collect(), main }
+}
+
+/// Visits the number of each parameter in `step` that stands for a returned column.
+fn visit_returned(step: &mut Statement, visit: &mut impl FnMut(&mut usize)) {
+    let mut plans = step.plans_mut();
+    while let Some(plan) = plans.pop() {
+        for expr in plan.exprs_mut() {
+            expr.visit_mut(&mut |node| {
+                if let Expr::Param(number @ MAX_PARAMS..) = node {
+                    visit(number);
+                }
+            });
+        }
+        plans.extend(plan.children_mut());
+    }
 }

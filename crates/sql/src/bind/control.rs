@@ -14,7 +14,7 @@ use super::{Binder, type_name};
 use crate::ast::{self, bail, cast, refuse};
 use crate::{Isolation, Parsed, Statement, TransactionModes};
 
-pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
+pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Statement> {
     Ok(match node {
         NodeEnum::TransactionStmt(statement) => transaction(statement)?,
         NodeEnum::VariableSetStmt(statement) => set(statement)?,
@@ -55,7 +55,7 @@ pub(super) fn bind(node: &NodeEnum, text: &str) -> Result<Statement> {
         }
         NodeEnum::UnlistenStmt(_) => Statement::Nothing("UNLISTEN"),
         NodeEnum::PrepareStmt(prepare) => {
-            let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName)));
+            let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName), catalog));
             Statement::Prepare {
                 name: prepare.name.clone(),
                 statement: Parsed::new(ast::node(ast::required(&prepare.query)?)?.clone(), text),

@@ -166,23 +166,76 @@ impl Binder<'_> {
 
     /// `expr` over the columns of `stage`, which gains what that takes.
     pub(super) fn realize(&mut self, stage: &mut Stage, mut expr: Expr) -> Result<Expr> {
-        let mut wanted = Vec::new();
-        expr.visit(&mut |node| wanted.extend(as_deferred(node)));
-        if wanted.is_empty() {
-            return Ok(expr);
-        }
-        for index in wanted {
-            if !stage.realized.contains_key(&index) {
-                let value = self.compute(stage, self.deferred[index].clone())?;
-                stage.realized.insert(index, value);
-            }
-        }
-        expr.visit_mut(&mut |node| {
-            if let Some(index) = as_deferred(node) {
-                *node = stage.realized[&index].clone();
-            }
-        });
+        self.realize_if(stage, &mut expr, &mut Vec::new())?;
         Ok(expr)
+    }
+
+    /// The same, for an expression that is evaluated only if each of `conditions` in turn is true.
+    fn realize_if(
+        &mut self,
+        stage: &mut Stage,
+        expr: &mut Expr,
+        conditions: &mut Vec<Expr>,
+    ) -> Result<()> {
+        if let Some(index) = as_deferred(expr) {
+            *expr = self.value_of(stage, index, conditions)?;
+            return Ok(());
+        }
+        let is_deferred = |operand: &Expr| operand.contains(&|node| as_deferred(node).is_some());
+        let Some(last) = expr.children().rposition(is_deferred) else { return Ok(()) };
+        // What an operand's value must be for the next to be evaluated.
+        let goes_on: Option<fn(Expr) -> Expr> = match expr {
+            Expr::And(_) => Some(|operand| Expr::Coalesce(vec![operand, Expr::TRUE])),
+            Expr::Or(_) => Some(|operand| !operand.is_true()),
+            Expr::Coalesce(_) => Some(Expr::is_null),
+            _ => None,
+        };
+        let (is_case, inherited) = (matches!(expr, Expr::Case { .. }), conditions.len());
+        for (at, operand) in expr.children_mut().enumerate().take(last + 1) {
+            self.realize_if(stage, operand, conditions)?;
+            if at == last {
+                break;
+            } else if is_case && at % 2 == 0 {
+                conditions.push(operand.clone());
+            } else if is_case {
+                // The rest of a `CASE` is for when this branch is not taken.
+                let when = conditions.pop().expect("the branch's condition was pushed");
+                conditions.push(!when.is_true());
+            } else {
+                conditions.extend(goes_on.map(|test| test(operand.clone())));
+            }
+        }
+        conditions.truncate(inherited);
+        Ok(())
+    }
+
+    /// The value of a deferred part, which is computed only once unless it needs a guard.
+    fn value_of(
+        &mut self,
+        stage: &mut Stage,
+        index: usize,
+        conditions: &mut Vec<Expr>,
+    ) -> Result<Expr> {
+        if let Some(value) = stage.realized.get(&index) {
+            return Ok(value.clone());
+        }
+        let Deferred { mut args, kind } = self.deferred[index].clone();
+        let Kind::Subquery(mut subquery) = kind else {
+            let value = self.compute(stage, kind, args)?;
+            stage.realized.insert(index, value.clone());
+            return Ok(value);
+        };
+        let is_nested = args.iter().any(|arg| self.has(arg, |_| true));
+        args.iter_mut().try_for_each(|arg| self.realize_if(stage, arg, conditions))?;
+        let unguarded = args.clone();
+        self.guard(stage, &mut subquery, &mut args, conditions)?;
+        let holds_everywhere = conditions.is_empty() || !is_nested && args == unguarded;
+        let columns = stage.columns(args);
+        let value = self.subquery_value(stage, subquery, &columns)?;
+        if holds_everywhere {
+            stage.realized.insert(index, value.clone());
+        }
+        Ok(value)
     }
 
     pub(super) fn realize_all(&mut self, stage: &mut Stage, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
@@ -209,16 +262,13 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn compute(&mut self, stage: &mut Stage, Deferred { args, kind }: Deferred) -> Result<Expr> {
+    fn compute(&mut self, stage: &mut Stage, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
         let args = self.realize_all(stage, args)?;
         match kind {
             Kind::Aggregate(_) => {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
             }
-            Kind::Subquery(subquery) => {
-                let columns = stage.columns(args);
-                self.subquery_value(stage, subquery, &columns)
-            }
+            Kind::Subquery(_) => unreachable!("a subquery is guarded first"),
             Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
                 let columns = stage.columns(args);

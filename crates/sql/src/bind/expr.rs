@@ -156,7 +156,7 @@ impl Binder<'_> {
         {
             return Ok((Expr::literal(function.trim_start_matches("pg_catalog.")), Type::Name));
         }
-        let ty = types::type_name(name)?;
+        let ty = types::type_name(name, self.catalog)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
             let mut elements = Vec::new();
             for value in self.exprs(&array.elements)? {

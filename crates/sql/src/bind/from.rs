@@ -158,7 +158,7 @@ impl<'a> Binder<'a> {
         refuse(!item.coldeflist.is_empty(), "a column definition list")?;
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
-        let name = super::name::heading(node);
+        let name = &self.headings.of(node).to_owned();
         let (kind, args, types) = self.row_function(node, name)?;
         for arg in &args {
             self.require_per_row(arg, "functions in FROM")?;

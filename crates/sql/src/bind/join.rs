@@ -4,7 +4,7 @@ use pg_query::Node;
 use pg_query::protobuf::{JoinExpr, JoinType};
 use weir_expr::{Expr, Typed};
 use weir_plan::{JoinKind, Plan};
-use weir_types::{Result, Type};
+use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::deferred::Stage;
@@ -22,6 +22,7 @@ struct Shared {
     name: String,
     left: Expr,
     right: Expr,
+    equality: Expr,
     ty: Type,
 }
 
@@ -53,19 +54,28 @@ impl Binder<'_> {
             }
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
-            let sides = sides.into_iter().collect::<Result<_>>()?;
+            let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
             let (mut sides, ty) = self.resolver.unify("JOIN/USING", sides)?;
-            shared.push(Shared { name, left: sides.remove(0), right: sides.remove(0), ty });
+            let (left, right) = (sides.remove(0), sides.remove(0));
+            let [a, b] = [&left, &right].map(|side| (side.clone(), ty.clone()));
+            let (a, b) = self.resolver.comparable("=", a, b)?;
+            shared.push(Shared { name, left, right, equality: a.equals(b), ty });
         }
         let mut scope = left.scope.merged(right.scope)?;
         let condition = match &join.quals {
             Some(node) => self.within(scope.clone(), |binder| binder.condition(node, "JOIN/ON"))?,
-            None => {
-                Expr::and(shared.iter().map(|both| both.left.clone().equals(both.right.clone())))
-            }
+            None => Expr::and(shared.iter().map(|both| both.equality.clone())),
         };
         self.require_per_row(&condition, "JOIN conditions")?;
-        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition)?;
+        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition);
+        let plan = plan.map_err(|error| match (join.jointype(), error.code) {
+            // Each reads both of its sides twice, so a chain of them doubles at every step.
+            (JoinType::JoinFull, SqlState::STATEMENT_TOO_COMPLEX) => {
+                Error::unsupported("a FULL JOIN of so many tables")
+                    .with_hint("Put the tables together with UNION ALL, and group by the key.")
+            }
+            _ => error,
+        })?;
 
         let values = shared.iter().map(|both| match join.jointype() {
             JoinType::JoinFull => Expr::Coalesce(vec![both.left.clone(), both.right.clone()]),

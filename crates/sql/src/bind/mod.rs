@@ -10,6 +10,7 @@ mod definition;
 mod expr;
 mod from;
 mod group;
+mod guard;
 mod insert;
 mod introspect;
 mod join;
@@ -40,6 +41,7 @@ pub use self::control::Arguments;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
 pub(crate) use self::from::relation_name;
+use self::name::Headings;
 use self::query::Cte;
 use self::scope::Scope;
 pub use self::session::unknown_setting;
@@ -112,6 +114,7 @@ struct Binder<'a> {
     /// The writes that it has.
     writes: Vec<Statement>,
     deferred: Vec<Deferred>,
+    headings: Headings,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
     /// Those that it only names, as a `regclass` does.
@@ -139,6 +142,7 @@ impl<'a> Binder<'a> {
             is_outermost: false,
             writes: Vec::new(),
             deferred: Vec::new(),
+            headings: Headings::default(),
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
             vocabulary: None,
@@ -170,7 +174,7 @@ impl<'a> Binder<'a> {
                 self.resolver.used_zone = true;
                 Statement::Ddl(ddl)
             }
-            other => control::bind(other, parsed.text())?,
+            other => control::bind(other, parsed.text(), self.catalog)?,
         })
     }
 }

@@ -1,15 +1,33 @@
 //! The heading of a column that has no `AS`. Applications read results by these, so they are exactly
 //! PostgreSQL's.
 
-use pg_query::protobuf::{AExprKind, MinMaxOp, SelectStmt, SqlValueFunctionOp, SubLinkType};
+use pg_query::protobuf::{AExprKind, MinMaxOp, SqlValueFunctionOp, SubLink, SubLinkType};
 use pg_query::{Node, NodeEnum};
+use weir_types::HashMap;
 
-pub(super) fn heading(node: &Node) -> &str {
-    own_name(node).or_else(|| fallback(node)).unwrap_or("?column?")
+/// The headings of the scalar subqueries bound so far, by the address of their syntax. That alone
+/// does not say what a `*` stands for.
+#[derive(Default)]
+pub(super) struct Headings(HashMap<usize, String>);
+
+impl Headings {
+    pub fn record(&mut self, link: &SubLink, heading: &str) {
+        self.0.insert(address(link), heading.to_owned());
+    }
+
+    /// The heading of an expression that has just been bound.
+    pub fn of<'a>(&'a self, node: &'a Node) -> &'a str {
+        own_name(node, self).or_else(|| fallback(node)).unwrap_or("?column?")
+    }
+}
+
+fn address(link: &SubLink) -> usize {
+    std::ptr::from_ref(link).addr()
 }
 
 /// A name that comes from a column or a function, and so survives a cast.
-fn own_name(node: &Node) -> Option<&str> {
+fn own_name<'a>(node: &'a Node, headings: &'a Headings) -> Option<&'a str> {
+    let own_name = |node| own_name(node, headings);
     match node.node.as_ref()? {
         NodeEnum::ColumnRef(reference) => last_word(&reference.fields),
         NodeEnum::FuncCall(call) => last_word(&call.funcname),
@@ -25,10 +43,10 @@ fn own_name(node: &Node) -> Option<&str> {
         NodeEnum::MinMaxExpr(extreme) if extreme.op() == MinMaxOp::IsLeast => Some("least"),
         NodeEnum::MinMaxExpr(_) => Some("greatest"),
         NodeEnum::SqlvalueFunction(function) => keyword(function.op()),
-        NodeEnum::SubLink(link) => match (link.sub_link_type(), &link.subselect.as_ref()?.node) {
-            (SubLinkType::ExistsSublink, _) => Some("exists"),
-            (SubLinkType::ArraySublink, _) => Some("array"),
-            (SubLinkType::ExprSublink, Some(NodeEnum::SelectStmt(select))) => first_heading(select),
+        NodeEnum::SubLink(link) => match link.sub_link_type() {
+            SubLinkType::ExistsSublink => Some("exists"),
+            SubLinkType::ArraySublink => Some("array"),
+            SubLinkType::ExprSublink => headings.0.get(&address(link)).map(String::as_str),
             _ => None,
         },
         _ => None,
@@ -42,17 +60,6 @@ fn fallback(node: &Node) -> Option<&str> {
         NodeEnum::CollateClause(collate) => fallback(collate.arg.as_ref()?),
         NodeEnum::CaseExpr(_) => Some("case"),
         _ => None,
-    }
-}
-
-fn first_heading(select: &SelectStmt) -> Option<&str> {
-    if let Some(left) = &select.larg {
-        return first_heading(left);
-    }
-    match select.target_list.first().and_then(|target| target.node.as_ref()) {
-        Some(NodeEnum::ResTarget(target)) if !target.name.is_empty() => Some(&target.name),
-        Some(NodeEnum::ResTarget(target)) => Some(heading(target.val.as_ref()?)),
-        _ => Some("column1"),
     }
 }
 

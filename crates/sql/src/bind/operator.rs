@@ -23,7 +23,8 @@ impl Binder<'_> {
         };
         let test = match operation.kind() {
             AexprOp if is_row(left) => {
-                let (left, right) = (self.row_or_value(left)?, self.row_beside_row(right)?);
+                let left = self.row_or_value(left)?;
+                let right = self.compared_with_row(right, left.len())?;
                 self.compare_rows(symbol, left, right)?
             }
             AexprOp | AexprLike | AexprIlike | AexprSimilar => {
@@ -69,6 +70,17 @@ impl Binder<'_> {
         }
     }
 
+    /// What a row of `width` values is compared with. No comparison with a NULL row is decided.
+    fn compared_with_row(&mut self, node: &Node, width: usize) -> Result<Vec<Typed>> {
+        match ast::node(node)? {
+            NodeEnum::AConst(constant) if constant.val.is_none() => {
+                Ok(vec![(Expr::NULL, Type::Unknown); width])
+            }
+            NodeEnum::RowExpr(_) | NodeEnum::SubLink(_) => self.row_beside_row(node),
+            _ => Err(Error::unsupported("comparing a row with a value")),
+        }
+    }
+
     /// `left symbol right`, column by column.
     pub(super) fn compare_rows(
         &mut self,
@@ -101,6 +113,7 @@ impl Binder<'_> {
     }
 
     fn not_distinct(&mut self, left: &Node, right: &Node) -> Result<Expr> {
+        ast::refuse(is_row(left) != is_row(right), "IS DISTINCT FROM between a row and a value")?;
         let pairs = pair_up(self.row_or_value(left)?, self.row_or_value(right)?)?;
         let tests = pairs.into_iter().map(|(a, b)| self.resolver.not_distinct(a, b));
         Ok(Expr::and(tests.collect::<Result<Vec<_>>>()?))
@@ -116,8 +129,9 @@ impl Binder<'_> {
         let row = self.row_or_value(value)?;
         let mut tests = Vec::new();
         for item in list {
-            let row = row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
-            let item = self.row_or_value(item)?;
+            let row: Vec<Typed> =
+                row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
+            let item = self.compared_with_row(item, row.len())?;
             tests.push(self.compare_rows("=", row, item)?);
         }
         Ok(Expr::or(tests))

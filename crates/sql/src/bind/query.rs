@@ -10,7 +10,7 @@ use super::Binder;
 use super::deferred::Stage;
 use super::order::{Branches, Order, Origin};
 use super::scope::{Relation, Scope};
-use super::select::Targets;
+use super::select::{Targets, require_groupable};
 use crate::algebra::{columns, distinct, same_prefix};
 use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
@@ -64,6 +64,10 @@ impl Binder<'_> {
         refuse(select.into_clause.is_some(), "SELECT INTO")?;
         self.with(&select.with_clause, |binder| {
             let rows = if select.op() != SetOperation::SetopNone {
+                refuse(
+                    !select.locking_clause.is_empty(),
+                    "FOR UPDATE or FOR SHARE on a set operation",
+                )?;
                 let rows = binder.set_operation(select)?;
                 let (rows, sorts_by_expression) = binder.sort_result(rows, &select.sort_clause)?;
                 if sorts_by_expression {
@@ -225,6 +229,9 @@ impl Binder<'_> {
             let (mut both, ty) = self.resolver.unify(construct, vec![a, b])?;
             of_right.extend(both.pop());
             of_left.extend(both.pop());
+            if kind.is_some() || !select.all {
+                require_groupable(&ty)?;
+            }
             types.push(ty);
         }
         let outputs = left.columns.iter().map(|column| &*column.name).zip(types);

@@ -2,7 +2,7 @@
 
 use pg_query::protobuf::{SelectStmt, a_const};
 use pg_query::{Node, NodeEnum};
-use weir_expr::{Expr, SortKey, Typed};
+use weir_expr::{Expr, Resolver, SortKey, Typed};
 use weir_plan::{Plan, Top};
 use weir_types::{Result, Type};
 
@@ -12,7 +12,7 @@ use super::expr::star_qualifier;
 use super::order::{Order, Origin};
 use super::query::{Output, Rows};
 use super::window::named_windows;
-use super::{Binder, name, scope};
+use super::{Binder, scope};
 use crate::algebra::distinct;
 use crate::ast::{self, bail, cast};
 use crate::symbol::Symbol;
@@ -86,6 +86,14 @@ impl Binder<'_> {
         let grouped = !group.is_empty()
             || having.is_some()
             || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_aggregate));
+        let merges_rows = grouped
+            || !matches!(distinct, Distinct::No)
+            || targets.values.iter().any(|(expr, _)| self.has(expr, Kind::is_window));
+        let locks = !select.locking_clause.is_empty();
+        ast::refuse(
+            locks && merges_rows,
+            "FOR UPDATE or FOR SHARE with groups, DISTINCT or windows",
+        )?;
         let output = |(name, (expr, ty)): (String, &Typed)| Output {
             name,
             ty: ty.clone(),
@@ -122,8 +130,10 @@ impl Binder<'_> {
             {
                 targets.extend(self.star(&ast::names(qualifier)?)?);
             } else {
-                let name = if target.name.is_empty() { name::heading(node) } else { &target.name };
-                targets.push((name.to_owned(), self.expr(node)?));
+                let value = self.expr(node)?;
+                let name =
+                    if target.name.is_empty() { self.headings.of(node) } else { &target.name };
+                targets.push((name.to_owned(), value));
             }
             check_count(targets.len())?;
         }
@@ -192,14 +202,14 @@ impl Binder<'_> {
         match clause {
             [] => Ok(Distinct::No),
             [Node { node: None }] => {
+                for value in &mut targets.values[..targets.names.len()] {
+                    *value = self.groupable(value.clone())?;
+                }
                 if targets.values.len() > targets.names.len() {
                     bail!(
                         INVALID_COLUMN_REFERENCE,
                         "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
                     );
-                }
-                for value in &mut targets.values {
-                    *value = self.comparable(value.clone())?;
                 }
                 Ok(Distinct::Rows)
             }
@@ -237,7 +247,7 @@ impl Binder<'_> {
                 None => self.expr(node)?,
             };
             self.require_per_row(&value.0, "GROUP BY")?;
-            group.push(self.comparable(value)?.0);
+            group.push(self.groupable(value)?.0);
             check_count(group.len())?;
         }
         Ok(group)
@@ -249,17 +259,36 @@ impl Binder<'_> {
             Some(column) => column,
             None => targets.place(self.expr(node)?)?,
         };
-        targets.values[column] = self.comparable(targets.values[column].clone())?;
-        Ok(column)
+        targets.values[column] = self.resolver.settle(targets.values[column].clone())?;
+        let (value, ty) = targets.values[column].clone();
+        let key = self.sortable((value.clone(), ty.clone()))?;
+        if key == value { Ok(column) } else { targets.place((key, ty)) }
     }
 
-    /// A value that is to be sorted or grouped by.
-    fn comparable(&mut self, value: Typed) -> Result<Typed> {
-        if value.1 == Type::Json {
-            bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
-        }
+    /// What to sort or partition by, for `value`.
+    pub(super) fn sortable(&mut self, value: Typed) -> Result<Expr> {
+        let (value, ty) = self.resolver.settle(value)?;
+        require_equality(&ty)?;
+        self.resolver.compared((value, ty.clone()), &ty)
+    }
+
+    /// A value of which equal ones are to count once.
+    fn groupable(&mut self, value: Typed) -> Result<Typed> {
+        require_groupable(&value.1)?;
         self.resolver.settle(value)
     }
+}
+
+fn require_equality(ty: &Type) -> Result<()> {
+    if *ty.element().unwrap_or(ty) == Type::Json {
+        bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
+    }
+    Ok(())
+}
+
+/// Refuses a type whose equal values cannot be found by their keys.
+pub(super) fn require_groupable(ty: &Type) -> Result<()> {
+    require_equality(ty).and_then(|()| Resolver::refuse_unknown_length(ty))
 }
 
 impl Distinct {

@@ -23,7 +23,7 @@ use crate::symbol::{Level, as_deferred};
 #[derive(Clone, PartialEq)]
 pub(super) struct Subquery {
     pub plan: Plan,
-    level: Level,
+    pub level: Level,
     question: Question,
 }
 
@@ -43,6 +43,7 @@ impl Binder<'_> {
         match link.sub_link_type() {
             SubLinkType::ExprSublink => {
                 let rows = self.single_column(select)?;
+                self.headings.record(link, &rows.columns[0].name);
                 self.scalar(&rows, 0)
             }
             SubLinkType::ExistsSublink => {
@@ -138,10 +139,11 @@ impl Binder<'_> {
                 _ => (&conjunct, JoinKind::Semi),
             };
             if let Some(deferred) = as_deferred(symbol).map(|index| self.deferred[index].clone())
-                && let Kind::Subquery(subquery) = deferred.kind
+                && let Kind::Subquery(mut subquery) = deferred.kind
                 && subquery.question != Question::Value
             {
-                let args = self.realize_all(stage, deferred.args)?;
+                let mut args = self.realize_all(stage, deferred.args)?;
+                self.guard(stage, &mut subquery, &mut args, &[])?;
                 let columns = stage.columns(args);
                 self.restrict_by_join(stage, kind, subquery, &columns)?;
             } else {

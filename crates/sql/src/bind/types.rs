@@ -1,6 +1,7 @@
 //! Names of types.
 
 use pg_query::protobuf::TypeName;
+use weir_plan::{Catalog, Object};
 use weir_types::{Error, Precision, Result, Type};
 
 use crate::ast::{self, bail, refuse};
@@ -11,10 +12,16 @@ const POSTGRES_TYPES: &str = include_str!("postgres_types.txt");
 const MAX_LENGTH: i32 = 10 << 20;
 
 /// The type that `name` names.
-pub(crate) fn type_name(name: &TypeName) -> Result<Type> {
+pub(crate) fn type_name(name: &TypeName, catalog: &Catalog) -> Result<Type> {
     refuse(name.setof, "SETOF")?;
     refuse(name.pct_type, "%TYPE")?;
     refuse(name.array_bounds.len() > 1, "an array of more than one dimension")?;
+    if let [word] | ["public", word] = ast::names(&name.names)?[..]
+        && (name.names.len() > 1 || Type::from_name(word).is_none())
+        && let Some(Object::Table(_) | Object::View(_)) = catalog.named(word)
+    {
+        return Err(Error::unsupported(format!("the row type of {word}")));
+    }
     let word = ast::builtin_name(&name.names)?;
     let Some(base) = Type::from_name(word).filter(|ty| *ty != Type::Unknown) else {
         let element = word.strip_prefix('_').unwrap_or(word);

@@ -107,10 +107,9 @@ impl Binder<'_> {
         };
         let (mut args, ty) = match &operands[..] {
             [] => (Vec::new(), Type::Int8),
-            [value] => self
-                .resolver
-                .settle(value.clone())
-                .map(|(e, ty)| (vec![e, Expr::NULL], ty.base()))?,
+            [value] => self.resolver.settle(value.clone()).map(|(e, ty)| {
+                (vec![e, Expr::NULL], if let Type::Bpchar(_) = ty { ty } else { ty.base() })
+            })?,
             _ => self.resolver.unify(name, operands)?,
         };
         let order = self.sort_keys(&window.order_clause, &mut args)?;
@@ -157,7 +156,8 @@ impl Binder<'_> {
         let mut partition = Vec::new();
         for node in &window.partition_clause {
             partition.push(args.len());
-            args.push(self.settled(node)?.0);
+            let value = self.expr(node)?;
+            args.push(self.sortable(value)?);
         }
         for arg in &args {
             self.require_per_group(arg, "window definitions")?;

@@ -158,6 +158,7 @@ impl Editor {
         pairs.sort_by_key(|(_, theirs)| index.columns.iter().position(|column| column == theirs));
         for &(ours, theirs) in &pairs {
             let (ours, theirs) = (&table.columns[ours], &parent.columns[theirs]);
+            weir_expr::Resolver::refuse_unknown_length(&ours.ty)?;
             if !share_keys(&ours.ty, &theirs.ty) {
                 let message = format!("foreign key constraint \"{name}\" cannot be implemented");
                 return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_detail(format!(

@@ -159,10 +159,14 @@ pub(super) fn numbers(names: &[&str], find: impl Fn(&str) -> Option<usize>) -> R
     Ok(numbers)
 }
 
-pub(super) fn check_key_types<'a>(mut types: impl Iterator<Item = &'a Type>) -> Result<()> {
-    if types.any(|ty| *ty == Type::Json) {
-        let message = "data type json has no default operator class for access method \"btree\"";
-        return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+pub(super) fn check_key_types<'a>(types: impl Iterator<Item = &'a Type>) -> Result<()> {
+    for ty in types {
+        weir_expr::Resolver::refuse_unknown_length(ty)?;
+        if *ty == Type::Json {
+            let message =
+                "data type json has no default operator class for access method \"btree\"";
+            return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
+        }
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use pg_query::Node;
 use pg_query::protobuf::{CreateSeqStmt, DefElem};
 use weir_expr::Expr;
-use weir_plan::{Column, Sequence, Table};
+use weir_plan::{Catalog, Column, Sequence, Table};
 use weir_types::{Error, Result, SequenceId, SqlState, Type};
 
 use super::editor::{Editor, subject};
@@ -15,7 +15,7 @@ impl Editor {
         let name = subject(create.sequence.as_ref())?;
         if self.claim(name, create.if_not_exists)? {
             let id = SequenceId(self.fresh_id());
-            self.put(define(id, name.to_owned(), Type::Int8, &create.options)?);
+            self.put(define(id, name.to_owned(), Type::Int8, &create.options, &self.catalog)?);
         }
         Ok(())
     }
@@ -29,7 +29,7 @@ impl Editor {
     ) -> Result<()> {
         let id = SequenceId(self.fresh_id());
         let name = self.choose_name(&[&table.name, &column.name], "seq");
-        let sequence = define(id, name, column.ty.clone(), options)?;
+        let sequence = define(id, name, column.ty.clone(), options, &self.catalog)?;
         self.put(Sequence { owner: Some((table.id, table.columns.len())), ..sequence });
         column.default = Some(Expr::NextValue(id));
         column.not_null = true;
@@ -37,12 +37,18 @@ impl Editor {
     }
 }
 
-fn define(id: SequenceId, name: String, mut ty: Type, options: &[Node]) -> Result<Sequence> {
+fn define(
+    id: SequenceId,
+    name: String,
+    mut ty: Type,
+    options: &[Node],
+    catalog: &Catalog,
+) -> Result<Sequence> {
     let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
     for option in options {
         let option: &DefElem = cast!(option, DefElem);
         match option.defname.as_str() {
-            "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName))?,
+            "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName), catalog)?,
             "start" => start = number(option)?,
             "increment" => increment = number(option)?,
             "minvalue" => min = number(option)?,

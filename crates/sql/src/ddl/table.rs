@@ -2,7 +2,7 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, OnCommitAction, TypeName};
-use weir_plan::{Column, Identity, Table, Timing};
+use weir_plan::{Catalog, Column, Identity, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::constraint::Declared;
@@ -66,7 +66,7 @@ impl Editor {
         let number = table.columns.len();
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
-        let ty = serial.clone().map_or_else(|| column_type(type_name), Ok)?;
+        let ty = serial.clone().map_or_else(|| column_type(type_name, &self.catalog), Ok)?;
         let mut column = Column::new(&definition.colname, ty);
         column.precision = bind::time_precision(type_name);
         if serial.is_some() {
@@ -140,8 +140,8 @@ pub(super) fn duplicate_column(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once"))
 }
 
-pub(super) fn column_type(name: &TypeName) -> Result<Type> {
-    match bind::type_name(name)? {
+pub(super) fn column_type(name: &TypeName, catalog: &Catalog) -> Result<Type> {
+    match bind::type_name(name, catalog)? {
         ty @ (Type::Unknown | Type::Void) => {
             let message = format!("a column cannot have pseudo-type {ty}");
             Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))

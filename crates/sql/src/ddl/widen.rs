@@ -25,7 +25,7 @@ impl Editor {
         refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
         let from = &table.columns[number].ty;
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let to = column_type(name)?;
+        let to = column_type(name, &self.catalog)?;
         let same_precision = bind::time_precision(name) == table.columns[number].precision;
         refuse(!same_precision, "changing the precision of a column of times")?;
         if !widens(from, &to) {

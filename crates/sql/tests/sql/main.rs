@@ -5,5 +5,6 @@ mod image;
 mod limits;
 mod oracle;
 mod random;
+mod round_trips;
 mod scripts;
 mod transcripts;

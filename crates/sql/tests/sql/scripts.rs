@@ -24,4 +24,7 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(select, joins, groups, subqueries, writes, parameters, errors, catalog, sequence);
+scripts!(
+    select, joins, groups, subqueries, writes, parameters, errors, catalog, sequence, guards, json,
+    padding
+);

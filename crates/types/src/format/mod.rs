@@ -21,7 +21,7 @@ impl Value {
             (Self::Numeric(number), Type::Numeric(Some(precision))) => {
                 Ok(number.fit(*precision)?.into())
             }
-            (Self::Text(text), Type::Varchar(Some(_)) | Type::Bpchar(_)) => {
+            (Self::Text(text), Type::Varchar(Some(_)) | Type::Bpchar(Some(_))) => {
                 let mut kept = text.as_str();
                 if let Type::Varchar(Some(length)) | Type::Bpchar(Some(length)) = ty
                     && let Some((end, _)) = text.char_indices().nth(*length as usize)

@@ -10,7 +10,7 @@ use super::{array, utf8};
 use crate::datetime::{
     Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
 };
-use crate::{Error, Json, Result, SqlState, Type, Value};
+use crate::{Error, Json, JsonText, Result, SqlState, Type, Value};
 
 impl Value {
     /// Reads the text format, applying the type's modifier.
@@ -45,7 +45,7 @@ impl Value {
                 Self::Timestamp(parse_timestamp(ty, text, None)?)
             }
             Type::Interval => Self::Interval(text.parse()?),
-            Type::Json => text.parse::<Json>().map(|_| text.into())?,
+            Type::Json => JsonText::new(text).map(|_| text.into())?,
             Type::Jsonb => text.parse::<Json>()?.into(),
             Type::Array(element) => array::parse(element, text)?.into(),
             Type::Int2Vector => {

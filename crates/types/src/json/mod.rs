@@ -4,12 +4,14 @@
 //! document is deeper than [`Json::MAX_DEPTH`], so every walk over one may recurse.
 
 mod parse;
+mod text;
 
 use std::cmp::Ordering;
 use std::fmt::{self, Write};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::text::JsonText;
 use crate::value::{ARC_HEADER, ELEMENT_FUEL};
 use crate::{Error, Numeric, Result, SqlState, Text, Type, Value, check_size, datetime};
 
@@ -80,9 +82,10 @@ impl Json {
         })
     }
 
-    /// A document that was built from others as a value, unless it has grown too deep or large.
+    /// A document that was built from others as a value, unless it has grown too deep or large
+    /// for its text to be read back.
     pub fn into_value(self) -> Result<Value> {
-        check_size(self.heap_size())?;
+        check_size(self.heap_size().max(self.digits()))?;
         if self.depth() > Self::MAX_DEPTH { Err(too_deep()) } else { Ok(self.into()) }
     }
 
@@ -172,6 +175,16 @@ impl Json {
             Self::Bool(_) => 3,
             Self::Array(_) => 4,
             Self::Object(_) => 5,
+        }
+    }
+
+    /// About how many digits its numbers print.
+    fn digits(&self) -> usize {
+        match self {
+            Self::Number(number) => 3 * number.heap_size() + usize::from(number.scale()),
+            Self::Array(elements) => elements.iter().map(Self::digits).sum(),
+            Self::Object(members) => members.iter().map(|(_, member)| member.digits()).sum(),
+            _ => 0,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::{Json, too_deep};
-use crate::{Error, Numeric, Result, SqlState, Text, check_size};
+use crate::{Error, Result, SqlState, Text, check_size};
 
 struct Parser<'a> {
     rest: &'a str,
@@ -51,7 +51,7 @@ impl Parser<'_> {
         } else if self.eat("false") {
             Json::Bool(false)
         } else {
-            Json::Number(self.number()?)
+            self.number()?
         })
     }
 
@@ -83,7 +83,7 @@ impl Parser<'_> {
         Ok((name, self.value(depth)?))
     }
 
-    fn number(&mut self) -> Result<Numeric> {
+    fn number(&mut self) -> Result<Json> {
         let end = self.rest.find(|c| !matches!(c, '0'..='9' | '-' | '+' | '.' | 'e' | 'E'));
         let (text, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
         self.rest = rest;
@@ -93,8 +93,8 @@ impl Parser<'_> {
         if leading_zero || !parts.all(|part| part.starts_with(|c: char| c.is_ascii_digit())) {
             return Err(invalid());
         }
-        let number: Numeric = text.parse()?;
-        self.digits += 3 * number.heap_size() + usize::from(number.scale());
+        let number = Json::Number(text.parse()?);
+        self.digits += number.digits();
         check_size(self.digits)?;
         Ok(number)
     }

@@ -68,13 +68,13 @@ impl Numeric {
 
     /// This number, unless it has more digits than a `numeric` may.
     pub fn bounded(self) -> Result<Self> {
-        let whole = match &self.0 {
-            Repr::Big { digits, scale } => {
-                digits.bits() as f64 * std::f64::consts::LOG10_2 - f64::from(*scale)
-            }
-            _ => 0.0,
-        };
-        if whole > f64::from(MAX_WHOLE_DIGITS) + 0.5 { Err(overflow()) } else { Ok(self) }
+        let Repr::Big { digits, scale } = &self.0 else { return Ok(self) };
+        let whole = digits.bits() as f64 * std::f64::consts::LOG10_2 - f64::from(*scale);
+        // The bits tell to within a digit, so only a number at the very limit is looked at closely.
+        let excess = whole - f64::from(MAX_WHOLE_DIGITS);
+        let is_over = excess > 1.0
+            || excess > -1.0 && i64::from(self.scientific().1) >= i64::from(MAX_WHOLE_DIGITS);
+        if is_over { Err(overflow()) } else { Ok(self) }
     }
 
     /// The number of digits after the point.

@@ -83,6 +83,7 @@ macro_rules! files {
 
 files!(
     aggregates,
+    sequence,
     constraints,
     copy,
     deferred,

@@ -215,7 +215,7 @@ impl Session {
             Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
-            | Statement::Chain(_)
+            | Statement::Chain { .. }
             | Statement::Truncate(_)
             | Statement::CopyIn(_) => {
                 self.check_writable(writes::verb(&binding.statement))?;

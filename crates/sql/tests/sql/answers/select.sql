@@ -73,3 +73,7 @@ SELECT name FROM ranked LIMIT 2;
 SELECT * FROM prolific, totals WHERE totals.author = 2;
 SELECT id, unnest(tags), generate_subscripts(tags, 1), unnest(ARRAY[7]) FROM users;
 SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a'], NULL::int[]) WITH ORDINALITY AS t (n);
+SELECT pg_typeof(sum(id)) FROM users;
+SELECT pg_typeof(unnest(tags)), pg_typeof(NULL) FROM users;
+SELECT (SELECT * FROM (SELECT 1 a) s), (SELECT u.* FROM (SELECT 1 b) u)::text, (VALUES (1)), (SELECT 1 AS c UNION SELECT 1);
+SELECT (1, 2) IN ((1, 2), NULL), (1, 2) IN ((1, 3), NULL), (1, 2) NOT IN (NULL), (1, 2) < NULL;

@@ -1,0 +1,16 @@
+CREATE TABLE docs (id int PRIMARY KEY, doc json);
+INSERT INTO docs VALUES (1, ' { "b" :[1,  2.50e1 , {"c":null}], "a":{"b":1,"b" : 2}, "s":"x\u00e9\n", "\u0061":{"z": -0}} '), (2, '[ "q" , [ ] ]'), (3, ' "t" '), (4, 'null'), (5, NULL), (6, '1e200000');
+SELECT doc, doc -> 'a', doc -> 'b', doc ->> 'b', doc -> 's', doc ->> 's', doc -> 0, doc ->> 0, doc -> -1, doc -> -3, json_typeof(doc) FROM docs;
+SELECT doc #> '{}', doc #>> '{}', doc #> '{a,b}', doc #> '{b,1}', doc #> '{b,-1,c}', doc #>> '{b,2,c}', doc #> '{b,NULL}', doc #> '{b, 1}', doc #> '{b,x}' FROM docs;
+SELECT '{"a":{"b":1}}'::json ->> 'a', json_array_length('[1e200000, "\u0000"]'), '"\ud800"'::json;
+SELECT '{"a":1,"b":"\u0000"}'::json -> 'a';
+SELECT row_to_json(r), to_json(r), to_jsonb(r) FROM (SELECT 1 a, 'x' AS "b""", ARRAY[1, NULL] c, '{"k" :1}'::json d, '{"k" :1}'::jsonb e, 1e15::float8 f) r;
+SELECT json_build_object('a', 1, 'a', doc, 1.50, ARRAY['x', 'y'], 1e15::float8, true, DATE '2020-01-01', NULL), json_build_array(id, doc, NULL), to_json(doc) FROM docs;
+SELECT json_build_object(), json_build_array(), to_json(ARRAY[doc, doc]), to_json('NaN'::float8), jsonb_build_object(1e15::float8, 1) FROM docs;
+SELECT json_build_object('"a"'::json, 1);
+SELECT json_agg(doc), json_agg(docs), json_agg(ARRAY[id]), json_agg(CASE WHEN id > 2 THEN ARRAY[id] END), json_agg(id) FROM docs;
+SELECT json_agg(DISTINCT x), jsonb_agg(DISTINCT x), json_agg(DISTINCT x ORDER BY x DESC) FROM unnest(ARRAY[10, 2, NULL, 2]) x;
+SELECT json_agg(DISTINCT t), jsonb_agg(DISTINCT t) FROM (VALUES (10, 'a'), (2, 'b'), (2, 'b')) t(long, s);
+SELECT json_agg(DISTINCT doc) FROM docs;
+SELECT doc FROM docs UNION SELECT doc FROM docs;
+SELECT doc::jsonb, doc::text FROM docs WHERE id < 6;

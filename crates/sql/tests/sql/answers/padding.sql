@@ -1,0 +1,14 @@
+CREATE TABLE codes (three char(3) PRIMARY KEY, five char(5), loose bpchar, word varchar);
+INSERT INTO codes VALUES ('a', 'a', 'a ', 'a  '), ('abc', NULL, 'b', 'abc'), ('b', 'abc', NULL, NULL);
+SELECT *, loose::text, length(loose), octet_length(loose), octet_length(three), three || '|', concat(three, loose, '|'), to_json(five), to_jsonb(loose) FROM codes;
+SELECT three LIKE 'a', three LIKE 'a__', three NOT ILIKE 'A', three ~ 'a$', three SIMILAR TO 'a +', three LIKE ANY ('{a}'), 'a' LIKE three, loose LIKE 'a_' FROM codes;
+SELECT three = five, three = loose, three = word, loose = 'a', three = 'a ', three IN ('a ', 'z'), three IN (five, loose), loose = ANY (ARRAY[three]), three IS DISTINCT FROM loose FROM codes;
+SELECT coalesce(five, 'x'), coalesce(five, three), CASE WHEN word > '' THEN three END, nullif(three, 'a'), nullif(loose, 'b '), three::bpchar, 'a '::bpchar, word::bpchar, greatest(three, three) FROM codes;
+SELECT min(three), max(five), array_agg(three), string_agg(three, '|'), json_agg(three), count(DISTINCT three) FROM codes;
+SELECT three, lag(three) OVER (ORDER BY three), ARRAY[three, five], array_position(ARRAY[three, five], 'a'), ARRAY[three] = ARRAY[five], ARRAY[three] @> ARRAY[five], array_to_string(ARRAY[three], '|') FROM codes;
+SELECT x, count(*) FROM codes, unnest(ARRAY[three, three]) x GROUP BY x;
+SELECT three FROM codes UNION ALL SELECT five FROM codes UNION ALL SELECT 'z';
+SELECT three FROM codes UNION SELECT 'xyz';
+SELECT coalesce(five, 'abc') FROM codes ORDER BY 1, three DESC;
+SELECT x FROM (SELECT three x FROM codes) s JOIN (SELECT five x FROM codes) t USING (x);
+SELECT three FROM codes WHERE three IN (SELECT loose FROM codes);
