@@ -26,6 +26,10 @@ const FIRST_KEYS: usize = 32;
 const FIRST_SHARDS: usize = 2;
 /// A round of pages that brings more than this is followed by a smaller one.
 const ROUND_BYTES: usize = 1 << 20;
+/// While a table's shards turn out tiny, each round takes this many times as many, without a limit.
+const TINY_SHARDS_GROWTH: usize = 8;
+/// They are tiny if a round reads them to their ends, and brings less than this in all.
+const TINY_ROUND_BYTES: usize = ROUND_BYTES / 32;
 
 type Answers<'a> = BoxStream<'a, Result<Found>>;
 
@@ -129,6 +133,9 @@ pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>, at_once: usiz
         }
         let round: Vec<_> = unread.drain(..at_once.min(unread.len())).collect();
         let pages = snapshot.pages(round.clone()).await?;
+        // Rows are dealt to shards by a hash, so some shards tell the size of the rest. Keys do not.
+        let are_whole_shards = matches!(round[0].0.target, Target::Shard(_))
+            && pages.iter().all(|page| page.resume.is_none());
         let mut answers = Vec::new();
         for ((lookup, _), page) in round.into_iter().zip(pages) {
             if page.resume.is_some() {
@@ -138,8 +145,10 @@ pub(crate) fn pages(snapshot: &dyn Snapshot, lookups: Vec<Lookup>, at_once: usiz
         }
         let found = concatenate(answers).await?;
         let at_once = match found.heap_size() {
+            // Only in large rounds do several shards of one worker share a message.
+            ..TINY_ROUND_BYTES if are_whole_shards => TINY_SHARDS_GROWTH * at_once,
             ..ROUND_BYTES => MAX_PAGES.min(2 * at_once),
-            _ => FIRST_SHARDS.max(at_once / 2),
+            _ => (at_once / 2).clamp(FIRST_SHARDS, MAX_PAGES),
         };
         Ok(Some((found, (unread, at_once))))
     })
@@ -157,4 +166,60 @@ async fn concatenate(answers: Vec<Found>) -> Result<Found> {
     }
     breathe(all.rows.len() + all.groups.len()).await;
     all.errors.pop().map_or(Ok(all), |(error, _)| Err(error))
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+    use parking_lot::Mutex;
+    use weir_types::{IndexId, SequenceId, Value};
+
+    use super::*;
+    use crate::Page;
+
+    /// Answers each lookup with one row of so many bytes, and notes the size of each round.
+    struct Uniform(usize, Mutex<Vec<usize>>);
+
+    #[async_trait]
+    impl Snapshot for Uniform {
+        fn shard_count(&self) -> u16 {
+            1024
+        }
+
+        async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+            self.1.lock().push(lookups.len());
+            let rows = vec![Row::from([Value::from("x".repeat(self.0))])];
+            let found = Found { rows, ..Found::default() };
+            Ok(lookups.iter().map(|_| Page { found: found.clone(), resume: None }).collect())
+        }
+
+        async fn lookup(&self, _: Vec<Lookup>) -> Result<Vec<Found>> {
+            unreachable!("only pages are read")
+        }
+
+        async fn draw(&self, _: SequenceId, _: usize) -> Result<Vec<u64>> {
+            unreachable!("only pages are read")
+        }
+
+        fn random(&self) -> u64 {
+            unreachable!("only pages are read")
+        }
+    }
+
+    async fn rounds(row_bytes: usize, target: fn(u16) -> Target) -> Vec<usize> {
+        let snapshot = Uniform(row_bytes, Mutex::default());
+        let lookup = |n| Lookup { index: IndexId(1), target: target(n), selection: Arc::default() };
+        let lookups = (0..snapshot.shard_count()).map(lookup).collect();
+        assert!(pages(&snapshot, lookups, FIRST_SHARDS).all(|found| ready(found.is_ok())).await);
+        snapshot.1.into_inner()
+    }
+
+    #[tokio::test]
+    async fn only_tiny_shards_are_read_in_a_few_large_rounds() {
+        let shard = |n| Target::Shard(ShardId(n));
+        assert_eq!(rounds(10, shard).await, [2, 16, 128, 878]);
+        assert_eq!(rounds(1000, shard).await.into_iter().max(), Some(MAX_PAGES));
+        let keys = rounds(10, |_| Target::Key(Key::EMPTY)).await;
+        assert_eq!(keys.into_iter().max(), Some(MAX_PAGES));
+    }
 }
