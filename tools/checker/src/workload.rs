@@ -12,6 +12,7 @@ use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ballast::{self, Ballast};
@@ -35,9 +36,10 @@ const TURNS_PER_READER: usize = 120;
 /// How many clients issue tickets.
 const CLERKS: usize = 3;
 
-/// How many workers a group questions at a time when a run settles. Some of the queries scan every
-/// worker, so asking all at once is work that grows with the square of the cluster, within one timeout.
-const SURVEYED_AT_ONCE: usize = 10;
+/// When a run settles, the surveys in flight times the workers that each scans are at most this.
+/// Asking all at once would be work that grows with the square of the cluster, within one timeout.
+/// The default 24 groups reach it only beyond 16 workers.
+const SURVEYS_TIMES_WORKERS: usize = 6400;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -201,7 +203,10 @@ impl<C: Connect> Workload<C> {
         for group in &self.groups {
             rounds.extend(group.kept.borrow().iter().map(|history| history.round));
         }
-        let histories = join_all(self.groups.iter().map(|group| self.settle_group(group))).await;
+        let turns =
+            Semaphore::new(SURVEYS_TIMES_WORKERS.div_ceil(self.run.cluster.workers().len()));
+        let settle_group = |group| self.settle_group(group, &turns);
+        let histories = join_all(self.groups.iter().map(settle_group)).await;
         // Only now, since checking the answers of hundreds of workers keeps this thread for seconds,
         // and statements that were in flight would time out.
         histories.iter().flatten().for_each(|history| self.check(history));
@@ -214,17 +219,18 @@ impl<C: Connect> Workload<C> {
     }
 
     /// Gives the group's rounds, each with the answers of every worker added.
-    async fn settle_group(&self, group: &Group) -> Vec<History> {
+    async fn settle_group(&self, group: &Group, turns: &Semaphore) -> Vec<History> {
         let client = |worker| Client::new(&self.run, Some(worker), self.config.timeout);
         let mut clients = self.run.cluster.workers().into_iter().map(client).collect_vec();
         let mut histories = Vec::new();
         for mut history in group.kept.take().into_iter().take_while(|_| !self.has_failed()) {
             // One deadline for all, so that a worker gains no time by being asked late.
             let deadline = Instant::now() + self.config.patience;
-            for some in clients.chunks_mut(SURVEYED_AT_ONCE).take_while(|_| !self.has_failed()) {
-                let survey = |client| self.survey(client, history.round, deadline);
-                join_all(some.iter_mut().map(survey)).await;
-            }
+            let survey = async |client| {
+                let _turn = turns.acquire().await;
+                self.survey(client, history.round, deadline).await;
+            };
+            join_all(clients.iter_mut().map(survey)).await;
             history.events.extend(clients.iter_mut().flat_map(|client| client.events.drain(..)));
             histories.push(history);
         }
@@ -280,7 +286,7 @@ impl<C: Connect> Workload<C> {
     }
 
     async fn survey(&self, client: &mut Client<'_, C>, round: i64, deadline: Instant) {
-        while !client.pipeline(round, self.every_query()).await && !self.has_failed() {
+        while !self.has_failed() && !client.pipeline(round, self.every_query()).await {
             if Instant::now() > deadline {
                 let detail = format!("a worker does not answer for round {round}");
                 return self.run.violated(Kind::NoConvergence, detail);
