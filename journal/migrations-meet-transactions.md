@@ -29,6 +29,8 @@ That is right for a lone statement, which is simply run again. For an open trans
   the rows that it read, moves its snapshot up, and checks its changes against the constraints that are new. That is the same check as above.
 
 The price: the transaction comes after the migration in the log, and yet used the old default. No serial order has exactly that.
+The fuzzer of histories showed where that would lose data: a migration copies a column and drops it, and a carried row brings a value for it
+too late. So a transaction that wrote to a dropped column fails.
 
 Two details were not foreseen. A read through an index that is then dropped could not be confirmed, because writes no longer recorded that
 index's keys; now they go on doing so for the minute that the log remembers keys at all. And the reads made by the check itself must be kept apart from the

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use weir_expr::Context;
-use weir_plan::{Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
+use weir_expr::{Context, Expr};
+use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
 use weir_types::{Error, Key, Result, Row, TableId, Value};
 
 use crate::overlay::{Version, fit};
@@ -78,6 +78,29 @@ impl Transaction {
             }
         };
         Ok(failure.map_or(Recheck::Holds(reads), Recheck::Broken))
+    }
+
+    /// Fails if a statement gave a value to a column that has been dropped since the catalog was `known`.
+    /// The migration may have copied the column's values elsewhere, and could not have seen this one.
+    pub fn check_dropped_columns(&self, known: &Catalog) -> Result<()> {
+        for id in self.scope.overlay.tables() {
+            let Some((old, new)) = known.table(id).zip(self.scope.shared.stored.table(id)) else {
+                continue;
+            };
+            for (number, column) in old.visible_columns().filter(|(n, _)| new.columns[*n].dropped) {
+                // A default that is computed for each row cannot be told from a value that was given.
+                let default = column.default.as_ref().map_or(Some(&Value::Null), Expr::as_literal);
+                let is_given = |version: &Version| {
+                    let unchanged = version.before.as_ref().map(|row| &row[number]).or(default);
+                    let after = version.after.as_ref().map(|row| &row[number]);
+                    after.zip(unchanged).is_some_and(|(new, old)| new != old && !new.is_null())
+                };
+                if self.scope.overlay.versions(id).any(is_given) {
+                    return Err(violation::dropped_column(old, column));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The error for a `changed` row whose key some other row has.

@@ -126,6 +126,7 @@ impl Committing {
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
         if !Arc::ptr_eq(&self.known, &state.catalog) {
+            self.transaction().check_dropped_columns(&self.known)?;
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
                     Recheck::Holds(more) => reads.extend(more),
