@@ -18,6 +18,8 @@ pub struct Needs {
     superuser: bool,
     /// The role that is exempt from `superuser`, since only its own password is changed.
     exempt: Option<String>,
+    /// Whether even a role that has been dropped may run it, as it must be able to roll back.
+    is_free: bool,
 }
 
 impl Needs {
@@ -57,7 +59,8 @@ impl Needs {
             Explain(subject) => self.add(subject),
             Ddl(ddl) => (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from)),
             Empty | Query { .. } | CopyOut { .. } | Nothing(_) => {}
-            Begin(_) | StartTransaction(_) | Commit { .. } | Rollback { .. } => {}
+            Begin(_) | StartTransaction(_) | Commit { .. } => {}
+            Rollback { .. } => self.is_free = true,
             Savepoint(_) | Release(_) | RollbackTo(_) | SetConstraints { .. } => {}
             SetTransaction(_) | SetSessionCharacteristics(_) | Set { .. } | Reset(_) | Show(_) => {}
             Perform { effect: Effect::SetConfig | Effect::Sleep, .. }
@@ -84,6 +87,9 @@ impl Needs {
     pub fn check(&self, role: RoleId, catalog: &Catalog) -> Result<()> {
         let roles = catalog.roles();
         let Some(role) = roles.get(role) else {
+            if self.is_free {
+                return Ok(());
+            }
             bail!(INSUFFICIENT_PRIVILEGE, "this session's role has been dropped")
         };
         if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {

@@ -176,7 +176,7 @@ fn what_commits_is_what_was_bound() -> Result<()> {
         let mut app = Client::connect(&format!("postgresql://app@{address}/weir"), NoTls)?;
         app.batch_execute(&format!("BEGIN; {begun}"))?;
         admin.batch_execute(meanwhile)?;
-        assert_eq!(codes(&mut app, "COMMIT"), "42501");
+        assert_eq!(codes(&mut app, "COMMIT; ROLLBACK"), "42501 ok");
     }
     Ok(())
 }
