@@ -55,6 +55,14 @@ fuzz: build
 	@scripts/prerequisites postgres
 	target/release/weir-fuzzer $(ARGS)
 
+# Random transactions, replayed on PostgreSQL in the order of their commits. About a quarter of an hour.
+ROUNDS ?= 20000
+.PHONY: serializability
+serializability: build
+	@scripts/prerequisites postgres
+	WEIR_ROUNDS=$(ROUNDS) WEIR_SEED=$(or $(SEED),$$(date +%s)) \
+		cargo test --release --locked --workspace --test sessions serializability -- --nocapture
+
 # Garbled input for the client protocol, the node protocol, SQL and the disk formats, on four cores.
 MINUTES ?= 30
 .PHONY: fuzz-inputs

@@ -40,6 +40,10 @@ pub fn sync() -> Frame {
     frame(b'S', &[])
 }
 
+pub fn flush() -> Frame {
+    frame(b'H', &[])
+}
+
 /// Bind and Execute.
 pub fn call(statement: &str, params: &[&str]) -> Frame {
     [bind("", statement, params, 0), execute("", 0)].concat()
@@ -87,7 +91,12 @@ impl Client {
 
     /// Sends one statement and a Flush, which leaves its batch open, and waits for its reply.
     pub fn step(&mut self, statement: Frame) -> String {
-        self.send(&[statement, frame(b'H', &[])]);
+        self.send(&[statement, flush()]);
+        self.receive_one()
+    }
+
+    /// What comes back, up to the end of one statement's reply.
+    pub fn receive_one(&mut self) -> String {
         self.receive_until(b"CE", 1)
     }
 

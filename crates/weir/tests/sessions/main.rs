@@ -6,6 +6,7 @@ mod guarantees;
 mod malformed;
 mod pipelines;
 mod progress;
+mod serializability;
 mod sharing;
 mod transactions;
 mod transcripts;
