@@ -30,7 +30,7 @@ pub use object::{
     Check, Column, Definition, ForeignKey, Identity, Index, Names, Partial, Reader,
     ReferentialAction, Sequence, Table, Timing, View,
 };
-pub use plan::{JoinKey, JoinKind, Numbering, OutputColumn, Plan, Query, Top};
+pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use write::{

@@ -272,6 +272,8 @@ pub struct View {
     pub definition: Definition,
     /// The query, bound in the zone of its definition.
     pub query: Query,
+    /// A plain view hands on the whole order of its rows, asked for or not. This explains each key.
+    pub key_origins: Vec<crate::KeyOrigin>,
     /// The tables and views that its text names, which the optimized query may no longer show.
     pub uses: Vec<ObjectId>,
     /// Whether its rows are maintained. A plain view is only shorthand, and has no readers.

@@ -290,6 +290,21 @@ pub struct Query {
     pub columns: Vec<OutputColumn>,
 }
 
+/// Why a key is part of the order that rows come in, which says how much sorting it is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyOrigin {
+    /// The latest `ORDER BY`.
+    Clause,
+    /// An `ORDER BY` whose rows another has sorted since.
+    EarlierClause,
+    /// The `ORDER BY` of a materialized view.
+    ViewClause,
+    /// A place in an array, a series, `VALUES` or `UNION ALL`, or in a sort that the query implies.
+    Position,
+    /// PostgreSQL's order is arbitrary here, as in a table. The key only makes everyone see the same.
+    Arbitrary,
+}
+
 /// A column of a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputColumn {

@@ -32,6 +32,7 @@ pub(crate) enum Text<'a> {
 /// A view's query, and what it depends on.
 pub(crate) struct ViewQuery {
     pub query: Query,
+    pub key_origins: Vec<Origin>,
     /// The tables and views that its text names, which the optimized plan may no longer show.
     pub uses: Vec<ObjectId>,
 }
@@ -69,8 +70,13 @@ pub(crate) fn predicate(
 }
 
 /// A view's query. Plain views that it names are inlined, and materialized ones are not.
-pub(crate) fn view(text: Text, catalog: &Catalog) -> Result<(ViewQuery, Definition)> {
-    Binder::for_text(text, catalog).define(text, Binder::view_query)
+pub(crate) fn view(
+    text: Text,
+    materialized: bool,
+    catalog: &Catalog,
+) -> Result<(ViewQuery, Definition)> {
+    Binder::for_text(text, catalog)
+        .define(text, |binder, node| binder.view_query(node, materialized))
 }
 
 impl<'a> Binder<'a> {
@@ -127,10 +133,14 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn view_query(&mut self, node: &Node) -> Result<ViewQuery> {
+    fn view_query(&mut self, node: &Node, materialized: bool) -> Result<ViewQuery> {
         let rows = self.query(cast!(node, SelectStmt))?;
         ast::refuse(self.locking, "FOR UPDATE or FOR SHARE in a view")?;
-        let order = rows.order.written();
+        // Like a table, a materialized view spends nothing on an order that nobody wrote.
+        let (order, key_origins) = match materialized {
+            true => (rows.order.written(), Vec::new()),
+            false => (rows.order.all(), rows.order.origins()),
+        };
         let query = self.sorted_query(rows, order)?;
         // Columns that have gone do no harm if they were only passed along, and are now pruned.
         let mut lost = None;
@@ -143,7 +153,7 @@ impl<'a> Binder<'a> {
         if let Some(error) = lost {
             return Err(error.clone());
         }
-        Ok(ViewQuery { query, uses: self.uses.iter().copied().collect() })
+        Ok(ViewQuery { query, key_origins, uses: self.uses.iter().copied().collect() })
     }
 
     fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
@@ -214,7 +224,8 @@ impl<'a> Binder<'a> {
                 continue;
             }
             if !self.is_foreign(&view.definition) {
-                self.plain_views.insert(view.id, Cow::Borrowed(&view.query));
+                let order = Order::of_view(&view.query.order, &view.key_origins);
+                self.plain_views.insert(view.id, (Cow::Borrowed(&view.query), order));
                 continue;
             }
             let mut beneath = view.uses.iter().filter_map(|&id| match self.catalog.object(id)? {
@@ -227,9 +238,12 @@ impl<'a> Binder<'a> {
             }
             let mut binder = self.in_own_zone(&view.definition);
             binder.plain_views = std::mem::take(&mut self.plain_views);
-            let (local, _) = binder.define(Text::Kept(&view.definition), Binder::view_query)?;
+            let (local, _) = binder.define(Text::Kept(&view.definition), |binder, node| {
+                binder.view_query(node, false)
+            })?;
             self.plain_views = binder.plain_views;
-            self.plain_views.insert(view.id, Cow::Owned(local.query));
+            let order = Order::of_view(&local.query.order, &local.key_origins);
+            self.plain_views.insert(view.id, (Cow::Owned(local.query), order));
         }
         Ok(())
     }
@@ -243,9 +257,9 @@ impl<'a> Binder<'a> {
             (width, Order::new(order.iter().copied(), Origin::ViewClause).within(width))
         } else {
             self.load_plain_view(view)?;
-            let query = &self.plain_views[&view.id];
+            let (query, order) = &self.plain_views[&view.id];
             self.budget.note_view(view.id, &query.plan);
-            (query.plan.width(), Order::new(query.order.iter().copied(), Origin::Clause))
+            (query.plan.width(), order.clone())
         };
         let (mut plan, columns) = (Plan::View { id: view.id, width }, &view.query.columns);
         let relation = match self.known_names(ObjectId::View(view.id)) {
@@ -270,7 +284,7 @@ impl<'a> Binder<'a> {
             }
         };
         let present = relation.fields.iter().map(|field| field.column).filter(|&c| c < width);
-        let order = order.then(Order::arbitrary(present));
+        let order = order.then(Order::arbitrary(present.filter(|_| view.materialized)));
         Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 

@@ -35,6 +35,12 @@ impl Binder<'_> {
         let Subquery { plan, level, .. } = subquery;
         let is_one_off = self.environment.is_some();
         let is_correlated = level.is_in_plan(plan);
+        if is_correlated && self.budget.is_volatile(plan) {
+            let keys = stage.order.all();
+            for_each_row(plan, (args.len()..).take(keys.len()).map(|index| level.value(index)));
+            args.extend(keys.iter().map(|key| Expr::Column(key.column)));
+            return Ok(());
+        }
         let outer = stage.base.as_ref().filter(|_| conditions.is_empty()).unwrap_or(&stage.plan);
         // What is volatile cannot be computed a second time.
         if conditions.is_empty() && !(is_correlated && is_one_off)
@@ -65,6 +71,23 @@ impl Binder<'_> {
             args.push(self.budget.repeat_expr(&reached)?);
         }
         Ok(())
+    }
+}
+
+/// Has the volatile functions of a correlated `plan` called anew for each outer row, by making them
+/// depend on the values that `identify` it. Otherwise rows that ask the same would share one answer.
+pub(super) fn for_each_row(plan: &mut Plan, identify: impl Iterator<Item = Expr>) {
+    let always = Expr::and(identify.map(|value| value.clone().not_distinct(value)));
+    let mut waiting = vec![plan];
+    while let Some(plan) = waiting.pop() {
+        for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
+            expr.visit_mut(&mut |node| {
+                if node.is_volatile() && !node.children().any(Expr::is_volatile) {
+                    *node = Expr::when(always.clone(), node.clone(), Expr::NULL);
+                }
+            });
+        }
+        waiting.extend(plan.children_mut());
     }
 }
 

@@ -9,6 +9,7 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
+use super::guard::for_each_row;
 use super::order::Order;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
@@ -107,7 +108,14 @@ impl Binder<'_> {
     /// The item to the right of `left`, with its names numbered for `left ++ right`.
     fn right_side(&mut self, left: &Source, item: &Node, base: usize) -> Result<Source> {
         let scope = Scope { hidden: true, ..left.scope.clone() };
-        let right = self.within(scope, |binder| binder.item(item, base))?;
+        let mut right = self.within(scope, |binder| binder.item(item, base))?;
+        let level = Level(self.scopes.len());
+        if level.is_in_plan(&right.plan) {
+            for_each_row(
+                &mut right.plan,
+                left.order.all().iter().map(|key| level.value(key.column)),
+            );
+        }
         let width = left.plan.width();
         let order = right.order.map_columns(|column| width + column);
         Ok(Source { plan: right.plan, scope: right.scope.shifted(width), order })

@@ -42,6 +42,7 @@ use self::deferred::Deferred;
 pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
 pub(crate) use self::from::relation_name;
 use self::name::Headings;
+use self::order::Order;
 use self::query::Cte;
 use self::scope::Scope;
 pub use self::session::unknown_setting;
@@ -122,7 +123,7 @@ struct Binder<'a> {
     /// For a definition that is being typed again, the only names that it can see.
     vocabulary: Option<&'a [Names]>,
     /// The queries of the plain views that it reads, in its own zone.
-    plain_views: BTreeMap<ViewId, Cow<'a, Query>>,
+    plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
     local_defaults: Vec<(Column, Expr)>,
     locking: bool,

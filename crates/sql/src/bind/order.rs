@@ -8,25 +8,11 @@
 //! optimizer prunes them wherever nothing asked.
 
 use weir_expr::{Aggregate, Expr, SortKey};
+pub(super) use weir_plan::KeyOrigin as Origin;
 use weir_plan::{JoinKind, Plan, Top};
 use weir_types::Result;
 
 use super::Binder;
-
-/// Why a key is part of an order, which says how much sorting it is worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
-    /// The latest `ORDER BY`.
-    Clause,
-    /// An `ORDER BY` whose rows another has sorted since.
-    EarlierClause,
-    /// The `ORDER BY` of a materialized view.
-    ViewClause,
-    /// A place in an array, a series, `VALUES` or `UNION ALL`, or in a sort that the query implies.
-    Position,
-    /// PostgreSQL's order is arbitrary here, as in a table. The key only makes everyone see the same.
-    Arbitrary,
-}
 
 /// Keys that leave no tie between rows that differ.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +21,16 @@ pub(super) struct Order(Vec<(SortKey, Origin)>);
 impl Order {
     pub fn new(keys: impl IntoIterator<Item = SortKey>, origin: Origin) -> Order {
         Order::default().then(Order(keys.into_iter().map(|key| (key, origin)).collect()))
+    }
+
+    /// The order that a plain view has stored.
+    pub fn of_view(keys: &[SortKey], origins: &[Origin]) -> Order {
+        assert_eq!(keys.len(), origins.len(), "each key has an origin");
+        Order(keys.iter().copied().zip(origins.iter().copied()).collect())
+    }
+
+    pub fn origins(&self) -> Vec<Origin> {
+        self.0.iter().map(|(_, origin)| *origin).collect()
     }
 
     pub fn position(column: usize) -> Order {

@@ -147,7 +147,7 @@ impl Binder<'_> {
 
     /// A whole plan, optimized, and with the plain views that it reads inlined.
     pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
-        let definition = |id| Ok(self.plain_views.get(&id).map(|query| &query.plan));
+        let definition = |id| Ok(self.plain_views.get(&id).map(|(query, _)| &query.plan));
         inline(optimize(plan, &self.budget)?, &definition)
     }
 

@@ -20,7 +20,7 @@ impl Binder<'_> {
         let table = self.target(update.relation.as_ref())?;
         let source = self.written_rows(table, update.relation.as_ref(), &update.from_clause)?;
         self.within(source.scope, |binder| {
-            let mut stage = Stage::new(source.plan);
+            let mut stage = Stage::ordered(source.plan, source.order);
             binder.where_clause(&mut stage, update.where_clause.as_deref())?;
             let mut returning = binder.returning(&update.returning_clause)?;
             let new = binder.assignments(table, &update.target_list)?;
@@ -37,7 +37,7 @@ impl Binder<'_> {
         let table = self.target(delete.relation.as_ref())?;
         let source = self.written_rows(table, delete.relation.as_ref(), &delete.using_clause)?;
         self.within(source.scope, |binder| {
-            let mut stage = Stage::new(source.plan);
+            let mut stage = Stage::ordered(source.plan, source.order);
             binder.where_clause(&mut stage, delete.where_clause.as_deref())?;
             let mut returning = binder.returning(&delete.returning_clause)?;
             let row = columns(0..table.columns.len());

@@ -146,6 +146,10 @@ pub(super) fn column_type(name: &TypeName, catalog: &Catalog) -> Result<Type> {
             let message = format!("a column cannot have pseudo-type {ty}");
             Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))
         }
+        // Its text is a name, which `COPY` could not read back from a backup.
+        ty if ty.element().unwrap_or(&ty).names_object() => {
+            Err(Error::unsupported(format!("a column of type {ty}")).with_hint("Use oid or text."))
+        }
         ty => Ok(ty),
     }
 }

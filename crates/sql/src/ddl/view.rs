@@ -90,13 +90,15 @@ impl Editor {
             None => return Ok(()),
         };
         let text = Text::New(request.query, &request.zone);
-        let (ViewQuery { mut query, uses }, definition) = bind::view(text, &self.catalog)?;
+        let (ViewQuery { mut query, key_origins, uses }, definition) =
+            bind::view(text, key.is_some(), &self.catalog)?;
         name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
             name: (*name).to_owned(),
             definition,
             query,
+            key_origins,
             uses,
             materialized: key.is_some(),
             readers: Vec::new(),
@@ -164,7 +166,8 @@ impl Editor {
         let mut new = View { readers: Vec::new(), ..old.clone() };
         if rebind {
             let text = Text::Kept(&old.definition);
-            (ViewQuery { query: new.query, .. }, new.definition) = bind::view(text, &self.catalog)?;
+            (ViewQuery { query: new.query, key_origins: new.key_origins, .. }, new.definition) =
+                bind::view(text, old.materialized, &self.catalog)?;
             let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
             assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
             name_columns(&mut new.query, &names)?;

@@ -27,3 +27,7 @@ SELECT (SELECT y FROM b) FROM none;
 UPDATE a SET x = CASE WHEN x > 0 THEN x + 1 ELSE (SELECT x / y FROM b) END RETURNING x;
 CREATE VIEW guarded AS SELECT id, CASE WHEN x > 0 THEN 1 ELSE (SELECT x / y FROM b) END AS v, coalesce(x, (SELECT sum(1 / y) FROM b)) AS w FROM a;
 SELECT id, v FROM guarded;
+CREATE SEQUENCE draws;
+SELECT count(DISTINCT (SELECT max(random()) FROM b WHERE k = t.k)) FROM b t;
+SELECT count(DISTINCT n) FROM b t, LATERAL (SELECT nextval('draws') AS n FROM b WHERE k = t.k ORDER BY 1 LIMIT 1) s;
+SELECT count(DISTINCT (SELECT nextval('draws'))) FROM b;
