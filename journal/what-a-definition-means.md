@@ -39,7 +39,8 @@ A reader's `body::int > 0` was pushed beneath a view's join, and its error quote
 An eleventh operator, a barrier, would have had to be implemented twice. None is needed: a plan is optimized with its views as leaves, and so
 is already as good as it gets above them. The pass that follows inlining moves only predicates that cannot fail past a filter, a join, a top-k or a table function.
 
-Three things were missed at first. Testing a predicate once, at the view's edge, is not enough, because a projection turns `n > 0` into `body::int > 0`.
-A constant that fails is not harmless: whether `body = 'y' AND id = 1 / 0` fails tells whether there is such a row. And the executor joined two filters with `AND`, under which
+Four things were missed at first. Testing a predicate once, at the view's edge, is not enough, because a projection turns `n > 0` into `body::int > 0`.
+A constant that fails is not harmless: whether `body = 'y' AND id = 1 / 0` fails tells whether there is such a row. Running out of a row's room or fuel is an error like any other, so what moves is limited in size, and a filter with huge constants is refused before any row is read.
+And the executor joined two filters with `AND`, under which
 a row that makes the first NULL still meets the second. Keys lose nothing, since both the executor and a read of held keys take them from the filters above.
 The cost is that `LIKE` or arithmetic on a view of a join is now tested after the join.

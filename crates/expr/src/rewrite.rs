@@ -14,6 +14,9 @@ const FOLDING_RATE: u64 = 16;
 /// A constant in a plan may have this size, even if its operands were smaller.
 const SMALL_CONSTANT_BYTES: usize = 256;
 
+/// The size of all the tests that may be tried on one hidden row.
+const MAX_LEAKPROOF_NODES: usize = 1024;
+
 /// The operands of an expression, by whichever kind of reference it was given.
 macro_rules! operands {
     ($expr:expr, $iter:ident, $($borrow:tt)+) => {
@@ -209,6 +212,20 @@ impl Expr {
         self.contains(&|expr| {
             matches!(expr, Self::Fail(_) | Self::NextValue(_) | Self::Cast(..) | Self::Call(..))
         })
+    }
+
+    /// Leaves in `tests` those that may be tried on a row which their author is not to see, and gives
+    /// the others. They cannot fail, and together are too small to use up a row's fuel.
+    pub fn keep_leakproof(tests: &mut Vec<Expr>) -> Vec<Expr> {
+        let mut allowed = MAX_LEAKPROOF_NODES;
+        let is_risky = |test: &mut Expr| {
+            let mut nodes = 0;
+            test.visit(&mut |_| nodes += 1);
+            let is_risky = nodes > allowed || test.can_fail();
+            allowed -= if is_risky { 0 } else { nodes };
+            is_risky
+        };
+        tests.extract_if(.., is_risky).collect()
     }
 
     /// Whether it is surely NULL when the columns that pass `null` are.

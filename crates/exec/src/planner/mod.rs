@@ -19,6 +19,8 @@ use crate::step::{Binding, Step};
 
 /// The most first rows that the store is asked to keep.
 const MAX_FIRST: usize = 10_000;
+/// The bytes, or the fuel, of all the constants in a filter. It is less than a row may hold or spend.
+const MAX_FILTER_CONSTANTS: u64 = 96 << 20;
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 const FUEL: usize = 5_000;
 
@@ -103,6 +105,7 @@ impl<'a> Planner<'a> {
 
     fn filter(&mut self, input: &Plan, predicate: &Expr, wanted: &[Binding]) -> Result<Planned> {
         let predicate = self.bind(predicate);
+        check_constants(&predicate)?;
         let mut wanted = wanted.to_vec();
         wanted.extend(pins(&predicate));
         let mut planned = self.plan(input, &wanted, false)?;
@@ -227,16 +230,29 @@ impl<'a> Planner<'a> {
 /// A filter that passes what both do. The first may be a view's, so the second must not fail on a row
 /// that the first drops, as it could under `AND` if the first were NULL.
 fn in_turn(first: Option<Expr>, second: Expr) -> Expr {
-    match first {
-        Some(first) if second.can_fail() => {
-            // The store narrows its range by the conjuncts that it can see.
-            let mut tests = [first.conjuncts(), second.conjuncts()].concat();
-            tests.retain(|test| !test.can_fail());
-            let guarded = Expr::when(first.clone(), second.clone(), Expr::FALSE);
-            Expr::and(tests.into_iter().cloned().chain([guarded]))
-        }
-        first => Expr::and(first.into_iter().chain([second])),
+    let Some(first) = first else { return second };
+    let mut plain = second.clone().into_conjuncts();
+    if Expr::keep_leakproof(&mut plain).is_empty() {
+        return Expr::and([first, second]);
     }
+    // The store narrows its range by the conjuncts that it can see.
+    plain.splice(..0, first.conjuncts().into_iter().cloned());
+    Expr::keep_leakproof(&mut plain);
+    Expr::and(plain.into_iter().chain([Expr::when(first, second, Expr::FALSE)]))
+}
+
+/// Refuses a filter whose constants alone could be too much for a row. Which rows it failed on would
+/// depend on their values, and it may be tried on rows that a view hides.
+fn check_constants(predicate: &Expr) -> Result<()> {
+    let mut size = 0;
+    predicate.visit(&mut |node| {
+        size += node.as_literal().map_or(0, |value| value.fuel().max(value.heap_size() as u64));
+    });
+    if size > MAX_FILTER_CONSTANTS {
+        let message = "the constants of a condition are too large";
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
 }
 
 /// The bindings of an operator's input, given where each of its output columns comes from.

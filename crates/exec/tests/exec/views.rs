@@ -1,9 +1,13 @@
 //! DDL that PostgreSQL does not have: keys, replacement, and the indexes that views need.
 
+use futures::TryStreamExt;
+use futures::executor::block_on;
 use itertools::Itertools;
-use weir_types::{ReaderId, SqlState};
+use weir_expr::Context;
+use weir_sql::Statement;
+use weir_types::{ReaderId, SqlState, Value};
 
-use crate::database::Database;
+use crate::database::{Database, bind};
 
 fn tallies() -> Database {
     Database::after(
@@ -287,5 +291,29 @@ fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
             let probe = "SELECT id FROM v WHERE body = 'y' AND id = 1 / 0";
             assert_eq!(database.run(probe), Ok(Vec::new()), "{kind} {view}");
         }
+    }
+}
+
+/// Running out of room or of fuel is an error too, and must not depend on a hidden row.
+#[test]
+fn a_costly_test_tells_nothing_of_a_hidden_row() {
+    let database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, body text, shown bool);
+         INSERT INTO posts VALUES (1, 'a', true), (2, 'x', NULL), (3, 'y' || repeat(' ', 100000), NULL);
+         CREATE VIEW v AS SELECT id, body FROM posts WHERE shown",
+    );
+    let outcome = |guess: &str, element: &str, count: usize| {
+        let costly = format!("ARRAY[{}] IS NULL", vec![element; count].join(", "));
+        let sql = format!("SELECT id FROM v WHERE CASE WHEN body > '{guess}' THEN {costly} END");
+        let Statement::Query { query, .. } = bind(&sql, database.snapshot.catalog()).unwrap()
+        else {
+            unreachable!()
+        };
+        let params = [Value::text(&"x".repeat(1 << 20))];
+        let rows = database.snapshot.begin().query(&query, &Context::new(&params, 0));
+        rows.and_then(|rows| block_on(rows.try_concat())).map_err(|error| error.code)
+    };
+    for (element, count) in [("body", 2000), ("$1", 200)] {
+        assert_eq!(outcome("m", element, count), outcome("z", element, count), "{element}");
     }
 }

@@ -34,8 +34,10 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
     // This is asked at every operator, since a projection can turn a column into a cast that fails.
     let is_barrier = drops_rows && movable == Movable::Leakproof;
     // A volatile predicate must see each row once, where it was written.
-    let (staying, predicates) =
-        split(predicates, |p| p.is_volatile() || is_barrier && p.can_fail());
+    let (mut staying, mut predicates) = split(predicates, Expr::is_volatile);
+    if is_barrier {
+        staying.extend(Expr::keep_leakproof(&mut predicates));
+    }
     let push = |input, predicates| push(input, predicates, movable);
     let (plan, above) = match plan {
         Plan::Table { .. } | Plan::View { .. } | Plan::Constant { .. } => (plan, predicates),
