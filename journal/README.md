@@ -37,6 +37,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 ## SQL
 
 - [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed.
+- [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact.
 - [what-a-definition-means](what-a-definition-means.md): names are resolved once, whose time zone counts, and why errors show no hidden row.
 - [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
 - [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.

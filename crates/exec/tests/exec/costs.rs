@@ -68,6 +68,20 @@ fn a_key_reaches_the_tables_through_every_operator() {
 }
 
 #[test]
+fn a_guarded_subquery_is_still_looked_up_by_its_key() {
+    let mut database = stories();
+    for subquery in [
+        "(SELECT sum(1000 / score) FROM stories WHERE author = u.id)",
+        "CASE WHEN u.id > 0 THEN (SELECT sum(1000 / score) FROM stories WHERE author = u.id) END",
+        "(SELECT id FROM stories WHERE author = u.id ORDER BY score * 2 LIMIT 1)",
+    ] {
+        let sql = format!("SELECT {subquery} FROM users u WHERE name = 'u9'");
+        let (_, rows) = cost(&mut database, &sql);
+        assert!(rows < 10, "{rows} rows were read for {sql}");
+    }
+}
+
+#[test]
 fn an_index_join_asks_for_a_batch_of_keys_at_once() {
     let sql = "SELECT * FROM votes JOIN stories s ON s.id = story WHERE voter = 3";
     assert_eq!(cost(&mut stories(), sql), (2, 30));

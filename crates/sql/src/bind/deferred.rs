@@ -171,7 +171,7 @@ impl Binder<'_> {
     }
 
     /// The same, for an expression that is evaluated only if each of `conditions` in turn is true.
-    fn realize_if(
+    pub(super) fn realize_if(
         &mut self,
         stage: &mut Stage,
         expr: &mut Expr,

@@ -48,12 +48,19 @@ impl Binder<'_> {
         let mut needed = self.realize_all(&mut stage, grouping.keys)?;
         let mut aggregates: Vec<Aggregate> = Vec::new();
         for index in grouping.aggregates {
-            let Deferred { args, kind: Kind::Aggregate(mut aggregate) } =
+            let Deferred { mut args, kind: Kind::Aggregate(mut aggregate) } =
                 self.deferred[index].clone()
             else {
                 unreachable!("only aggregates were collected")
             };
-            let args = self.realize_all(&mut stage, args)?;
+            // The other arguments are computed only for the rows that pass the filter.
+            let mut conditions = Vec::new();
+            if let Some(filter) = aggregate.filter.as_ref().and_then(Expr::as_column) {
+                self.realize_if(&mut stage, &mut args[filter], &mut conditions)?;
+                conditions.push(args[filter].clone());
+            }
+            args.iter_mut()
+                .try_for_each(|arg| self.realize_if(&mut stage, arg, &mut conditions))?;
             aggregate.exprs_mut().for_each(|expr| *expr = expr.substitute(&args));
             needed.extend(aggregate.order.iter().map(|key| args[key.column].clone()));
             aggregates.push(aggregate);

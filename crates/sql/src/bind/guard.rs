@@ -32,45 +32,49 @@ impl Binder<'_> {
         args: &mut Vec<Expr>,
         conditions: &[Expr],
     ) -> Result<()> {
-        let Subquery { plan, level, .. } = subquery;
-        let is_one_off = self.environment.is_some();
-        let is_correlated = level.is_in_plan(plan);
-        if is_correlated && self.budget.is_volatile(plan) {
+        let (plan, level) = (&mut subquery.plan, subquery.level);
+        if level.is_in_plan(plan) && self.budget.is_volatile(plan) {
             let keys = stage.order.all();
             for_each_row(plan, (args.len()..).take(keys.len()).map(|index| level.value(index)));
             args.extend(keys.iter().map(|key| Expr::Column(key.column)));
-            return Ok(());
         }
-        let outer = stage.base.as_ref().filter(|_| conditions.is_empty()).unwrap_or(&stage.plan);
-        // What is volatile cannot be computed a second time.
-        if conditions.is_empty() && !(is_correlated && is_one_off)
-            || conditions.iter().any(Expr::is_volatile)
-            || outer.operators().count() > MAX_OUTER_OPERATORS
-            || self.budget.is_volatile(outer)
-            || self.budget.is_volatile(plan)
-        {
-            return Ok(());
-        }
-        let mut guard =
-            Guard { level: *level, reached: Expr::TRUE, is_correlated, is_one_off, is_used: false };
         if conditions.is_empty() {
-            // True of every outer row, and of nothing else.
-            let value = level.value(level.used_by(plan)[0]);
-            guard.reached = value.clone().not_distinct(value);
-            guard.plan(plan, true);
+            self.guard_inner_rows(stage.base.as_ref().unwrap_or(&stage.plan), level, plan);
             return Ok(());
         }
-        guard.reached = level.value(args.len());
-        guard.plan(plan, true);
+        if conditions.iter().any(Expr::is_volatile) || !self.can_guard(&stage.plan, plan) {
+            return Ok(());
+        }
         let unmet = conditions.iter().map(|test| (!test.clone().is_true(), Expr::FALSE));
         let reached = Expr::Case { branches: unmet.collect(), otherwise: Box::new(Expr::TRUE) };
         for arg in args.iter_mut().filter(|arg| may_fail(arg)) {
             *arg = Expr::when(self.budget.repeat_expr(&reached)?, arg.clone(), Expr::NULL);
         }
-        if guard.is_used {
+        let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };
+        if Guard::apply(plan, level, level.value(args.len()), reach) {
             args.push(self.budget.repeat_expr(&reached)?);
         }
         Ok(())
+    }
+
+    /// Guards a subquery that every row of `outer` reaches. A view does without, since a key that
+    /// is read asks for its own inner rows only, and the guard would cost it state.
+    pub(super) fn guard_inner_rows(&self, outer: &Plan, level: Level, plan: &mut Plan) {
+        if let Some(&index) = level.used_by(plan).first()
+            && self.environment.is_some()
+            && self.can_guard(outer, plan)
+        {
+            // True of every outer row, but not known before there is one.
+            let reached = level.value(index).not_distinct(level.value(index));
+            Guard::apply(plan, level, reached, Reach::Uncorrelated);
+        }
+    }
+
+    /// A guard may need the outer rows a second time, and what is volatile cannot be repeated.
+    fn can_guard(&self, outer: &Plan, inner: &Plan) -> bool {
+        outer.operators().count() <= MAX_OUTER_OPERATORS
+            && !self.budget.is_volatile(outer)
+            && !self.budget.is_volatile(inner)
     }
 }
 
@@ -91,16 +95,34 @@ pub(super) fn for_each_row(plan: &mut Plan, identify: impl Iterator<Item = Expr>
     }
 }
 
+/// Which of the expressions that may fail get a guard.
+#[derive(Clone, Copy)]
+enum Reach {
+    All,
+    /// Those that do not depend on the outer row already.
+    Uncorrelated,
+    /// Those that do, and the select list. For the rest a view would have to hold an aggregate's rows.
+    Cheap,
+}
+
 struct Guard {
     level: Level,
     /// Whether the outer row reaches the subquery, as the subquery sees it.
     reached: Expr,
     is_correlated: bool,
-    is_one_off: bool,
+    reach: Reach,
     is_used: bool,
 }
 
 impl Guard {
+    /// Returns whether anything needed a guard.
+    fn apply(plan: &mut Plan, level: Level, reached: Expr, reach: Reach) -> bool {
+        let is_correlated = level.is_in_plan(plan);
+        let mut guard = Guard { level, reached, is_correlated, reach, is_used: false };
+        guard.plan(plan, true);
+        guard.is_used
+    }
+
     /// `is_last` says that only projections follow `plan`.
     fn plan(&mut self, plan: &mut Plan, is_last: bool) {
         // What is read without regard to the outer row would be computed anew for each.
@@ -112,9 +134,7 @@ impl Guard {
         if matches!(plan, Plan::TopK { .. }) {
             return;
         }
-        // A view would have to hold an aggregate's rows in order to guard its arguments.
-        let even_uncorrelated = self.is_one_off || is_last;
-        plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, even_uncorrelated));
+        plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, is_last));
         if let Plan::Aggregate { aggregates, .. } = plan {
             // A guard yields NULL, which this one refuses as a name.
             let refuses_null = AggregateFunction::JsonbObjectAgg;
@@ -127,14 +147,22 @@ impl Guard {
         }
     }
 
-    fn expr(&mut self, expr: &mut Expr, even_uncorrelated: bool) {
+    fn reaches(&self, expr: &Expr, is_last: bool) -> bool {
+        match self.reach {
+            Reach::All => true,
+            Reach::Uncorrelated => !self.level.is_in(expr),
+            Reach::Cheap => is_last || self.level.is_in(expr),
+        }
+    }
+
+    fn expr(&mut self, expr: &mut Expr, is_last: bool) {
         match expr {
             // A join must keep its keys, so a side that reads the inner row stays as it is.
             Expr::Compare(Comparison::Eq, a, b) | Expr::NotDistinct(a, b)
                 if !is_fixed(a) && !is_fixed(b) =>
             {
                 for side in [a, b].into_iter().filter(|side| side.is_constant()) {
-                    self.expr(side, even_uncorrelated);
+                    self.expr(side, is_last);
                 }
             }
             Expr::And(_)
@@ -142,12 +170,9 @@ impl Guard {
             | Expr::Not(_)
             | Expr::Compare(..)
             | Expr::NotDistinct(..) => {
-                expr.children_mut().for_each(|operand| self.expr(operand, even_uncorrelated));
+                expr.children_mut().for_each(|operand| self.expr(operand, is_last));
             }
-            _ if may_fail(expr)
-                && !is_fixed(expr)
-                && (even_uncorrelated || self.level.is_in(expr)) =>
-            {
+            _ if may_fail(expr) && !is_fixed(expr) && self.reaches(expr, is_last) => {
                 *expr = Expr::when(self.reached.clone(), expr.clone(), Expr::NULL);
                 self.is_used = true;
             }

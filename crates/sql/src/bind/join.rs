@@ -111,6 +111,7 @@ impl Binder<'_> {
         let mut right = self.within(scope, |binder| binder.item(item, base))?;
         let level = Level(self.scopes.len());
         if level.is_in_plan(&right.plan) {
+            self.guard_inner_rows(&left.plan, level, &mut right.plan);
             for_each_row(
                 &mut right.plan,
                 left.order.all().iter().map(|key| level.value(key.column)),

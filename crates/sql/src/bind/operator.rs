@@ -131,7 +131,10 @@ impl Binder<'_> {
         for item in list {
             let row: Vec<Typed> =
                 row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
-            let item = self.compared_with_row(item, row.len())?;
+            let item = match ast::node(item)? {
+                NodeEnum::SubLink(_) => self.row_or_value(item)?,
+                _ => self.compared_with_row(item, row.len())?,
+            };
             tests.push(self.compare_rows("=", row, item)?);
         }
         Ok(Expr::or(tests))
