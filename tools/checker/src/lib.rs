@@ -22,6 +22,7 @@ mod search;
 mod sql;
 mod tickets;
 mod tide;
+mod uncontended;
 mod workload;
 
 pub use crate::connection::Connect;

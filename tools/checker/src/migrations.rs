@@ -89,7 +89,7 @@ pub async fn migrate<C: Connect>(
         }
         stage.and_then(|stage| note(&|view| view.requested = stage));
         // A statement whose outcome is unknown may yet run, so no later stage is certain.
-        match apply(run, &text, stop).await {
+        match apply_counted(run, &text, stop).await {
             Applied::Once => stage.and_then(|stage| note(&|view| view.acknowledged = stage)),
             Applied::Perhaps => return clear_away(run, number, stop).await,
         };
@@ -122,23 +122,30 @@ fn plan(number: u64, shape: Shape, rng: &mut StdRng) -> Vec<(Option<i64>, String
     ]
 }
 
-enum Applied {
+#[derive(PartialEq)]
+pub enum Applied {
     Once,
     Perhaps,
 }
 
+/// Like [`apply`], for the migrations that a run must complete some of.
+async fn apply_counted<C: Connect>(run: &Run<C>, text: &str, stop: &impl Fn() -> bool) -> Applied {
+    let applied = apply(run, text, stop).await;
+    if applied == Applied::Once {
+        run.count(|counts| &mut counts.migrations);
+    }
+    applied
+}
+
 /// Sends a statement until it is not refused.
-async fn apply<C: Connect>(run: &Run<C>, text: &str, stop: &impl Fn() -> bool) -> Applied {
+pub async fn apply<C: Connect>(run: &Run<C>, text: &str, stop: &impl Fn() -> bool) -> Applied {
     while !stop() {
         let outcome = match run.connect(None, DDL_TIMEOUT).await {
             Some(connection) => connection.command(text).await,
             None => Err(Failure::Refused("no connection".to_owned())),
         };
         match outcome {
-            Ok(Reply::Rows(_)) => {
-                run.count(|counts| &mut counts.migrations);
-                return Applied::Once;
-            }
+            Ok(Reply::Rows(_)) => return Applied::Once,
             Err(Failure::Refused(_)) => tokio::time::sleep(Duration::from_millis(100)).await,
             Err(Failure::Unknown) => break,
             other => {
@@ -157,7 +164,7 @@ async fn clear_away<C: Connect>(run: &Run<C>, number: u64, stop: &impl Fn() -> b
         format!("DROP MATERIALIZED VIEW IF EXISTS migrated_{number}"),
         format!("DROP INDEX IF EXISTS extra_{number}"),
     ] {
-        while !stop() && matches!(apply(run, &text, stop).await, Applied::Perhaps) {
+        while !stop() && matches!(apply_counted(run, &text, stop).await, Applied::Perhaps) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }

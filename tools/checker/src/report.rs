@@ -18,6 +18,8 @@ pub enum Kind {
     Consistency,
     /// A connection saw the schema as it was before a completed migration.
     Migration,
+    /// A migration failed or lost a write.
+    FailedWrite,
     /// A statement failed with an error that no fault excuses.
     UnexpectedError,
     /// With every fault over, a worker does not serve, or deleted rows are back.

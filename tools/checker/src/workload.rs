@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join5};
+use futures::future::{join, join_all, join3, join5};
 use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -25,7 +25,7 @@ use crate::races::{self, Races};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
 use crate::tickets::Tickets;
-use crate::{recipes, search, sql, tide};
+use crate::{recipes, search, sql, tide, uncontended};
 
 // These keep a round small enough to search. Each writer leaves at most two writes in doubt.
 const WRITERS: usize = 3;
@@ -149,6 +149,7 @@ impl<C: Connect> Workload<C> {
         for text in chain!(schema, ballast, Tickets::schema(), Races::schema(), tide::schema()) {
             self.insist(&text).await?;
         }
+        self.insist(uncontended::SCHEMA).await?;
         let is_fresh = self.insist("SELECT id FROM accounts LIMIT 1").await?.is_empty();
         let detail = "an earlier run has used this database".to_owned();
         is_fresh.then_some(()).ok_or(Violation { kind: Kind::Undecided, detail })
@@ -188,7 +189,20 @@ impl<C: Connect> Workload<C> {
                 sleep(self.config.pause * 8).await;
             }
         };
-        join5(join_all(groups), migrations, churn, join_all(clerks), join(tide, races)).await;
+        let uncontended = async {
+            for number in (0..).take_while(|_| !stop()) {
+                uncontended::alter_one(&self.run, number, self.config.timeout, &stop).await;
+                sleep(self.config.pause * 30).await;
+            }
+        };
+        join5(
+            join_all(groups),
+            migrations,
+            churn,
+            join_all(clerks),
+            join3(tide, races, uncontended),
+        )
+        .await;
     }
 
     /// Sleeps until the next multiple of `beat`, so that those who do wake together, and race.
