@@ -309,7 +309,7 @@ fn a_costly_test_tells_nothing_of_a_hidden_row() {
         else {
             unreachable!()
         };
-        let params = [Value::text(&"x".repeat(1 << 20))];
+        let params = [Value::text("x".repeat(1 << 20))];
         let rows = database.snapshot.begin().query(&query, &Context::new(&params, 0));
         rows.and_then(|rows| block_on(rows.try_concat())).map_err(|error| error.code)
     };
