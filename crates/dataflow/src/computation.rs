@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use weir_plan::{Found, Lookup};
-use weir_types::{HashMap, Key, Position, Row};
+use weir_types::{HashMap, Key, Position, Row, fuel};
 
 use crate::fuse::Fuse;
 use crate::network::NodeId;
@@ -88,7 +88,9 @@ impl Computation {
     /// Goes as far as it can with what the `store` has at hand.
     pub fn run(&mut self, mut store: impl FnMut(&Lookup) -> AtHand) -> Progress {
         assert!(self.asked.is_empty(), "a computation is supplied before it goes on");
-        let (recipe, key, fuse) = (self.recipe.clone(), self.key.clone(), Fuse::rated(MAX_BYTES));
+        let (recipe, key) = (self.recipe.clone(), self.key.clone());
+        let mut fuse = Fuse::rated(MAX_BYTES).with_fuel(fuel::PAGE);
+        fuse.meter();
         let mut attempt =
             Attempt { computation: self, store: &mut store, needs: Vec::new(), steps: 0, fuse };
         match recipe.rows(&key, &mut attempt) {

@@ -3,9 +3,12 @@
 //! Two series of a hundred thousand rows, joined, are a short query and ten billion rows. So an
 //! operator that makes more than it is given asks the fuse first. Once that has blown, such
 //! operators yield nothing, the round is cut short, and the graph drops all its state.
+//!
+//! A call that runs on a thread which serves clients is also limited in what its expressions spend.
 
 use std::cell::Cell;
 
+use weir_types::fuel::Meter;
 use weir_types::{Error, Result, Row, SqlState, Value};
 
 use crate::map::BLOCK_OVERHEAD;
@@ -13,6 +16,9 @@ use crate::map::BLOCK_OVERHEAD;
 pub(crate) struct Fuse {
     rating_bytes: usize,
     made_bytes: Cell<usize>,
+    rating_fuel: Option<u64>,
+    /// Runs only within a call, since between calls the thread does other work.
+    meter: Option<Meter>,
 }
 
 impl Default for Fuse {
@@ -23,7 +29,17 @@ impl Default for Fuse {
 
 impl Fuse {
     pub fn rated(rating_bytes: usize) -> Fuse {
-        Fuse { rating_bytes, made_bytes: Cell::new(0) }
+        Fuse { rating_bytes, made_bytes: Cell::new(0), rating_fuel: None, meter: None }
+    }
+
+    /// The same fuse, which also blows when a [metered](Self::meter) call has spent `fuel`.
+    pub fn with_fuel(self, fuel: u64) -> Fuse {
+        Fuse { rating_fuel: Some(fuel), ..self }
+    }
+
+    /// Counts fuel from now until the next [`reset`](Self::reset).
+    pub fn meter(&mut self) {
+        self.meter = Some(Meter::start());
     }
 
     /// Whether so many more bytes may be made.
@@ -53,11 +69,14 @@ impl Fuse {
 
     pub fn is_blown(&self) -> bool {
         self.made_bytes.get() > self.rating_bytes
+            || self.meter.zip(self.rating_fuel).is_some_and(|(meter, fuel)| meter.spent() > fuel)
     }
 
     /// Starts to count afresh, and says whether it had blown.
     pub fn reset(&mut self) -> bool {
-        self.made_bytes.take() > self.rating_bytes
+        let was_blown = self.is_blown();
+        (self.made_bytes, self.meter) = (Cell::new(0), None);
+        was_blown
     }
 
     /// What a view whose graph was stopped has for an answer.

@@ -77,6 +77,13 @@ impl Graph {
         self
     }
 
+    /// Has it also overflow when the expressions of one entry, fill or reply spend more than `fuel`.
+    #[must_use]
+    pub fn with_fuel(mut self, fuel: u64) -> Graph {
+        self.network.fuse = std::mem::take(&mut self.network.fuse).with_fuel(fuel);
+        self
+    }
+
     /// Whether it has overflowed, and not recovered.
     pub fn has_overflowed(&self) -> bool {
         self.overflowed
@@ -147,6 +154,7 @@ impl Graph {
     pub fn advance(&mut self, position: Position, time: i64, changes: &Changes, catalog: &Catalog) {
         assert!(position >= self.position(), "a graph never goes back");
         self.outputs.position = position;
+        self.network.fuse.meter();
         self.network.set_time(time);
 
         let read = changes.by_table(catalog, |table| self.network.routes.reads(table));
@@ -172,6 +180,9 @@ impl Graph {
             for (number, fingerprint) in
                 Fingerprint::of_rows(rows, by, shards).into_iter().enumerate()
             {
+                if self.network.fuse.is_blown() {
+                    return;
+                }
                 if self.network.routes.is_held(fingerprint) {
                     wanted.push((
                         number,
@@ -190,6 +201,9 @@ impl Graph {
             let values = unpack(table, &row);
             leaves.extend(self.network.routes.holders(fingerprint));
             for id in leaves.drain(..) {
+                if self.network.fuse.is_blown() {
+                    return;
+                }
                 if let Some(outcome) = self.network.get::<Leaf>(id).select(&key, &values) {
                     if !self.network.fuse.allows_growth(&values, &outcome) {
                         return;
@@ -233,6 +247,7 @@ impl Graph {
 
     /// Keeps `key` from being evicted, and starts to fill it if it is a hole. Pins are counted.
     pub fn pin(&mut self, output: OutputId, key: &Key) {
+        self.network.fuse.meter();
         self.outputs.pin(output, key, &mut self.network);
         self.check_fuse();
     }
@@ -279,6 +294,7 @@ impl Graph {
 
     /// Answers several upqueries in one round, so that a key waiting for many changes only once.
     pub fn reply_all(&mut self, replies: impl IntoIterator<Item = (UpqueryId, Found)>) {
+        self.network.fuse.meter();
         for (id, found) in replies {
             let Some((leaf, key)) = self.asker(id) else { continue };
             let fill =
@@ -295,6 +311,7 @@ impl Graph {
     pub fn reply_in_part(&mut self, id: UpqueryId, part: Found) {
         let asker = self.network.upqueries.asker(id);
         let Some((leaf, key)) = asker.filter(|asker| self.waits(asker, id)) else { return };
+        self.network.fuse.meter();
         let fill = |leaf: &mut Leaf, network: &mut Network| leaf.fill(&key, part, false, network);
         let update = self.network.with(leaf, fill);
         self.network.send(leaf, &key, update, &mut self.outputs);

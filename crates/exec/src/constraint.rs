@@ -60,7 +60,7 @@ impl Transaction {
     }
 
     pub(crate) async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
-        let step = Planner::new(&self.scope, &Context::at(now), None).root(&plan)?;
+        let (step, _constants) = Planner::new(&self.scope, &Context::at(now), None).root(&plan)?;
         let mut batches = run::run(&step, &self.scope, None);
         while let Some(mut rows) = batches.try_next().await? {
             if let Some(row) = rows.pop() {

@@ -16,6 +16,7 @@ mod reads;
 mod recheck;
 mod run;
 mod scope;
+mod slices;
 mod snapshot;
 mod step;
 mod transaction;

@@ -37,6 +37,10 @@ impl Overlay {
         self.versions.is_empty()
     }
 
+    pub fn entries(&self) -> usize {
+        self.versions.len() + self.secondary.len()
+    }
+
     pub fn touches(&self, table: TableId) -> bool {
         self.versions(table).next().is_some()
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, stream};
 use weir_expr::SortKey;
-use weir_types::Row;
+use weir_types::{Lease, Row};
 
 use crate::scope::Scope;
 use crate::step::Step;
@@ -14,6 +14,7 @@ use crate::{RowStream, run};
 /// A query with its parameters and its snapshot.
 pub struct Planned {
     pub(crate) step: Step,
+    pub(crate) _constants: Lease,
     pub(crate) scope: Scope,
     pub(crate) order: Vec<SortKey>,
     /// How many of its columns are visible.
@@ -26,7 +27,7 @@ impl Planned {
         let width = self.width;
         let visible = move |row: Row| if row.len() == width { row } else { row[..width].into() };
         // The steps' streams borrow from the plan, so a future owns it and hands batches over.
-        let (mut sender, receiver) = mpsc::channel(0);
+        let (mut sender, mut receiver) = mpsc::channel(0);
         let produce = async move {
             let Planned { step, scope, order, .. } = &*self;
             let mut batches = run::run(step, scope, None);
@@ -42,8 +43,13 @@ impl Planned {
                 }
             }
         };
-        let producer = produce.into_stream().filter_map(|()| std::future::ready(None));
-        let batches = stream::select(producer, receiver);
+        // It runs only when a batch is wanted. So each step's lease on its latest batch lasts for as
+        // long as the reader has that batch, and a cursor that is left open computes nothing more.
+        let mut produce = Box::pin(produce).fuse();
+        let batches = stream::poll_fn(move |context| {
+            let _ = produce.poll_unpin(context);
+            receiver.poll_next_unpin(context)
+        });
         batches.map_ok(move |rows| rows.into_iter().map(visible).collect()).boxed()
     }
 }

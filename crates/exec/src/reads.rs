@@ -1,26 +1,33 @@
 //! What a transaction has read. It may say more than was read, which costs a retry, but never less.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_plan::{Amendment, Catalog, Index, Read, Revision};
-use weir_types::{IndexId, Key, TableId};
+use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
 const MAX_QUERY_KEYS: usize = 20_000;
 /// The most that one transaction may ask the leader to redo.
 const MAX_REVISIONS: usize = 1024;
 
-#[derive(Default)]
 pub(crate) struct Reads {
     /// Each, with how often it was made.
     reads: BTreeMap<Read, u32>,
     query_keys: usize,
+    /// For the keys. Without room for one, its whole table is recorded instead.
+    lease: Lease,
     /// The statements that each account for one read of a row by its primary key.
     revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
     revision_count: usize,
 }
 
 impl Reads {
+    pub fn new(budget: &Budget) -> Reads {
+        let (reads, query_keys, revisions, revision_count) = Default::default();
+        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count }
+    }
+
     pub fn table(&mut self, table: TableId) {
         self.reads.insert(Read::Table(table), 1);
     }
@@ -38,9 +45,15 @@ impl Reads {
     /// A key that a constraint looked up. These are as few as the writes, and stay exact so that
     /// bulk loads into one table do not conflict with each other.
     pub fn key(&mut self, index: &Index, key: &Key) {
-        if !self.reads.contains_key(&Read::Table(index.table)) {
-            let count = self.reads.entry(Read::Key(index.id, key.clone())).or_default();
-            *count = count.saturating_add(1);
+        if self.reads.contains_key(&Read::Table(index.table)) {
+            return;
+        }
+        // The nodes of a tree can be half empty.
+        let bytes = 2 * size_of::<(Read, u32)>() + key.heap_size();
+        match self.reads.entry(Read::Key(index.id, key.clone())) {
+            Entry::Occupied(mut count) => _ = count.insert(count.get().saturating_add(1)),
+            Entry::Vacant(count) if self.lease.grow(bytes).is_ok() => _ = count.insert(1),
+            Entry::Vacant(_) => self.table(index.table),
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a statement sees. A clone keeps seeing it, whatever the transaction does next.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use weir_plan::{Catalog, Index, Table};
@@ -19,6 +20,7 @@ pub(crate) struct Shared {
     pub budget: Budget,
     pub reads: Mutex<Reads>,
     pub stock: Mutex<Stock>,
+    pub fuel_since_yield: AtomicU64,
 }
 
 #[derive(Clone)]

@@ -15,6 +15,7 @@ use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
 use crate::planner::Planner;
+use crate::reads::Reads;
 use crate::scope::{Scope, Shared};
 use crate::{Budget, LastValues, Planned, Snapshot};
 
@@ -55,8 +56,15 @@ impl Transaction {
     /// Begins on `snapshot`, whose catalog is `catalog`.
     pub fn new(snapshot: Arc<dyn Snapshot>, catalog: Arc<Catalog>, budget: Budget) -> Transaction {
         let lease = budget.lease();
-        let (reads, stock) = Default::default();
-        let shared = Arc::new(Shared { snapshot, stored: catalog.clone(), budget, reads, stock });
+        let (reads, (stock, fuel_since_yield)) = (Reads::new(&budget).into(), Default::default());
+        let shared = Arc::new(Shared {
+            snapshot,
+            stored: catalog.clone(),
+            budget,
+            reads,
+            stock,
+            fuel_since_yield,
+        });
         let scope =
             Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
         Transaction {
@@ -85,10 +93,10 @@ impl Transaction {
         context: &Context,
         view: Option<Arc<[Row]>>,
     ) -> Result<Arc<Planned>> {
-        let step = Planner::new(self.source(), context, view).root(&query.plan)?;
+        let (step, _constants) = Planner::new(self.source(), context, view).root(&query.plan)?;
         let (scope, order, width) =
             (self.source().clone(), query.order.clone(), query.columns.len());
-        Ok(Arc::new(Planned { step, scope, order, width }))
+        Ok(Arc::new(Planned { step, _constants, scope, order, width }))
     }
 
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
@@ -117,11 +125,13 @@ impl Transaction {
         catalog: Arc<Catalog>,
     ) {
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
-        let (mut reads, stock) = (take(&mut *reads.lock()), take(&mut *stock.lock()));
+        let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
+        let (stock, fuel_since_yield) = (take(&mut *stock.lock()), Default::default());
         // Revisions were bound to the old columns, and checked against the old constraints.
         reads.forget_revisions();
         let (budget, reads, stock) = (budget.clone(), reads.into(), stock.into());
-        self.scope.shared = Arc::new(Shared { snapshot, stored, budget, reads, stock });
+        self.scope.shared =
+            Arc::new(Shared { snapshot, stored, budget, reads, stock, fuel_since_yield });
         self.undo.clear();
         self.set_catalog(catalog);
     }
@@ -168,6 +178,11 @@ impl Transaction {
         });
         let used = read.chain(self.scope.overlay.tables());
         used.filter(|&table| stored.table(table).is_some()).collect()
+    }
+
+    /// What the next write would copy, if a query that began before it is still open.
+    pub fn bytes_copied_on_write(&self) -> usize {
+        self.scope.overlay.entries() * 2 * size_of::<(RowId, Version)>()
     }
 
     /// Says which session the statements from now on draw from sequences for.

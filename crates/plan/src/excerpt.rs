@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Comparison, Context, Expr, SortKey};
-use weir_types::{Error, Result, Row, SqlState, Type, Value};
+use weir_types::{Error, Result, Row, SqlState, Type, Value, fuel};
 
 use crate::{OutputColumn, Reader, total_order};
 
@@ -72,7 +72,8 @@ impl Excerpt {
     /// the whole row, are all that it needs of those that `reader` holds.
     pub fn prefix(&self, reader: &Reader, context: &Context) -> Option<(Vec<SortKey>, usize)> {
         let order = if self.walk == Some(Walk::Forward) { &reader.order } else { &self.order };
-        self.filter.is_empty().then_some((order.clone(), self.page(context).ok()?.end))
+        let page = fuel::attempt(fuel::SLICE, || self.page(context))?.ok()?;
+        self.filter.is_empty().then_some((order.clone(), page.end))
     }
 
     /// The first column by which a key's rows are held, and a value there before which none passes.
@@ -85,11 +86,15 @@ impl Excerpt {
                 is_least && column.as_column() == Some(lead.column) && bound.is_constant();
             applies.then(|| bound.eval(&[], context).ok())?
         };
-        let least = self.filter.iter().find_map(|test| match test {
-            Expr::Compare(how, a, b) => bound(a, *how, b).or_else(|| bound(b, how.flipped(), a)),
-            _ => None,
-        });
-        Some((lead, least?))
+        let least = || {
+            self.filter.iter().find_map(|test| match test {
+                Expr::Compare(how, a, b) => {
+                    bound(a, *how, b).or_else(|| bound(b, how.flipped(), a))
+                }
+                _ => None,
+            })
+        };
+        Some((lead, fuel::attempt(fuel::SLICE, least)??))
     }
 
     /// Whether it has no use for a key's later rows, once so many of the first have passed.

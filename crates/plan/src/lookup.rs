@@ -131,9 +131,12 @@ impl Group {
         self.rows += diff;
         let accumulators = self.accumulators.iter_mut().zip(aggregates);
         fuel::for_row(|| {
-            accumulators.fold(Ok(()), |outcome, (accumulator, aggregate)| {
-                outcome.and(accumulator.update(aggregate, row, diff, &Context::default()))
-            })
+            let mut outcome = Ok(());
+            for (accumulator, aggregate) in accumulators {
+                outcome =
+                    outcome.and(accumulator.update(aggregate, row, diff, &Context::default()));
+            }
+            outcome
         })
     }
 
@@ -253,7 +256,11 @@ impl Collector<'_> {
             Ok(Some(row)) => row,
             Ok(None) => return 0,
             Err(error) => {
-                let was_too_large = error.code == weir_types::SqlState::PROGRAM_LIMIT_EXCEEDED;
+                use weir_types::SqlState;
+                let was_too_large = matches!(
+                    error.code,
+                    SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY
+                );
                 self.fail(error, 1);
                 return if was_too_large { u32::MAX as usize } else { 0 };
             }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +61,7 @@ pub struct Shared {
     /// Positions being scanned, each with when it was first seen or last kept.
     scans: Mutex<BTreeMap<Position, Instant>>,
     shards_asked: Counter,
+    pub next_request: AtomicU64,
     pub remote_requests: Counter,
     pub hedges: Counter,
 }
@@ -79,6 +81,7 @@ impl Shards {
             backfills,
             routing: Mutex::default(),
             scans: Mutex::default(),
+            next_request: host.random().into(),
             shards_asked: host
                 .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
             remote_requests: host

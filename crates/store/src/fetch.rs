@@ -8,6 +8,7 @@
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -16,12 +17,12 @@ use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
-use weir_net::Address;
+use weir_net::{Address, Endpoint};
 use weir_plan::{Found, Lookup};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::client::Shared;
-use crate::messages::{Answers, Ask, Declined, Question, Run};
+use crate::messages::{Answers, Ask, Declined, Question, RequestId, Run, Withdraw};
 use crate::{Page, Priority};
 
 /// How long a call goes on with no page coming. A write is delayed rather than refused.
@@ -282,6 +283,7 @@ impl<'a> Fetch<'a> {
                     let message = format!("index {index} does not exist at position {}", self.at);
                     return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
                 }
+                Some(Err(Declined::TooLarge)) => return Err(too_large()),
                 Some(Err(Declined::Forgotten)) => round.forgotten = true,
                 Some(Err(Declined::Behind | Declined::Overloaded)) => round.hopeful = true,
                 Some(Err(Declined::NotHeld | Declined::Unreadable)) => {}
@@ -348,15 +350,42 @@ fn ask(
     }
     shared.remote_requests.inc();
     let (endpoint, address) = (shared.endpoint.clone(), address.clone());
-    let ask = Ask { at, priority, runs: Run::pack(questions) };
+    let id = RequestId(shared.next_request.fetch_add(1, Relaxed));
+    let ask = Ask { id, at, priority, runs: Run::pack(questions) };
     let stopwatch = shared.routing.lock().time(worker, priority);
     Box::pin(async move {
-        let reply = endpoint.call(&address, ask, WRITE_PATIENCE).await.ok();
+        let mut awaited = Awaited { endpoint, address, id: Some(id) };
+        let reply = awaited.endpoint.call(&awaited.address, ask, WRITE_PATIENCE).await.ok();
+        awaited.id.take_if(|_| reply.is_some());
         if let Some(stopwatch) = stopwatch {
             stopwatch.stop(reply.is_some());
         }
         reply
     })
+}
+
+/// A request that has been sent. If it is dropped unanswered, the replica is told not to bother.
+struct Awaited {
+    endpoint: Endpoint,
+    address: Address,
+    id: Option<RequestId>,
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        // There is no runtime if the node is stopping.
+        if let (Some(id), Ok(runtime)) = (self.id, tokio::runtime::Handle::try_current()) {
+            let (endpoint, address) = (self.endpoint.clone(), self.address.clone());
+            runtime
+                .spawn(async move { endpoint.call(&address, Withdraw(id), READ_PATIENCE).await });
+        }
+    }
+}
+
+fn too_large() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail("A row is too large for the worker that computes it.")
+        .with_hint("Work on shorter values, or raise --memory.")
 }
 
 fn unavailable() -> Error {

@@ -123,7 +123,7 @@ impl Bench {
             self.history
                 .at(at)
                 .unwrap()
-                .page(&lookup, None, &mut Budget::new(1024, 1 << 20))
+                .page(&lookup, None, &mut Budget::new(1024, 1 << 20, u64::MAX))
                 .unwrap();
         })
     }

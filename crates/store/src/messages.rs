@@ -19,9 +19,23 @@ pub type Question = (Lookup, Option<Bytes>);
 /// allows, and at least the first.
 #[derive(Serialize, Deserialize)]
 pub struct Ask {
+    pub id: RequestId,
     pub at: Position,
     pub priority: Priority,
     pub runs: Vec<Run>,
+}
+
+/// Names an [`Ask`]. Each worker counts up from a random number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// Says that nobody waits for the answer to an [`Ask`] any more.
+#[derive(Serialize, Deserialize)]
+pub struct Withdraw(pub RequestId);
+
+impl Request for Withdraw {
+    const METHOD: &'static str = "store.withdraw";
+    type Reply = ();
 }
 
 /// Consecutive questions that share an index and a selection, which are then sent once.
@@ -70,6 +84,8 @@ pub enum Declined {
     Unreadable,
     /// No replica will do better: there is no such index at the position.
     NoSuchIndex(IndexId),
+    /// It has no memory for a value that the selection computes.
+    TooLarge,
 }
 
 pub type Answers = Result<Vec<Result<Page, Declined>>, Declined>;

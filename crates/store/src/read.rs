@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_plan::{Found, Lookup, Target};
+use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Position, ShardId};
 
 use crate::bundles::{self, Bundle, Bundler, Known, Name};
@@ -48,17 +49,19 @@ pub struct Budget {
     rows: usize,
     /// Counts only the rows that the answer keeps.
     bytes: usize,
+    /// What the selections' expressions may still spend.
+    fuel: u64,
     /// How many rows have been read.
     pub scanned: u64,
 }
 
 impl Budget {
-    pub const fn new(rows: usize, bytes: usize) -> Self {
-        Self { rows, bytes, scanned: 0 }
+    pub const fn new(rows: usize, bytes: usize, fuel: u64) -> Self {
+        Self { rows, bytes, fuel, scanned: 0 }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.rows == 0 || self.bytes == 0
+        self.rows == 0 || self.bytes == 0 || self.fuel == 0
     }
 
     /// Whether there is enough to start on this many lookups.
@@ -76,6 +79,14 @@ impl Budget {
     pub fn charge_bundle(&mut self, bundle: &[u8]) {
         self.rows = self.rows.saturating_sub(1);
         self.bytes = self.bytes.saturating_sub(bundle.len());
+    }
+
+    /// Charges for the expressions that `work` evaluates.
+    pub fn metered<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let meter = Meter::start();
+        let result = work();
+        self.fuel = self.fuel.saturating_sub(meter.spent());
+        result
     }
 
     fn charge_seek(&mut self) {
@@ -142,7 +153,7 @@ impl Version {
     }
 
     /// The answer to a lookup, given the bundle of that `name`, which has its rows. There is none if
-    /// it would be so large that it must come in pages.
+    /// it would be so large or so costly that it must come in pages.
     pub fn select(
         &self,
         lookup: &Lookup,
@@ -153,14 +164,14 @@ impl Version {
         let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
         let Target::Key(key) = &lookup.target else { unreachable!("only a key has a name") };
         let (mut collector, mut values, mut made) = (lookup.selection.collector(), Vec::new(), 0);
-        for row in bundles::rows(bundle, &key.as_bytes()[name.first_column.len()..]) {
-            layout.unpack(row, &mut values);
-            made += collector.push(&values);
-            if made > MAX_BYTES {
-                return Ok(None);
-            }
-        }
-        Ok(Some(collector.finish()))
+        let fits = fuel::attempt(fuel::SLICE, || {
+            bundles::rows(bundle, &key.as_bytes()[name.first_column.len()..]).all(|row| {
+                layout.unpack(row, &mut values);
+                made += collector.push(&values);
+                made <= MAX_BYTES
+            })
+        });
+        Ok((fits == Some(true)).then(|| collector.finish()))
     }
 
     pub fn page(
@@ -201,7 +212,7 @@ impl Version {
             room -= 1;
             let held = collector.held();
             layout.unpack(row, &mut values);
-            let made = collector.push(&values);
+            let made = budget.metered(|| collector.push(&values));
             range.iter_mut().for_each(|range| range.reach(&values, collector.held()));
             let kept = if collector.held() > held { row.len() } else { 0 };
             budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });

@@ -3,16 +3,20 @@
 //! Most reads are a few rows that are in memory, and cost less than a hop to another thread, so a
 //! small urgent request starts on the thread that brought it. Whatever is left after a small
 //! budget waits its turn for a blocking thread, as does everything while the disk is slow.
+//!
+//! A request is one page, and a statement that has been cancelled asks for no more. If its last
+//! request is still waiting for a thread, the asker withdraws it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use weir_net::Host;
 use weir_plan::{Lookup, Target};
-use weir_types::Position;
+use weir_types::{Account, HashMap, Position, fuel};
 
 use crate::Priority;
 use crate::admission::Admission;
@@ -20,16 +24,16 @@ use crate::backfill::{Pull, Rows};
 use crate::bundles::{Known, Name};
 use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
-use crate::messages::{Answers, CopyPage, Declined, Question};
+use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::read::{Budget, Page, RawPage, ReadError, name_of};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-const INLINE: Budget = Budget::new(1024, 128 << 10);
-const QUEUED: Budget = Budget::new(16 << 10, 512 << 10);
+const INLINE: Budget = Budget::new(1024, 128 << 10, fuel::SLICE);
+const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 /// These pages hold up a follower while they are written.
-const BACKGROUND: Budget = Budget::new(2048, 256 << 10);
+const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
 /// An inline read that takes longer has waited for the disk, or else for a busy processor. Sending
 /// reads to other threads would only make that busier, so it takes two in close succession.
@@ -41,6 +45,10 @@ pub struct Server {
     host: Host,
     pub history: Arc<History>,
     admission: Admission,
+    /// For the large values that selections compute.
+    memory: weir_types::Budget,
+    /// The peers' requests that are waiting. Dropping a sender ends its request.
+    waiting: Mutex<HashMap<RequestId, oneshot::Sender<()>>>,
     no_inline_until: Mutex<Instant>,
     last_slow_read: Mutex<Option<Instant>>,
     /// The last sign of corruption, until the writer hears of it.
@@ -53,10 +61,17 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(host: Host, history: Arc<History>, threads: usize) -> Self {
+    pub fn new(
+        host: Host,
+        history: Arc<History>,
+        threads: usize,
+        memory: weir_types::Budget,
+    ) -> Self {
         Self {
             history,
             admission: Admission::new(threads + 1),
+            memory,
+            waiting: Mutex::default(),
             no_inline_until: Mutex::new(Instant::now()),
             last_slow_read: Mutex::default(),
             corruption: Mutex::default(),
@@ -103,7 +118,9 @@ impl Server {
         {
             return Vec::new();
         }
-        self.inline(|| self.read((at, version), priority, questions, INLINE)).unwrap_or_default()
+        // The budget ends a page between rows. This ends it within a costly one, with no answer.
+        let read = || self.read((at, version), priority, questions, INLINE);
+        self.inline(|| fuel::attempt(2 * fuel::SLICE, read)).flatten().unwrap_or_default()
     }
 
     /// A bundle from the cache, or else from the disk if that has it and is quick.
@@ -160,10 +177,46 @@ impl Server {
             return Ok(answers);
         }
         let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
-        self.in_turn(priority, move |server| {
-            server.read((at, &version), priority, &questions, budget)
+        let read = move |server: &Self| {
+            server.on_lease(|| server.read((at, &version), priority, &questions, budget))
+        };
+        self.in_turn(priority, read).await?
+    }
+
+    /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
+    pub async fn answer_peer(self: Arc<Self>, Ask { id, at, priority, runs }: Ask) -> Answers {
+        let questions = runs.into_iter().flat_map(Run::unpack).collect();
+        let withdrawn = async {
+            let (sender, receiver) = oneshot::channel();
+            self.waiting.lock().insert(id, sender);
+            receiver.await
+        };
+        let mut has_waited = false;
+        // Most requests are answered when first polled, and so are never listed.
+        let answers = tokio::select! {
+            biased;
+            answers = self.clone().answer(at, priority, questions) => answers,
+            _ = async { has_waited = true; withdrawn.await } => Err(Declined::Overloaded),
+        };
+        if has_waited {
+            self.withdraw(id);
+        }
+        answers
+    }
+
+    /// Gives up a request's place in the queue. A page that is being read is finished.
+    pub fn withdraw(&self, id: RequestId) {
+        self.waiting.lock().remove(&id);
+    }
+
+    /// Runs a read whose large values need room. A refusal depends on this worker and not on the
+    /// rows, so it must never pass for a part of the answer.
+    fn on_lease<T>(&self, read: impl FnOnce() -> T) -> Result<T, Declined> {
+        let account = Account::new(&self.memory);
+        fuel::on_lease(account.budget(), read).map(|(answers, _)| answers).map_err(|_| {
+            let needed = account.take_shortfall().map_or(0, |shortfall| shortfall.needed);
+            if needed > self.memory.limit() / 2 { Declined::TooLarge } else { Declined::Overloaded }
         })
-        .await
     }
 
     pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
@@ -264,7 +317,7 @@ impl Server {
         };
         let Known::Few(bundle) = known else { return Ok(None) };
         budget.charge_bundle(&bundle);
-        let found = version.select(lookup, name, &bundle)?;
+        let found = budget.metered(|| version.select(lookup, name, &bundle))?;
         Ok(found.map(|found| Page { found, resume: None, bundle: Some(bundle) }))
     }
 
@@ -285,4 +338,18 @@ impl Server {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_request_that_is_withdrawn_stops_waiting() {
+    use futures::FutureExt;
+    let server = Arc::new(Server::new(Host::real(), Arc::default(), 1, weir_types::Budget::new(0)));
+    let ask = |id| Ask { id, at: Position(9), priority: Priority::Scan, runs: Vec::new() };
+    let [mut first, mut second] =
+        [1, 2].map(|id| server.clone().answer_peer(ask(RequestId(id))).boxed());
+    assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());
+    server.withdraw(RequestId(1));
+    assert!(first.now_or_never().is_some() && (&mut second).now_or_never().is_none());
+    assert!(matches!(second.await, Err(Declined::Behind)));
+    assert!(server.waiting.lock().is_empty());
 }

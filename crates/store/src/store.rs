@@ -13,7 +13,7 @@ use weir_types::Position;
 
 use crate::engine::{Engine, EngineError};
 use crate::history::History;
-use crate::messages::{Ask, CopyPage, Inventory, Keep, Run};
+use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
 use crate::server::Server;
 use crate::staging::Depot;
@@ -55,6 +55,7 @@ impl Store {
 
     /// Follows `stream`, which has just been started, and serves peers for the life of the node.
     /// `threads` is how many cores reads may keep busy, and `cache_bytes` the memory for rows in use.
+    /// Large values that reads compute are leased from `memory`.
     pub fn start(
         self,
         host: Host,
@@ -62,10 +63,11 @@ impl Store {
         stream: Stream,
         threads: usize,
         cache_bytes: usize,
+        memory: weir_types::Budget,
     ) -> Shards {
         let follower = stream.follower();
         let history = Arc::new(History::default());
-        let server = Arc::new(Server::new(host.clone(), history.clone(), threads));
+        let server = Arc::new(Server::new(host.clone(), history.clone(), threads, memory));
         let writer = Writer::new(
             self.engine.clone(),
             history.clone(),
@@ -103,8 +105,11 @@ impl Store {
 
 fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let reader = server.clone();
-    endpoint.serve(move |Ask { at, priority, runs }| {
-        reader.clone().answer(at, priority, runs.into_iter().flat_map(Run::unpack).collect())
+    endpoint.serve(move |request: Ask| reader.clone().answer_peer(request));
+    let reader = server.clone();
+    endpoint.serve(move |Withdraw(id)| {
+        reader.withdraw(id);
+        std::future::ready(())
     });
     let reader = server.clone();
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_expr::Context;
 use weir_plan::Excerpt;
-use weir_types::{Row, Value};
+use weir_types::{Row, Value, fuel};
 
 use crate::{Answer, ReadError};
 
@@ -35,7 +35,11 @@ impl Portion {
     /// What is to be sent of the answer for `keys` keys.
     pub(crate) fn of(&self, mut answer: Answer, keys: usize) -> Result<Answer, ReadError> {
         if let (Ok(rows), Some(Paging { excerpt, params })) = (&answer.rows, &self.paging) {
-            answer.rows = excerpt.trim(rows, keys, &Context::new(params, 0));
+            // A costly filter is left to the gateway, where it can pause and be cancelled.
+            let trim = || excerpt.trim(rows, keys, &Context::new(params, 0));
+            if let Some(trimmed) = fuel::attempt(fuel::PAGE, trim) {
+                answer.rows = trimmed;
+            }
         }
         match &answer.rows {
             Ok(rows) if !self.has_room_for(rows) => Err(ReadError::Bulky),

@@ -29,11 +29,15 @@ pub(crate) struct Shares {
     pub statements: Hall,
     /// For connections and their prepared statements.
     pub sessions: Budget,
+    /// For the large unnamed statements of idle connections, which must not shut out new ones.
+    pub unnamed_statements: Budget,
     /// For the buffers of connections. One that is refused is only slower, so these must not be able
     /// to take the room of a new connection.
     pub buffers: Budget,
     /// For the store's replies to upqueries.
     pub replies: Budget,
+    /// For the large values that the store computes for a read.
+    pub selections: Budget,
     /// For what whole views cannot evict. A view that outgrows it is computed on every read, which
     /// costs far more than the keys that it would displace, and a crash adds to each survivor's part.
     pub whole_views: Budget,
@@ -54,8 +58,10 @@ impl Shares {
             script_bytes,
             statements: Hall::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
             sessions: pool.assured_budget(session_bytes, session_bytes),
+            unnamed_statements: pool.assured_budget(pool_bytes / 4, pool_bytes / 32),
             buffers: pool.assured_budget(pool_bytes / 8, pool_bytes / 32),
             replies: pool.budget(pool_bytes / 2),
+            selections: pool.assured_budget(pool_bytes / 2, pool_bytes / 16),
             whole_views: pool.budget(pool_bytes / 2),
             messages: Turnstile::new(&pool, pool_bytes / 4),
             trees: Turnstile::new(&pool, pool_bytes / 4),

@@ -68,7 +68,7 @@ impl Foreseen {
             self.rows.get(&key_of(lookup)?)?.iter().for_each(|row| _ = collector.push(row));
             Some(collector.finish())
         };
-        lookups.iter().map(answer).collect()
+        weir_types::fuel::attempt(weir_types::fuel::SLICE, || lookups.iter().map(answer).collect())?
     }
 }
 

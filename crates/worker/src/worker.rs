@@ -93,6 +93,7 @@ impl Worker {
             stream.clone(),
             threads,
             row_cache_bytes as usize,
+            shares.selections.clone(),
         );
         let holding = weir_views::Config {
             view_memory: view_memory_bytes as usize,

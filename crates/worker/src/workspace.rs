@@ -12,6 +12,7 @@ use weir_log::Step;
 use weir_plan::{Catalog, Found, Lookup, Query, Read, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
+use weir_types::fuel::{self, Meter};
 use weir_types::{Position, Result, Row, SequenceId, TableId, Value};
 
 use crate::Worker;
@@ -124,7 +125,11 @@ impl Workspace {
             {
                 // One that pauses for breath is too large to run twice.
                 let context = Context::new(input.params(), now);
+                let meter = Meter::start();
                 drop(run_write(&mut transaction, write, &context).now_or_never());
+                if meter.spent() > fuel::SLICE {
+                    break;
+                }
             }
         }
         drop(transaction);

@@ -88,7 +88,7 @@ impl Rule {
             return 0;
         }
         let (mut matches, mut kept) = (0, 0u64);
-        for (right, diff) in right {
+        for (right, diff) in right.iter().take_while(|_| !fuse.is_blown()) {
             let joined: Row = left.iter().chain(right.iter()).cloned().collect();
             match self.0.residual.as_ref().map(|test| test.eval(&joined, &Context::default())) {
                 Some(Err(error)) => out.errors.push((error, copies * diff)),

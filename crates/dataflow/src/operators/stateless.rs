@@ -27,6 +27,9 @@ impl Step {
             Step::Pass => {}
             Step::Map { filter, project } => {
                 for (row, diff) in update.take_rows() {
+                    if fuse.is_blown() {
+                        break;
+                    }
                     let outcome = filter_project(filter.as_ref(), Some(project), &row).transpose();
                     let Some(outcome) = outcome else { continue };
                     if !fuse.allows_growth(&row, &outcome) {

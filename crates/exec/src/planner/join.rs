@@ -27,7 +27,7 @@ impl Planner<'_> {
         let [left, right] = sides(kind, left, right, on, wanted);
         let whole_left = self.plan(left.plan, &left.wanted, false)?;
         let probed_right = self.probe(&right, &left)?;
-        let whole_right = match self.fuel {
+        let whole_right = match self.tries_left {
             0 => None,
             _ => Some(self.plan(right.plan, &right.wanted, false)?),
         };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use weir_expr::{Aggregate, Context, Expr};
 use weir_plan::{Cut, Plan, Reduce, Top, is_system_table};
-use weir_types::{Error, Result, Row, SqlState};
+use weir_types::{Error, Lease, Result, Row, SqlState, fuel};
 
 use self::access::{pins, pushable};
 use crate::scope::Scope;
@@ -21,15 +21,17 @@ use crate::step::{Binding, Step};
 const MAX_FIRST: usize = 10_000;
 /// The bytes, or the fuel, of all the constants in a filter. It is less than a row may hold or spend.
 const MAX_FILTER_CONSTANTS: u64 = 96 << 20;
+/// The most that the constants of an expression may take, if it is left to the store.
+const MAX_SENT_BYTES: usize = 1 << 20;
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
-const FUEL: usize = 5_000;
+const MAX_OPERATORS_TRIED: usize = 5_000;
 
 pub(crate) struct Planner<'a> {
     scope: &'a Scope,
     context: &'a Context<'a>,
     /// The rows of the view that the plan reads, if it reads one.
     view: Option<Arc<[Row]>>,
-    fuel: usize,
+    tries_left: usize,
 }
 
 /// A step, and a guess at what it takes.
@@ -53,17 +55,19 @@ impl Planned {
 
 impl<'a> Planner<'a> {
     pub fn new(scope: &'a Scope, context: &'a Context<'a>, view: Option<Arc<[Row]>>) -> Self {
-        Planner { scope, context, view, fuel: FUEL }
+        Planner { scope, context, view, tries_left: MAX_OPERATORS_TRIED }
     }
 
-    /// Plans a whole statement.
-    pub fn root(&mut self, plan: &Plan) -> Result<Step> {
-        Ok(self.plan(plan, &[], true)?.step)
+    /// Plans a whole statement. The lease is for its constants, which share the fuel of one row.
+    /// Those that there is none left for are computed with each row instead.
+    pub fn root(&mut self, plan: &Plan) -> Result<(Step, Lease)> {
+        let shared = &self.scope.shared;
+        shared.metered(|| fuel::for_row(|| Ok(self.plan(plan, &[], true)?.step)))
     }
 
     /// `outermost` says that nothing but projections stands between `plan` and the client.
     fn plan(&mut self, plan: &Plan, wanted: &[Binding], outermost: bool) -> Result<Planned> {
-        self.fuel = self.fuel.saturating_sub(1);
+        self.tries_left = self.tries_left.saturating_sub(1);
         match plan {
             Plan::Table { id, .. } if is_system_table(*id) => {
                 Ok(Planned::leaf(Step::System(*id), 100))
@@ -112,7 +116,7 @@ impl<'a> Planner<'a> {
         // Of two sides that must be scanned, the filtered one makes fewer lookups in the other.
         planned.cost *= 0.99;
         match pushable(&mut planned.step) {
-            Some(selection) if !predicate.is_volatile() => {
+            Some(selection) if can_send(&predicate) => {
                 let predicate = match &selection.project {
                     Some(exprs) => predicate.substitute(exprs),
                     None => predicate,
@@ -135,7 +139,7 @@ impl<'a> Planner<'a> {
         let wanted = carry(wanted, |column| exprs[column].as_column());
         let mut planned = self.plan(input, &wanted, outermost)?;
         // A projection that widens rows, as an UPDATE's does, is better done after they are sent.
-        let worthwhile = exprs.len() <= input.width() && !exprs.iter().any(Expr::is_volatile);
+        let worthwhile = exprs.len() <= input.width() && exprs.iter().all(can_send);
         match pushable(&mut planned.step) {
             Some(selection) if worthwhile && selection.project.is_none() => {
                 selection.project = Some(exprs);
@@ -158,7 +162,7 @@ impl<'a> Planner<'a> {
         }
         let wanted = carry(wanted, |column| group.get(column).copied());
         let mut planned = self.plan(input, &wanted, false)?;
-        let linear = |call: &Aggregate| call.is_linear() && !call.exprs().any(Expr::is_volatile);
+        let linear = |call: &Aggregate| call.is_linear() && call.exprs().all(can_send);
         if aggregates.iter().all(linear)
             && let Some(selection) = pushable(&mut planned.step)
         {
@@ -253,6 +257,13 @@ fn check_constants(predicate: &Expr) -> Result<()> {
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     Ok(())
+}
+
+/// Whether the store may evaluate `expr`. It would be sent a copy with the request for every page.
+fn can_send(expr: &Expr) -> bool {
+    let mut bytes = 0;
+    expr.visit(&mut |node| bytes += node.as_literal().map_or(0, |value| value.heap_size()));
+    bytes <= MAX_SENT_BYTES && !expr.is_volatile()
 }
 
 /// The bindings of an operator's input, given where each of its output columns comes from.

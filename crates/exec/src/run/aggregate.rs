@@ -4,7 +4,7 @@
 use futures::TryStreamExt;
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::{Group, Reduce};
-use weir_types::{HashMap, Key, Lease, Result, Row};
+use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
 
 use super::{Batches, Probe, batches, scan};
 use crate::scope::Scope;
@@ -89,7 +89,10 @@ pub(super) async fn run<'a>(
         _ => {
             let mut input = super::run(input, scope, probe);
             while let Some(rows) = input.try_next().await? {
-                rows.iter().try_for_each(|row| all.update(by, aggregates, row, scope))?;
+                scope
+                    .shared
+                    .for_each(rows, |row| fuel::for_row(|| all.update(by, aggregates, &row, scope)))
+                    .await?;
             }
         }
     }
@@ -97,5 +100,5 @@ pub(super) async fn run<'a>(
     if by.is_empty() && groups.is_empty() {
         groups.push(empty(Row::default(), aggregates));
     }
-    Ok(batches(lease.guard(groups.into_iter().map(|group| group.finish(aggregates)))))
+    Ok(batches(lease.guard(groups.into_iter().map(|group| group.finish(aggregates))), scope))
 }

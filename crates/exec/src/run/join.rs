@@ -72,7 +72,7 @@ pub(super) fn run<'a>(join: &'a Join, scope: &'a Scope, probe: Probe) -> Batches
                 }
             };
             let pairs = Pairs { join, scope, partners, rows: rows.into_iter(), current: None };
-            Ok(sparse_batches(pairs))
+            Ok(sparse_batches(pairs, scope))
         }
     };
     driver.map_ok(split).try_flatten().and_then(pair_up).try_flatten().boxed()

@@ -1,8 +1,8 @@
 //! Runs a [`Step`] as a stream of batches.
 //!
 //! Nothing is read until it is asked for, so dropping the stream stops the work. A step that holds
-//! rows takes their memory from the budget, and one that makes many lets other tasks run between
-//! batches.
+//! rows takes their memory from the budget, and one that computes them does so in
+//! [slices](crate::slices).
 
 mod aggregate;
 mod join;
@@ -11,10 +11,9 @@ mod top;
 
 use std::sync::Arc;
 
-use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use weir_expr::{Context, Expr, evaluate};
+use weir_expr::{Expr, evaluate};
 use weir_plan::TableFunction;
 use weir_types::{HashSet, Key, Lease, Result, Row};
 
@@ -26,8 +25,6 @@ use crate::step::{Binding, Step, Wanted};
 
 /// The rows in a batch that is made here. The store's pages come as they are.
 pub(crate) const BATCH_ROWS: usize = 1024;
-/// A batch is charged for only once it is whole, so one of computed rows ends after this much.
-const BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) type Batches<'a> = BoxStream<'a, Result<Vec<Row>>>;
 
@@ -39,18 +36,18 @@ pub(crate) fn run<'a>(step: &'a Step, scope: &'a Scope, probe: Probe) -> Batches
         Step::Scan(scan) => scan::found(scan, scope, &probe).map_ok(|found| found.rows).boxed(),
         Step::System(table) => deferred(async move {
             let rows = scope.shared.snapshot.system_rows(*table, &scope.catalog).await?;
-            Ok(batches(rows.into_iter().map(Ok)))
+            Ok(batches(rows.into_iter().map(Ok), scope))
         }),
-        Step::Given(rows) => batches(rows.iter().cloned().map(Ok)),
+        Step::Given(rows) => batches(rows.iter().cloned().map(Ok), scope),
         Step::Values { exprs, rows } => deferred(async move {
             scope.stock(exprs, 1).await?;
             let width = exprs.len().checked_div(*rows).unwrap_or(0);
             let row = move |at| evaluate(&exprs[at * width..][..width], &[], &scope.context());
-            Ok(batches((0..*rows).map(row)))
+            Ok(batches((0..*rows).map(row), scope))
         }),
         Step::Filter { input, predicate } => {
-            let filter = move |rows| ready(filter(predicate, rows, &scope.context()));
-            run(input, scope, probe).and_then(filter).boxed()
+            let filter = move |rows| filter(predicate, rows, scope);
+            run(input, scope, probe).map_ok(filter).try_flatten().boxed()
         }
         Step::Project { input, exprs } => {
             let project = move |rows| project_in_parts(exprs, rows, scope);
@@ -87,9 +84,23 @@ pub(crate) async fn collect(mut batches: Batches<'_>, lease: &mut Lease) -> Resu
     Ok(rows)
 }
 
-pub(crate) async fn project(exprs: &[Expr], rows: &[Row], scope: &Scope) -> Result<Vec<Row>> {
+/// What `exprs` compute from each of `rows`. The new bytes go on `lease`.
+pub(crate) async fn project(
+    exprs: &[Expr],
+    rows: &[Row],
+    scope: &Scope,
+    lease: &mut Lease,
+) -> Result<Vec<Row>> {
     scope.stock(exprs, rows.len()).await?;
-    rows.iter().map(|row| evaluate(exprs, row, &scope.context())).collect()
+    let mut work = rows.iter().map(|row| evaluate(exprs, row, &scope.context()).map(Some));
+    let mut projected = Vec::with_capacity(rows.len());
+    while let Some((batch, made)) = scope.shared.batch(&mut work).await? {
+        let bytes = made.used();
+        drop(made);
+        lease.grow(bytes)?;
+        projected.extend(batch);
+    }
+    Ok(projected)
 }
 
 /// Like [`project`], in as many batches as the results need: a short row can make a very long one.
@@ -100,20 +111,14 @@ fn project_in_parts<'a>(
 ) -> impl Stream<Item = Result<Vec<Row>>> + 'a {
     stream::try_unfold((rows.into_iter(), None), move |(mut rest, sent)| async move {
         drop::<Option<Lease>>(sent);
+        if rest.len() == 0 {
+            return Ok(None);
+        }
+        // Another step may have drawn on the stock since the last batch.
         scope.stock(exprs, rest.len()).await?;
-        let (mut part, mut bytes) = (Vec::with_capacity(rest.len()), 0);
-        while bytes < BATCH_BYTES
-            && let Some(row) = rest.next()
-        {
-            bytes += part.push_mut(evaluate(exprs, &row, &scope.context())?).heap_size();
-        }
-        // A huge row stays on a lease until the next is asked for, since its client may be slow.
-        let lease =
-            (bytes > 2 * BATCH_BYTES).then(|| scope.shared.budget.charge(bytes)).transpose()?;
-        if rest.len() > 0 {
-            tokio::task::yield_now().await;
-        }
-        Ok((!part.is_empty()).then_some((part, (rest, lease))))
+        let mut work = rest.by_ref().map(|row| evaluate(exprs, &row, &scope.context()).map(Some));
+        let batch = scope.shared.batch(&mut work).await?;
+        Ok(batch.map(|(rows, lease)| (rows, (rest, Some(lease)))))
     })
 }
 
@@ -131,32 +136,33 @@ pub(crate) async fn pace(at: usize) {
     }
 }
 
-fn batches<'a>(rows: impl Iterator<Item = Result<Row>> + Send + 'a) -> Batches<'a> {
-    sparse_batches(rows.map(|row| row.map(Some)))
+fn batches<'a>(
+    rows: impl Iterator<Item = Result<Row>> + Send + 'a,
+    scope: &'a Scope,
+) -> Batches<'a> {
+    sparse_batches(rows.map(|row| row.map(Some)), scope)
 }
 
 /// Batches from work that may come to nothing, which must not starve other tasks either.
-fn sparse_batches<'a>(work: impl Iterator<Item = Result<Option<Row>>> + Send + 'a) -> Batches<'a> {
-    let next = |mut work: std::iter::Fuse<_>| async move {
-        let (mut rows, mut done) = (Vec::new(), 0);
-        for row in Iterator::take(&mut work, BATCH_ROWS) {
-            let row: Result<Option<Row>> = row;
-            rows.extend(row?);
-            done += 1;
-        }
-        breathe(done).await;
-        Ok((done > 0).then_some((rows, work)))
+fn sparse_batches<'a>(
+    work: impl Iterator<Item = Result<Option<Row>>> + Send + 'a,
+    scope: &'a Scope,
+) -> Batches<'a> {
+    let next = move |(mut work, sent): (std::iter::Fuse<_>, Option<Lease>)| async move {
+        drop(sent);
+        let batch = scope.shared.batch(&mut work).await?;
+        Ok(batch.map(|(rows, lease)| (rows, (work, Some(lease)))))
     };
-    stream::try_unfold(work.fuse(), next).boxed()
+    stream::try_unfold((work.fuse(), None), next).boxed()
 }
 
 fn deferred<'a>(start: impl Future<Output = Result<Batches<'a>>> + Send + 'a) -> Batches<'a> {
     stream::once(start).try_flatten().boxed()
 }
 
-fn filter(predicate: &Expr, rows: Vec<Row>, context: &Context) -> Result<Vec<Row>> {
-    let kept = |row: Row| predicate.holds(&row, context).map(|holds| holds.then_some(row));
-    rows.into_iter().filter_map(|row| kept(row).transpose()).collect()
+fn filter<'a>(predicate: &'a Expr, rows: Vec<Row>, scope: &'a Scope) -> Batches<'a> {
+    let kept = |row: Row| predicate.holds(&row, &scope.context()).map(|holds| holds.then_some(row));
+    sparse_batches(rows.into_iter().map(kept), scope)
 }
 
 fn restrict<'a>(input: Batches<'a>, bindings: &[Binding], probe: &Probe) -> Batches<'a> {
@@ -197,12 +203,14 @@ fn take(input: Batches, offset: usize, limit: usize) -> Batches {
 }
 
 fn expand<'a>(function: &'a TableFunction, rows: Vec<Row>, scope: &'a Scope) -> Batches<'a> {
-    batches(rows.into_iter().flat_map(move |row| {
-        let (added, failure) = match function.rows(&row, &scope.context()) {
-            Ok(added) => (Some(added), None),
-            Err(error) => (None, Some(Err(error))),
+    let steps = rows.into_iter().flat_map(move |row| {
+        let (added, last) = match function.rows(&row, &scope.context()) {
+            // A call is a step even if it yields no row, so that a slice can end after it.
+            Ok(added) => (Some(added), Ok(None)),
+            Err(error) => (None, Err(error)),
         };
-        let append = move |values| Ok(row.iter().cloned().chain(values).collect());
-        added.into_iter().flatten().map(append).chain(failure)
-    }))
+        let append = move |values| Ok(Some(row.iter().cloned().chain(values).collect()));
+        added.into_iter().flatten().map(append).chain([last])
+    });
+    sparse_batches(steps, scope)
 }

@@ -10,7 +10,7 @@ use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use weir_plan::{Found, Lookup, Selection, Target};
-use weir_types::{Key, Result, Row, ShardId};
+use weir_types::{Key, Lease, Result, Row, ShardId, Value};
 
 use super::{BATCH_ROWS, Probe, breathe};
 use crate::Snapshot;
@@ -34,9 +34,13 @@ const TINY_ROUND_BYTES: usize = ROUND_BYTES / 32;
 type Answers<'a> = BoxStream<'a, Result<Found>>;
 
 pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answers<'a> {
+    let mut lease = scope.shared.budget.lease();
+    if let Err(error) = lease.resize(key_bytes(&scan.key, probe)) {
+        return stream::once(ready(Err(error))).boxed();
+    }
     let keys = keys(&scan.key, probe);
     if let Some(selection) = &scan.selection {
-        return leased(stored(scan, scope, keys, selection), scope);
+        return leased(stored(scan, scope, keys, selection), lease);
     }
     let columns = &scan.table.columns[..scan.width];
     let fitted = move |mut rows: Vec<Row>| {
@@ -53,13 +57,34 @@ pub(super) fn found<'a>(scan: &'a Scan, scope: &'a Scope, probe: &Probe) -> Answ
         rows.retain(|row| !scope.overlay.hides(primary, row));
         fitted(rows)
     };
-    leased(stored(scan, scope, keys, &Arc::default()), scope).map_ok(surviving).chain(own).boxed()
+    leased(stored(scan, scope, keys, &Arc::default()), lease).map_ok(surviving).chain(own).boxed()
 }
 
-/// Has the statement's budget cover each answer, until the next has come.
-fn leased<'a>(answers: Answers<'a>, scope: &Scope) -> Answers<'a> {
-    let mut lease = scope.shared.budget.lease();
-    answers.and_then(move |found| ready(lease.resize(found.heap_size()).map(|()| found))).boxed()
+/// Has `lease` also cover each answer, until the next has come.
+fn leased(answers: Answers<'_>, mut lease: Lease) -> Answers<'_> {
+    let keys = lease.used();
+    let cover = move |found: Found| ready(lease.resize(keys + found.heap_size()).map(|()| found));
+    answers.and_then(cover).boxed()
+}
+
+/// What the [`keys`] take, if they are long. Each has its own copy of a value that many share.
+fn key_bytes(parts: &[Wanted], probe: &Probe) -> usize {
+    let probe = probe.as_deref().unwrap_or_default();
+    let (mut keys, mut probes, mut each) = (1, 1, 0);
+    for part in parts {
+        each += match part {
+            Wanted::Values(values) => {
+                keys *= values.len();
+                values.iter().map(Value::heap_size).sum::<usize>() / values.len().max(1)
+            }
+            Wanted::Probe(column) => {
+                probes = probe.len();
+                probe.iter().map(|row| row[*column].heap_size()).sum::<usize>() / probes.max(1)
+            }
+        };
+    }
+    // One copy is kept, and another is in the request.
+    2 * keys * probes * each
 }
 
 /// Each distinct combination of the wanted values. With no parts, that is the empty key.

@@ -24,7 +24,7 @@ pub(crate) fn sorted<'a>(
     deferred(async move {
         let mut lease = scope.shared.budget.lease();
         let rows = collect(input, &mut lease).await?;
-        Ok(batches(lease.guard(sort(rows, order).await.map(Ok))))
+        Ok(batches(lease.guard(sort(rows, order).await.map(Ok)), scope))
     })
 }
 
@@ -87,7 +87,7 @@ pub(super) async fn run<'a>(
         sorted.push(sort(partition.rows, &cut.order).await);
         tokio::task::consume_budget().await;
     }
-    Ok(batches(lease.guard(sorted.into_iter().flat_map(|rows| apply(cut, rows)).map(Ok))))
+    Ok(batches(lease.guard(sorted.into_iter().flat_map(|rows| apply(cut, rows)).map(Ok)), scope))
 }
 
 /// What `cut` keeps of one partition's sorted rows.

@@ -3,7 +3,7 @@
 
 use weir_expr::{Context, Expr};
 use weir_plan::{ConflictAction, Insert, JoinKind, Plan, Revision, Table, Update};
-use weir_types::{Key, Row};
+use weir_types::{Key, Row, fuel};
 
 use crate::scope::Scope;
 
@@ -26,6 +26,11 @@ struct Traced {
 }
 
 impl Candidate {
+    /// What `find` finds, unless the statement's constants are too costly to compute twice.
+    pub fn cheap(find: impl FnOnce() -> Option<Self>) -> Option<Self> {
+        fuel::attempt(fuel::SLICE, find)?
+    }
+
     pub fn update(
         scope: &Scope,
         table: &Table,

@@ -10,7 +10,7 @@ use weir_expr::{Context, Expr};
 use weir_plan::{
     ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
 };
-use weir_types::{HashSet, Result, Row, TableId};
+use weir_types::{HashSet, Result, Row, TableId, fuel};
 
 use self::amend::Candidate;
 use self::writer::{Edit, Writer};
@@ -28,14 +28,14 @@ impl Transaction {
         let rows = writer.read_source(&insert.source).await?;
         let scope = &writer.transaction.scope;
         let candidate = match &rows[..] {
-            [only] => Candidate::upsert(scope, &table, insert, only, context),
+            [only] => Candidate::cheap(|| Candidate::upsert(scope, &table, insert, only, context)),
             _ => None,
         };
         let proposed: Vec<Edit> =
             rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
         let edits = match &insert.on_conflict {
             Some(on_conflict) => writer.upsert(&table, proposed, on_conflict).await?,
-            None => writer.store(&table, proposed).await?,
+            None => writer.add(&table, proposed).await?,
         };
         writer.settle(&table, &edits).await?;
         if let Some(candidate) = candidate.filter(|_| edits.iter().all(|edit| edit.old.is_some())) {
@@ -55,9 +55,9 @@ impl Transaction {
         let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
         let rows = writer.compute(&copy.row, lines).await?;
-        writer
-            .apply(&table, rows.into_iter().map(|row| Edit::new(&table, None, row)).collect())
-            .await?;
+        let edits = rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
+        let edits = writer.add(&table, edits).await?;
+        writer.settle(&table, &edits).await?;
         Ok(writer.keep(Written { count: lines.len() as u64, rows: Vec::new() }))
     }
 
@@ -69,25 +69,27 @@ impl Transaction {
         lines: &[Row],
         context: &Context<'_>,
     ) -> Result<Vec<Row>> {
-        let writer = Writer::new(self, context);
+        let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
         let rows = writer.compute(&copy.row, lines).await?.into_iter();
-        let rows = rows.filter_map(|row| Edit::new(bound, None, row).new);
+        let mut rows = Vec::from_iter(rows.filter_map(|row| Edit::new(bound, None, row).new));
+        rows.iter_mut().for_each(|row| fit(row, &table.columns));
         let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
-        let check = |mut row: Row| {
-            fit(&mut row, &table.columns);
-            writer.check_row(&table, &row)?;
+        let check = |at: usize| {
+            writer.check_row(&table, &rows[at])?;
             let mut exclusive = indexes.iter().filter(|index| index.is_exclusive());
-            exclusive.try_for_each(|index| index.covers(&row).map(drop)).map(|()| row)
+            exclusive.try_for_each(|index| index.covers(&rows[at]).map(drop))
         };
-        rows.map(check).collect()
+        writer.transaction.scope.shared.for_each(0..rows.len(), check).await?;
+        Ok(rows)
     }
 
     /// Runs an `UPDATE`.
     pub async fn update(&mut self, update: &Update, context: &Context<'_>) -> Result<Written> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(update.table)?;
-        let candidate = Candidate::update(&writer.transaction.scope, &table, update, context);
+        let scope = &writer.transaction.scope;
+        let candidate = Candidate::cheap(|| Candidate::update(scope, &table, update, context));
         let (rows, width) = (writer.targets(&table, &update.source).await?, table.columns.len());
         let edit =
             |row: &Row| Edit::new(&table, Some(row[..width].into()), row[width..][..width].into());
@@ -137,7 +139,7 @@ impl Writer<'_> {
     }
 
     async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {
-        let step = Planner::new(scope, self.context, None).root(plan)?;
+        let (step, _constants) = Planner::new(scope, self.context, None).root(plan)?;
         run::collect(run::run(&step, scope, None), &mut self.lease).await
     }
 
@@ -155,9 +157,11 @@ impl Writer<'_> {
         Ok(rows)
     }
 
-    async fn compute(&self, exprs: &[Expr], rows: &[Row]) -> Result<Vec<Row>> {
-        let exprs: Vec<Expr> = exprs.iter().map(|expr| expr.bind(self.context)).collect();
-        run::project(&exprs, rows, &self.transaction.scope).await
+    async fn compute(&mut self, exprs: &[Expr], rows: &[Row]) -> Result<Vec<Row>> {
+        let scope = &self.transaction.scope;
+        let bind = || Ok(Vec::from_iter(exprs.iter().map(|expr| expr.bind(self.context))));
+        let (exprs, _constants) = scope.shared.metered(|| fuel::for_row(bind))?;
+        run::project(&exprs, rows, scope, &mut self.lease).await
     }
 
     async fn apply(&mut self, table: &Arc<Table>, edits: Vec<Edit>) -> Result<()> {
@@ -165,7 +169,7 @@ impl Writer<'_> {
         self.settle(table, &edits).await
     }
 
-    async fn conclude(self, rows: Vec<Row>, returning: Option<&Returning>) -> Result<Written> {
+    async fn conclude(mut self, rows: Vec<Row>, returning: Option<&Returning>) -> Result<Written> {
         let count = rows.len() as u64;
         let rows = match returning {
             Some(returning) => self.compute(&returning.exprs, &rows).await?,
@@ -187,7 +191,9 @@ impl Writer<'_> {
         let (mut done, mut affected) = (Vec::new(), HashSet::default());
         for (at, edit) in proposed.into_iter().enumerate() {
             let row = edit.new.as_ref().expect("an insert has a row");
-            self.check_row(table, row)?;
+            let shared = self.transaction.scope.shared.clone();
+            shared.yield_if_due().await;
+            shared.metered(|| fuel::for_row(|| self.check_row(table, row)))?;
             let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
             let existing = covering.find_map(|i| self.holder(i, &row.key(&i.columns)));
             let edit = match (existing, &on_conflict.action) {
@@ -200,11 +206,14 @@ impl Writer<'_> {
                     let scope = &self.transaction.scope;
                     let context = Context { effects: Some(scope), ..*self.context };
                     let both: Row = old.iter().chain(row.iter()).cloned().collect();
-                    if !filter.as_ref().map_or(Ok(true), |filter| filter.holds(&both, &context))? {
+                    let holds = || filter.as_ref().map_or(Ok(true), |f| f.holds(&both, &context));
+                    if !shared.metered(holds)?.0 {
                         continue;
                     }
                     scope.stock(exprs, 1).await?;
-                    Edit::new(table, Some(old), weir_expr::evaluate(exprs, &both, &context)?)
+                    let (new, _) =
+                        shared.metered(|| weir_expr::evaluate(exprs, &both, &context))?;
+                    Edit::new(table, Some(old), new)
                 }
             };
             affected.extend(edit.new.as_ref().map(|row| row.key(&primary.columns)));

@@ -16,6 +16,11 @@ use crate::planner::Planner;
 use crate::run::{self, BATCH_ROWS, pace};
 use crate::{Savepoint, Transaction, Written, violation};
 
+/// How many new rows have their keys fetched together.
+const ADDED_ROWS: usize = 8 * BATCH_ROWS;
+/// About what a key takes while it is fetched, with its copies in the lists on the way.
+const FETCHED_BYTES: usize = 5 * size_of::<(IndexId, Key, Vec<Row>)>();
+
 /// What happens to one row.
 pub(super) struct Edit {
     pub old: Option<Row>,
@@ -127,14 +132,17 @@ impl<'a> Writer<'a> {
         let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let id = |row: &Row| (table.id, row.key(&primary.columns));
         let leaves = |edit: &Edit| unique().any(|index| edit.leaves(index));
-        for (at, edit) in edits.iter().enumerate() {
-            if let Some(old) = edit.old.as_ref().filter(|_| leaves(edit)) {
-                self.transaction.put(id(old), Some(old), None)?;
-            }
-            pace(at).await;
+        let shared = self.transaction.scope.shared.clone();
+        if edits.iter().any(|edit| edit.old.is_some()) {
+            let vacate = |at: usize| match edits[at].old.as_ref().filter(|_| leaves(&edits[at])) {
+                Some(old) => self.transaction.put(id(old), Some(old), None),
+                None => Ok(()),
+            };
+            shared.for_each(0..edits.len(), vacate).await?;
         }
-        for (at, edit) in edits.iter().enumerate() {
-            let Some(new) = &edit.new else { continue };
+        let occupy = |at: usize| {
+            let edit = &edits[at];
+            let Some(new) = &edit.new else { return Ok(()) };
             self.check_row(table, new)?;
             for index in unique() {
                 index.covers(new)?;
@@ -143,10 +151,28 @@ impl<'a> Writer<'a> {
                 }
             }
             let current = edit.old.as_ref().filter(|_| !leaves(edit));
-            self.transaction.put(id(new), current, Some(new.clone()))?;
-            pace(at).await;
-        }
+            self.transaction.put(id(new), current, Some(new.clone()))
+        };
+        shared.for_each(0..edits.len(), occupy).await?;
         Ok(edits)
+    }
+
+    /// Like [`store`](Self::store), for new rows. They give up no key that another could take, so
+    /// they can be stored a part at a time, and the keys fetched for one part forgotten before the next.
+    pub async fn add(&mut self, table: &Table, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+        if edits.len() <= ADDED_ROWS {
+            return self.store(table, edits).await;
+        }
+        let is_referred_to = |id| table.foreign_keys.iter().any(|key| key.references == id);
+        let (mut added, mut rest) = (Vec::with_capacity(edits.len()), edits.into_iter());
+        while rest.len() > 0 {
+            added.extend(self.store(table, rest.by_ref().take(ADDED_ROWS).collect()).await?);
+            // The keys that the rows refer to are needed until the statement settles.
+            let known = self.fetched.len();
+            self.fetched.retain(|(index, _), _| is_referred_to(*index));
+            self.lease.resize(self.lease.used() - (known - self.fetched.len()) * FETCHED_BYTES)?;
+        }
+        Ok(added)
     }
 
     pub fn check_row(&self, table: &Table, row: &Row) -> Result<()> {
@@ -188,8 +214,12 @@ impl<'a> Writer<'a> {
         let catalog = self.transaction.scope.catalog.clone();
         let mut wanted = Vec::new();
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
-            let taken = |edit: &Edit| Some((&**index, edit.enters(index)?, Need::Row));
-            wanted.extend(edits.iter().filter_map(taken));
+            let take = |at: usize| {
+                wanted.extend(edits[at].enters(index).map(|key| (&**index, key, Need::Row)));
+                Ok(())
+            };
+            // A partial index has a predicate to evaluate.
+            self.transaction.scope.shared.for_each(0..edits.len(), take).await?;
         }
         for key in &table.foreign_keys {
             let index = &**catalog.index(key.references).expect("a foreign key has a referent");
@@ -209,7 +239,7 @@ impl<'a> Writer<'a> {
             }
             let Entry::Vacant(entry) = self.fetched.entry(name) else { continue };
             entry.insert(Vec::new());
-            self.lease.grow(5 * size_of::<(IndexId, Key, Vec<Row>)>())?;
+            self.lease.grow(FETCHED_BYTES)?;
             if let Some(stored) = shared.stored.index(index.id) {
                 match need {
                     Need::Presence if stored.unique => {
@@ -252,7 +282,7 @@ impl<'a> Writer<'a> {
     async fn fetch_by_scanning(&mut self, index: &Index) -> Result<()> {
         let scope = &self.transaction.scope;
         let plan = Plan::Table { id: index.table, width: scope.table(index.table)?.columns.len() };
-        let step = Planner::new(scope, self.context, None).root(&plan)?;
+        let (step, _constants) = Planner::new(scope, self.context, None).root(&plan)?;
         let mut batches = run::run(&step, scope, None);
         while let Some(rows) = batches.try_next().await? {
             for row in rows {

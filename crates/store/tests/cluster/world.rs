@@ -304,7 +304,14 @@ async fn live(
     let store = Store::open(Arc::new(machine.disk.borrow().clone()))?;
     let config = StreamConfig { voters: voters(), zone: String::new(), window_bytes: 1 << 20 };
     let stream = Stream::start(host.clone(), endpoint.clone(), config, store.recovered());
-    let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), 1, 64 << 10);
+    let shards = store.start(
+        host.clone(),
+        endpoint.clone(),
+        stream.clone(),
+        1,
+        64 << 10,
+        weir_types::Budget::new(64 << 20),
+    );
     let node = Node { host, endpoint, stream, shards };
     spawn_local(read_for_ever(node.clone(), machine.clone(), model));
     loop {

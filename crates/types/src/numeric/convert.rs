@@ -170,6 +170,8 @@ impl FromStr for Numeric {
         if let (Ok(digits), Some(scale)) = (digits.parse::<i64>(), scale.to_u16()) {
             return Ok(Self::new(digits * i64::from(sign), scale));
         }
+        // `1e131071` is short, and a statement or a message can have thousands.
+        crate::fuel::spend(super::fuel_for_digits(significant.len() as u64))?;
         Ok(Self::shifted(
             BigInt::parse_bytes(significant.as_bytes(), 10).unwrap_or_default() * sign,
             scale as i32,

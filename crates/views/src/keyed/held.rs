@@ -78,7 +78,10 @@ impl Held {
 
     fn around(graph: Graph, shard_count: u16, fuse_bytes: usize) -> Self {
         Self {
-            graph: graph.with_fuse(fuse_bytes),
+            // It runs on the threads that serve clients. One row that runs out is only an error.
+            graph: graph
+                .with_fuse(fuse_bytes)
+                .with_fuel(weir_types::fuel::ROW + weir_types::fuel::PAGE),
             shard_count,
             fuse_bytes,
             catalog: Arc::default(),

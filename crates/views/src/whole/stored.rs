@@ -139,7 +139,11 @@ impl Stored {
             let Some(Paging { excerpt, .. }) = paging else { continue };
             // Trimming goes over all the rows kept, so it waits until the new ones are as many.
             if rows.len() > 2 * known || bytes > *room {
-                match excerpt.trim(&rows, 1, &context) {
+                // A costly filter is left to a one-off query, which can be cancelled.
+                let trim = || excerpt.trim(&rows, 1, &context);
+                match weir_types::fuel::attempt(weir_types::fuel::PAGE, trim)
+                    .ok_or(Unread::TooLarge)?
+                {
                     Ok(kept) => rows = kept.to_vec(),
                     Err(error) => return Ok(Err(error)),
                 }

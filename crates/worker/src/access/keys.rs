@@ -5,7 +5,7 @@
 
 use smallvec::{SmallVec, smallvec};
 use weir_expr::{Context, Expr};
-use weir_types::{Key, Result, Value};
+use weir_types::{Key, Result, Value, fuel};
 
 /// The most keys that one statement reads from a view. Beyond this, a scan serves better.
 const MAX_KEYS: usize = 1 << 16;
@@ -38,13 +38,14 @@ impl Keys {
         Some((Keys(union), owned(conditions)))
     }
 
-    /// The keys for these parameters, unless there are too many.
+    /// The keys for these parameters, unless they are too many, too long or too costly.
     #[inline]
     pub(crate) fn list(&self, context: &Context) -> Result<Option<KeyList>> {
-        match self.only_key(context) {
+        let list = || match self.only_key(context) {
             Some(key) => Ok(Some(KeyList::from_buf([key]))),
             None => self.combinations(context),
-        }
+        };
+        fuel::attempt(fuel::PAGE, list).unwrap_or(Ok(None))
     }
 
     /// The common case: one value for each column.
@@ -67,6 +68,10 @@ impl Keys {
                 if all.len() + keys.len().saturating_mul(values.len()) > MAX_KEYS {
                     return Ok(None);
                 }
+                // Each key gets its own copy of a value.
+                let old = keys.iter().map(Key::heap_size).sum::<usize>() * values.len();
+                let new = values.iter().map(Value::heap_size).sum::<usize>() * keys.len();
+                fuel::spend((old + new) as u64)?;
                 match values.as_slice() {
                     [value] => keys.iter_mut().for_each(|key| key.push(value)),
                     values => keys = keys.iter().flat_map(|key| extensions(key, values)).collect(),

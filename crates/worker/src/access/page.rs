@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr, SortKey, evaluate};
 use weir_plan::{Excerpt, Plan, Query, Reader, View};
-use weir_types::{Result, Row, Value};
+use weir_types::{Result, Row, Value, fuel};
 use weir_views::Paging;
 
 use crate::outcome::{Picks, Rows};
@@ -64,13 +64,18 @@ impl Page {
         Arc::ptr_eq(&self.excerpt, &paging.excerpt) && *paging.params == *params
     }
 
-    /// The page of `rows`, which are those of `keys` keys, one key after another, unless it is too large.
+    /// The page of `rows`, which are those of `keys` keys, one key after another, unless it is too large
+    /// or too costly. Then it is left to the executor, which can pause.
     pub(crate) fn of(
         &self,
         rows: Arc<[Row]>,
         keys: usize,
         context: &Context,
     ) -> Result<Option<Rows>> {
+        fuel::attempt(fuel::PAGE, || self.take(rows, keys, context)).unwrap_or(Ok(None))
+    }
+
+    fn take(&self, rows: Arc<[Row]>, keys: usize, context: &Context) -> Result<Option<Rows>> {
         let (rows, page) = self.excerpt.take(rows, keys, context)?;
         if let Some(picks) = &self.picks {
             return Ok(Some(Rows::lent(page, rows, picks.clone())));
