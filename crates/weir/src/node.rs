@@ -157,6 +157,10 @@ impl Node {
             tracing::info!(%address, %dir, threads, "starting a voter");
             let disk = FileDisk::open(host.clone(), log).context("cannot open the log")?;
             let voter = Voter::start(host, endpoint, Box::new(disk), voters, memory.usable).await;
+            // A voter leases nothing, but its threads too must return freed pages when it is large.
+            if let Err(error) = watch_resident_size(memory.total, weir_types::Memory::new(0)) {
+                tracing::warn!(%error, "cannot watch the resident size");
+            }
             return Ok(Role::Voter(voter.context("cannot start the voter")?));
         }
         ensure!(!log.exists(), "{dir} is a voter's folder, but {address} is not in --log");
