@@ -21,7 +21,7 @@ use crate::frontend::{Formats, Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
 use crate::startup::{self, Purpose};
-use crate::wire::Wire;
+use crate::wire::{Delivery, Wire};
 
 /// How long a client may take to say who it is.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -118,6 +118,7 @@ impl Connection {
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
+                self.portals.count_unnamed(&self.session);
                 self.wire.flush().await?;
                 let tag = self.wire.input.first().copied().unwrap_or_default();
                 let received = match self.session.idle_limit() {
@@ -295,8 +296,15 @@ impl Connection {
             if implicit {
                 self.transcript.begin(&self.session);
             }
-            let work = self.session.execute(request.statement, &input, company);
-            match self.wire.meanwhile(work).await {
+            let result = if request.statement.is_abandonable() {
+                let interrupt = self.session.interrupt().clone();
+                let work = self.session.execute(request.statement, &input, company);
+                let watched = self.wire.watching(work, &interrupt).await;
+                self.after_watch(watched)
+            } else {
+                self.wire.meanwhile(self.session.execute(request.statement, &input, company)).await
+            };
+            match result {
                 Err(error) if implicit => self.start_over(error).await?,
                 result => break result?,
             }
@@ -334,6 +342,20 @@ impl Connection {
         Ok(rest)
     }
 
+    /// Gets the next batch of a query, which ends if its client leaves.
+    pub(crate) async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
+        let interrupt = self.session.interrupt().clone();
+        let watched = self.wire.watching(self.session.fetch(rows), &interrupt).await;
+        self.after_watch(watched)
+    }
+
+    fn after_watch<T>(&mut self, (result, has_input): (Result<T>, bool)) -> Result<T> {
+        if has_input {
+            self.session.input_arrived_early();
+        }
+        result
+    }
+
     /// Says whether `max_rows` was enough for all.
     async fn send_rows(
         &mut self,
@@ -342,18 +364,19 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<bool> {
         let columns = request.statement.columns().expect("it has returned rows");
-        let mut count = 0;
+        let (mut count, mut delivery) = (0, Delivery::default());
         while Some(count) != max_rows {
             if self.wire.output.row(rows, columns, request.formats, self.session.zone()) {
                 count += 1;
                 if self.wire.is_full() {
-                    self.wire.flush().await?;
+                    Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget()))
+                        .await?;
                 }
             } else if rows.is_finished() {
                 self.wire.output.complete(rows.tag(count as u64));
                 return Ok(true);
             } else {
-                Box::pin(self.wire.meanwhile(self.session.fetch(rows))).await?;
+                Box::pin(self.fetch(rows)).await?;
             }
         }
         self.wire.output.signal(Signal::PortalSuspended);

@@ -6,9 +6,8 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_types::datetime::Zone;
-use weir_types::{Error, HashMap, Result, SqlState, Type, Value, utf8};
-use weir_worker::{Outcome, Prepared, Rows, TransactionStatus};
+use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, fuel, utf8};
+use weir_worker::{Outcome, Prepared, Rows, Session, TransactionStatus};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Request};
@@ -16,6 +15,10 @@ use crate::frontend::{Bind, Format, Formats, Target, violation};
 
 /// How many named portals a transaction may have open.
 const MAX_PORTALS: usize = 1024;
+/// About what a portal takes, apart from its name, its parameters and its statement.
+const PORTAL_BYTES: usize = 2 << 10;
+/// Parameters of up to this size are not worth a lease, unless their portal has a name.
+const FREE_PARAMETER_BYTES: usize = 16 << 10;
 
 pub(crate) type Params = SmallVec<[Value; 4]>;
 
@@ -25,12 +28,16 @@ struct Portal {
     params: Params,
     formats: Formats,
     progress: Progress,
+    /// A named portal has one from the start, and the unnamed one while it is left waiting.
+    lease: Option<Lease>,
 }
 
 enum Progress {
     Unstarted,
     Suspended(Box<Rows>),
     Finished,
+    /// There was no room to keep its parameters.
+    Refused(Error),
 }
 
 /// A connection's portals. They last until the end of their transaction.
@@ -65,6 +72,21 @@ impl Portals {
         Ok(())
     }
 
+    /// Charges for the unnamed portal's parameters, before a wait for the client. Until then they are
+    /// covered by the room that their message was given.
+    pub(crate) fn count_unnamed(&mut self, session: &Session) {
+        let Some(portal @ Portal { lease: None, .. }) = &mut self.unnamed else { return };
+        let bytes = weight(&portal.params);
+        if bytes > FREE_PARAMETER_BYTES {
+            match session.budget().charge(bytes) {
+                Ok(lease) => portal.lease = Some(lease),
+                Err(error) => {
+                    (portal.params, portal.progress) = (Params::new(), Progress::Refused(error))
+                }
+            }
+        }
+    }
+
     /// Drops them all unless their transaction goes on.
     pub(crate) fn expire(&mut self, status: TransactionStatus) {
         if status != TransactionStatus::Open {
@@ -72,6 +94,10 @@ impl Portals {
             self.named.clear();
         }
     }
+}
+
+fn weight(params: &[Value]) -> usize {
+    size_of_val(params) + params.iter().map(Value::heap_size).sum::<usize>()
 }
 
 fn no_such_portal(name: &str) -> Error {
@@ -88,9 +114,18 @@ impl Connection {
 
     pub(crate) fn bind(&mut self, bind: &Bind) -> Result<()> {
         let statement = self.session.statement(bind.statement)?.clone();
-        let params = decode_params(bind, &statement, self.session.zone())?;
-        let formats = bind.result_formats.clone();
-        let portal = Portal { statement, params, formats, progress: Progress::Unstarted };
+        if bind.portal.is_empty() {
+            self.portals.unnamed = None;
+        }
+        let params = decode_params(bind, &statement, &self.session)?;
+        // A named portal can outlive the unnamed statement that it was made from.
+        let bytes =
+            || PORTAL_BYTES + bind.portal.len() + statement.uncounted_bytes() + weight(&params);
+        let charge = || self.session.budget().charge(bytes());
+        let lease = (!bind.portal.is_empty()).then(charge).transpose()?;
+        // Formats are checked against the columns, so without any there could be thousands.
+        let formats = statement.columns().map_or(Formats::TEXT, |_| bind.result_formats.clone());
+        let portal = Portal { statement, params, formats, progress: Progress::Unstarted, lease };
         self.portals.put(bind.portal, portal)?;
         self.wire.output.signal(Signal::BindComplete);
         Ok(())
@@ -128,7 +163,9 @@ impl Connection {
 
     pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
         let mut portal = self.portals.take(name).ok_or_else(|| no_such_portal(name))?;
-        let Portal { statement, params, formats, progress } = &mut portal;
+        // A write that holds no memory can wait for its turn for as long as that takes.
+        portal.lease.take_if(|_| name.is_empty());
+        let Portal { statement, params, formats, progress, .. } = &mut portal;
         let request = Request { statement, params, formats };
         let outcome = match std::mem::replace(progress, Progress::Finished) {
             Progress::Unstarted => {
@@ -137,6 +174,7 @@ impl Connection {
                     None => Box::pin(self.start(request)).await?,
                 }
             }
+            Progress::Refused(error) => return Err(error),
             Progress::Suspended(rows) => Outcome::Rows(*rows),
             Progress::Finished if statement.is_query() => Outcome::Rows(Rows::selected([])),
             Progress::Finished => {
@@ -144,7 +182,8 @@ impl Connection {
                 return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
         };
-        if let Some(rest) = self.reply(request, outcome, max_rows).await? {
+        if let Some(mut rest) = self.reply(request, outcome, max_rows).await? {
+            self.session.keep_open(&mut rest, 0)?;
             portal.progress = Progress::Suspended(Box::new(rest));
         }
         self.portals.put(name, portal)
@@ -162,7 +201,11 @@ pub(crate) fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
 }
 
 /// A Bind's parameters, once it is found to suit its statement.
-pub(crate) fn decode_params(bind: &Bind, statement: &Prepared, zone: &Zone) -> Result<Params> {
+pub(crate) fn decode_params(
+    bind: &Bind,
+    statement: &Prepared,
+    session: &Session,
+) -> Result<Params> {
     let types = statement.params();
     if bind.parameter_count != types.len() {
         return Err(violation(format!(
@@ -176,13 +219,25 @@ pub(crate) fn decode_params(bind: &Bind, statement: &Prepared, zone: &Zone) -> R
     if let Some(columns) = statement.columns() {
         bind.result_formats.check(columns.len(), "result columns")?;
     }
-    let mut params = Params::new();
-    for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
-        params.push(match (bytes, bind.parameter_formats.get(index)) {
-            (None, _) => Value::Null,
-            (Some(bytes), Format::Text) => Value::parse_text_in(ty, utf8(bytes)?, zone)?,
-            (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
-        });
+    let decode = || {
+        let (mut params, mut held) = (Params::new(), 0);
+        for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
+            let value = match (bytes, bind.parameter_formats.get(index)) {
+                (None, _) => Value::Null,
+                (Some(bytes), Format::Text) => {
+                    Value::parse_text_in(ty, utf8(bytes)?, session.zone())?
+                }
+                (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
+            };
+            held += value.heap_size();
+            fuel::hold(held).and(fuel::spend(0))?;
+            params.push(value);
+        }
+        Ok(params)
+    };
+    // An array or a number can be far larger than its text. Few are, and the rest need no lease.
+    match fuel::attempt(fuel::SLICE, decode) {
+        Some(params) => params,
+        None => fuel::on_lease(session.budget(), || fuel::for_row(decode))?.0,
     }
-    Ok(params)
 }

@@ -35,6 +35,8 @@ pub(crate) struct Transcript {
     /// The memory that the steps take, and the lease for all but its first piece.
     bytes: usize,
     lease: Option<Lease>,
+    /// The unnamed statements that `bytes` includes, since the steps keep them alive.
+    counted: weir_types::HashSet<usize>,
     /// The session's `currval`s, from before the first statement that could change them.
     values: Option<SavedValues>,
     /// Whether a step is an `EXECUTE`, and so goes by the name of a prepared statement.
@@ -111,6 +113,14 @@ impl Transcript {
         self.bytes += size_of::<Step>()
             + lines_lease.map_or(0, |lease| lease.used())
             + params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum::<usize>();
+        // The first is still the session's own unnamed statement, or was a moment ago.
+        let is_new = |last: &Step| !Arc::ptr_eq(&last.statement, statement);
+        if statement.uncounted_bytes() > 0
+            && self.steps.last().is_some_and(is_new)
+            && self.counted.insert(statement.identity())
+        {
+            self.bytes += statement.uncounted_bytes();
+        }
         self.incomplete = self.incomplete
             || !whole
             || repetition == Repetition::Impossible

@@ -5,12 +5,14 @@
 
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
-use weir_types::{Error, Result, SqlState};
-use weir_worker::{Lease, Ticket, TransactionStatus, Turnstile};
+use weir_types::{Budget, Error, Result, SqlState};
+use weir_worker::{Interrupt, Lease, Rows, Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -27,6 +29,20 @@ const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
 const UNCOUNTED_FRAME_BYTES: usize = 64 << 10;
 /// A frame is in memory as it came, as values, and in whatever is made of those.
 const FRAME_COPIES: usize = 3;
+/// How long a statement runs before its socket is watched, in case the client has left.
+const UNWATCHED: Duration = Duration::from_secs(1);
+/// How long a client may take over a result before what is held for it must be on a lease.
+const SLOW_READER: Duration = Duration::from_secs(2);
+/// Less than this is never a reason to drop a client.
+const SLOW_READER_BYTES: usize = 1 << 20;
+
+/// The sending of one result, which its client may be slow to take.
+#[derive(Default)]
+pub(crate) struct Delivery {
+    /// When to look next at what is held for it.
+    due: Option<Instant>,
+    lease: Option<Lease>,
+}
 
 pub(crate) struct Wire {
     socket: Box<dyn Socket>,
@@ -194,6 +210,66 @@ impl Wire {
             self.output = Output::default();
         }
         result.map_err(|_| self.lose())
+    }
+
+    /// Like [`flush`](Self::flush), for a part of `rows`. A client that is slow to take them is charged
+    /// for what it keeps in memory, and loses its connection if there is no room for that.
+    pub(crate) async fn flush_part(
+        &mut self,
+        rows: &mut Rows,
+        delivery: &mut Delivery,
+        budget: &Budget,
+    ) -> Result<()> {
+        let buffered = self.output.0.len();
+        let refusal = {
+            let mut flush = pin!(self.flush());
+            loop {
+                let due = *delivery.due.get_or_insert_with(|| Instant::now() + SLOW_READER);
+                if let Ok(result) = timeout_at(due, &mut flush).await {
+                    return result;
+                }
+                let bytes = (buffered + rows.uncounted_bytes()).saturating_sub(SLOW_READER_BYTES);
+                match delivery.lease.get_or_insert_with(|| budget.lease()).resize(bytes) {
+                    Ok(()) => delivery.due = None,
+                    Err(refusal) => break refusal,
+                }
+            }
+        };
+        // Part of a message may have been sent, so nothing more can be.
+        (self.socket, self.output) = (Box::new(tokio::io::empty()), Output::default());
+        self.broken = true;
+        Err(refusal)
+    }
+
+    /// Like [`meanwhile`](Self::meanwhile), for a statement that is cancelled if it runs for long and
+    /// its client leaves. Also says whether more input has arrived.
+    pub(crate) async fn watching<T>(
+        &mut self,
+        work: impl Future<Output = Result<T>>,
+        interrupt: &Interrupt,
+    ) -> (Result<T>, bool) {
+        let (mut work, known) = (pin!(work), self.input.len());
+        let start = async { Ok(timeout(UNWATCHED, &mut work).await.ok()) };
+        match self.meanwhile(start).await {
+            Ok(Some(result)) => return (result, false),
+            Ok(None) => {}
+            Err(_) => interrupt.cancel(),
+        }
+        // The end of the input can be seen only by reading all that comes before it.
+        while !self.broken && self.input.len() < EARLY_BYTES {
+            self.input.reserve(READ_BYTES);
+            let read = tokio::select! {
+                biased;
+                result = &mut work => return (result, self.input.len() > known),
+                read = self.socket.read_buf(&mut self.input) => read,
+            };
+            if !matches!(read, Ok(1..)) {
+                self.lose();
+                interrupt.cancel();
+            }
+        }
+        // A write that has gone to the log must be seen through, so the work is never just dropped.
+        (work.await, self.input.len() > known)
     }
 
     /// Sends the output if the client could act on it.

@@ -202,7 +202,7 @@ fn a_short_query_that_asks_for_gigabytes_is_refused_or_streamed() {
     assert!(matches!(built.as_ref().map_err(|code| &**code), Ok(_) | Err("54000" | "53200")));
     assert_serving(&mut cluster);
     for worker in &cluster.workers {
-        // A row that is being computed is on no lease, so this is more than `--memory`.
+        // A row that a view is computing is on no lease, so this is more than `--memory`.
         let peak = worker.peak_resident_bytes().unwrap();
         assert!(peak < 768 << 20, "{} MiB", peak >> 20);
     }

@@ -11,6 +11,7 @@ extern crate weir_store;
 mod access;
 mod backup;
 mod explain;
+mod footprint;
 mod interrupt;
 mod literals;
 mod losses;

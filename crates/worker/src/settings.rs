@@ -6,11 +6,16 @@ use std::time::Duration;
 
 use weir_sql::{Isolation, unknown_setting};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Result, SqlState, Type, Value};
+use weir_types::{Budget, Error, Lease, Result, SqlState, Type, Value};
 
 /// How many settings of its own, and of what size, an application may keep in a session.
 const MAX_SETTINGS: usize = 256;
 const MAX_SETTING_BYTES: usize = 16 << 10;
+
+/// Settings of up to this size in all are part of what a connection is charged for.
+const FREE_BYTES: usize = 1 << 10;
+/// What a setting takes besides its name and its value.
+const ENTRY_BYTES: usize = 96;
 
 const USER: &str = "session_authorization";
 const IS_SUPERUSER: &str = "is_superuser";
@@ -204,6 +209,8 @@ pub(crate) fn show_duration(duration: Duration) -> String {
 pub(crate) struct Values {
     /// Those that have been set, by their names in lower case.
     assigned: Arc<BTreeMap<String, String>>,
+    /// For those, if they are many. Each savepoint can keep a different copy alive.
+    lease: Option<Arc<Lease>>,
     pub consistency: Consistency,
     /// `None` defers to the cluster.
     pub max_staleness: Option<Duration>,
@@ -229,6 +236,29 @@ impl Values {
 
     pub(crate) fn default_read_only(&self) -> bool {
         self.assigned.get(DEFAULT_READ_ONLY).is_some_and(|value| value == "on")
+    }
+
+    /// A lease for what it will take once `name` has been given `value`.
+    fn lease_for(
+        &self,
+        name: &str,
+        value: Option<&str>,
+        budget: &Budget,
+    ) -> Result<Option<Arc<Lease>>> {
+        let others = self.assigned.iter().filter(|(other, _)| *other != name);
+        let entries = others.map(|(name, value)| name.len() + value.len());
+        let entries = entries.chain(value.map(|value| name.len() + value.len()));
+        let bytes: usize = entries.map(|bytes| ENTRY_BYTES + bytes).sum();
+        let refusal = |error: Error| {
+            error
+                .with_detail(
+                    "Connections and their settings have taken their share of this worker.",
+                )
+                .with_hint("Keep less in settings, or raise --memory.")
+        };
+        (bytes > FREE_BYTES)
+            .then(|| budget.charge(bytes).map(Arc::new).map_err(refusal))
+            .transpose()
     }
 
     fn assign(&mut self, name: &str, value: Option<String>) {
@@ -265,7 +295,13 @@ pub(crate) struct Settings {
 
 impl Settings {
     /// Sets the setting with this lower-case name; with no value, resets it.
-    pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+    pub(crate) fn set(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        local: bool,
+        budget: &Budget,
+    ) -> Result<()> {
         let value = match value {
             Some(user) if name == USER && self.initial.get(USER) != Some(user) => {
                 return Err(Error::unsupported("changing a session's role"));
@@ -280,9 +316,12 @@ impl Settings {
             let message = format!("a session can have at most {MAX_SETTINGS} settings");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        let lease = self.current.lease_for(name, value.as_deref(), budget)?;
         if !local {
+            self.lasting.lease = self.lasting.lease_for(name, value.as_deref(), budget)?;
             self.lasting.assign(name, value.clone());
         }
+        self.current.lease = lease;
         self.current.assign(name, value);
         Ok(())
     }
@@ -357,15 +396,15 @@ mod tests {
 
     #[test]
     fn a_local_value_ends_with_its_transaction_and_reset_goes_back_to_startup() {
-        let mut settings = Settings::default();
-        settings.set("weir.consistency", Some("bounded"), false).unwrap();
+        let (mut settings, budget) = (Settings::default(), &Budget::new(0));
+        settings.set("weir.consistency", Some("bounded"), false, budget).unwrap();
         settings.keep_as_initial();
-        settings.set("weir.consistency", Some("session"), false).unwrap();
-        settings.set("weir.consistency", Some("strict"), true).unwrap();
+        settings.set("weir.consistency", Some("session"), false, budget).unwrap();
+        settings.set("weir.consistency", Some("strict"), true, budget).unwrap();
         assert_eq!(settings.current.consistency, Consistency::Strict);
         settings.end_transaction();
         assert_eq!(settings.current.consistency, Consistency::Session);
-        settings.set("weir.consistency", None, false).unwrap();
+        settings.set("weir.consistency", None, false, budget).unwrap();
         assert_eq!(settings.current.consistency, Consistency::Bounded);
     }
 }

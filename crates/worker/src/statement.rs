@@ -6,21 +6,21 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
 
 use crate::access::{ViewRead, is_stored, reads_clock};
+use crate::footprint::{self, COLUMN_BYTES};
 
 /// Longer texts are mostly data, and unlikely to come again.
 const CACHED_TEXT_BYTES: usize = 4 << 10;
-/// About how many bytes of trees and plans one byte of text turns into.
-const EXPANSION: usize = 200;
-/// About what a prepared statement takes for itself, and for each column.
+/// About what a prepared statement takes for itself.
 const PREPARED_BYTES: usize = 256;
-const COLUMN_BYTES: usize = 64;
+/// A cache keeps no plan that would be more than one part in this many of a generation.
+const PLAN_SHARE: usize = 4;
 
 /// The statements of one text; at least one.
 pub type Script = Arc<[Arc<Source>]>;
@@ -29,6 +29,8 @@ pub type Script = Arc<[Arc<Source>]>;
 pub struct Source {
     pub(crate) parsed: Parsed,
     pub(crate) declared: Vec<Type>,
+    /// About what its tree takes.
+    pub(crate) bytes: usize,
     latest: Mutex<Option<Arc<Binding>>>,
     /// Its memory, from when a session first keeps it under a name.
     kept: OnceLock<Lease>,
@@ -36,12 +38,24 @@ pub struct Source {
 
 impl Source {
     pub(crate) fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
-        Arc::new(Source { parsed, declared, latest: Mutex::new(None), kept: OnceLock::new() })
+        let bytes = weir_sql::footprint(parsed.text()) + size_of_val(&declared[..]);
+        Arc::new(Source {
+            parsed,
+            declared,
+            bytes,
+            latest: Mutex::new(None),
+            kept: OnceLock::new(),
+        })
     }
 
     /// The binding that it has for `catalog`, if any.
     pub(crate) fn bound_to(&self, catalog: &Arc<Catalog>, zone: &Zone) -> Option<Arc<Binding>> {
         self.latest.lock().clone().filter(|binding| binding.suits(catalog, zone))
+    }
+
+    /// Keeps `binding` for whoever runs it next.
+    pub(crate) fn share(&self, binding: &Arc<Binding>) {
+        *self.latest.lock() = Some(binding.clone());
     }
 
     /// Binds it to `catalog`, which is known to be in force from `since`.
@@ -50,14 +64,16 @@ impl Source {
         catalog: Arc<Catalog>,
         since: Position,
         environment: &dyn Environment,
-    ) -> Result<Arc<Binding>> {
+    ) -> Result<Binding> {
         let Bound { statement, params, zone, reads_settings, needs } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let query = match &statement {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
             _ => None,
         };
-        let binding = Arc::new(Binding {
+        Ok(Binding {
+            bytes: footprint::of_statement(&statement, &catalog),
+            lease: None,
             view_read: query.and_then(|query| ViewRead::plan(query, &catalog)),
             reads_data: query.is_some_and(|query| {
                 needs.names_a_relation() || query.plan.operators().any(is_stored)
@@ -71,9 +87,7 @@ impl Source {
             statement,
             params,
             needs,
-        });
-        *self.latest.lock() = Some(binding.clone());
-        Ok(binding)
+        })
     }
 }
 
@@ -94,6 +108,10 @@ pub(crate) struct Binding {
     /// Whether it is a query that uses `now()`, other than inside a materialized view.
     pub reads_clock: bool,
     pub view_read: Option<ViewRead>,
+    /// About what it takes.
+    pub bytes: usize,
+    /// For those bytes, if they are too many for the cache and far more than its text would suggest.
+    pub lease: Option<Lease>,
     inlined: OnceLock<Result<Option<Statement>>>,
 }
 
@@ -144,6 +162,8 @@ pub struct Prepared {
     pub(crate) binding: Mutex<Arc<Binding>>,
     params: Vec<Type>,
     columns: Option<Vec<OutputColumn>>,
+    /// About what its source and its binding take, unless the binding has a lease of its own.
+    bytes: usize,
     kept: OnceLock<Lease>,
 }
 
@@ -154,21 +174,38 @@ impl Prepared {
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
         let params = binding.params.clone();
+        let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
-        Arc::new(Prepared { source, binding, params, columns, kept })
+        Arc::new(Prepared { source, binding, params, columns, bytes, kept })
     }
 
     /// Charges `budget` for as long as it lives. Its source is charged for once, whoever shares it.
-    pub(crate) fn charge(&self, budget: &Budget) -> Result<()> {
+    pub(crate) fn charge(&self, budget: &Budget, name: &str) -> Result<()> {
         let charge = |kept: &OnceLock<Lease>, bytes| {
             if kept.get().is_none() {
                 let _ = kept.set(budget.charge(bytes).map_err(|_| too_many_prepared())?);
             }
             Ok(())
         };
-        let text = self.source.parsed.text();
-        charge(&self.source.kept, weir_sql::footprint(text).min(text.len() * EXPANSION))?;
-        charge(&self.kept, PREPARED_BYTES + COLUMN_BYTES * self.columns().map_or(0, <[_]>::len))
+        charge(&self.source.kept, self.bytes)?;
+        // A plan that depends on a session's settings, or is too large to cache, is this one's alone.
+        let binding = self.binding.lock().clone();
+        let is_shared = binding.zone.is_none()
+            && !binding.reads_settings
+            && self.source.latest.lock().is_some();
+        let plan = if is_shared { 0 } else { self.bytes - self.source.bytes };
+        let columns = COLUMN_BYTES * self.columns().map_or(0, <[_]>::len);
+        charge(&self.kept, PREPARED_BYTES + name.len() + columns + plan)
+    }
+
+    /// What someone must count who keeps it for long. One that has a name is counted already.
+    pub fn uncounted_bytes(&self) -> usize {
+        if self.kept.get().is_some() { 0 } else { self.bytes }
+    }
+
+    /// A number that is the same for two statements, while both live, only if they share their memory.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.binding.lock()).addr()
     }
 
     /// The error for a statement whose description the catalog has made untrue.
@@ -204,6 +241,21 @@ impl Prepared {
     /// Whether it is a SELECT or the like.
     pub fn is_query(&self) -> bool {
         matches!(self.binding.lock().statement, Statement::Query { .. })
+    }
+
+    /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.
+    pub fn is_abandonable(&self) -> bool {
+        use Statement::{Chain, Delete, Execute, Fetch, Insert, Perform, Update};
+        matches!(
+            self.binding.lock().statement,
+            Insert(_)
+                | Update(_)
+                | Delete(_)
+                | Chain { .. }
+                | Execute { .. }
+                | Fetch { .. }
+                | Perform { .. }
+        )
     }
 
     /// What it needs from the client, if it is `COPY ... FROM STDIN`.
@@ -245,7 +297,7 @@ pub enum Repetition {
     Impossible,
 }
 
-fn too_many_prepared() -> Error {
+pub(crate) fn too_many_prepared() -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
         .with_detail("Connections and prepared statements have taken their share of this worker.")
         .with_hint("Close some prepared statements, or raise --memory.")
@@ -309,9 +361,26 @@ impl ScriptCache {
         if text.len() > CACHED_TEXT_BYTES {
             return;
         }
+        // One that comes from the old generation brings its plan.
+        let bytes = |source: &Arc<Source>| {
+            source.bytes + source.latest.lock().as_ref().map_or(0, |binding| binding.bytes)
+        };
         let mut generations = self.generations.lock();
         generations.young.entry(text.to_owned()).or_default().push(script.clone());
-        generations.young_bytes += text.len() * EXPANSION;
+        self.count(generations, script.iter().map(bytes).sum());
+    }
+
+    /// Says whether `source` may keep a plan of this size, and if so counts it.
+    pub(crate) fn admits(&self, source: &Source, plan_bytes: usize) -> bool {
+        let fits = plan_bytes <= self.generation_bytes / PLAN_SHARE;
+        if fits && source.parsed.text().len() <= CACHED_TEXT_BYTES {
+            self.count(self.generations.lock(), plan_bytes);
+        }
+        fits
+    }
+
+    fn count(&self, mut generations: MutexGuard<Generations>, bytes: usize) {
+        generations.young_bytes += bytes;
         if generations.young_bytes > self.generation_bytes {
             let old = std::mem::take(&mut generations.young);
             let expired =

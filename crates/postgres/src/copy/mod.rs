@@ -105,17 +105,17 @@ impl Connection {
         if format.header {
             self.wire.output.frame(b'd', |body| encoder.header(body));
         }
-        let mut count = 0;
+        let (mut count, mut delivery) = (0, crate::wire::Delivery::default());
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
                 let values = (0..columns.len()).map(|index| row.get(index));
                 self.wire.output.frame(b'd', |body| encoder.row(values, body));
                 count += 1;
             } else {
-                self.session.fetch(&mut rows).await?;
+                self.fetch(&mut rows).await?;
             }
             if self.wire.is_full() {
-                self.wire.flush().await?;
+                self.wire.flush_part(&mut rows, &mut delivery, self.session.budget()).await?;
             }
         }
         if format.encoding == CopyEncoding::Binary {

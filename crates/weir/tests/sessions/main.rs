@@ -3,6 +3,7 @@
 mod client;
 mod crowding;
 mod guarantees;
+mod harm;
 mod malformed;
 mod pipelines;
 mod progress;

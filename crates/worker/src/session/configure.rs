@@ -64,7 +64,7 @@ impl Session {
     /// Applies a setting that the client gave on connecting.
     pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        self.settings.set(&name, Some(value), false)?;
+        self.settings.set(&name, Some(value), false, self.worker.session_budget())?;
         self.settings.keep_as_initial();
         Ok(())
     }
@@ -125,7 +125,7 @@ impl Session {
             }
             return self.set_modes(modes);
         }
-        self.settings.set(name, value, local)?;
+        self.settings.set(name, value, local, self.worker.session_budget())?;
         self.horizon = None;
         if local && self.transaction.is_none() {
             self.warn_outside_block("SET LOCAL");

@@ -57,7 +57,7 @@ impl Session {
                 ("DEALLOCATE", Ok(()))
             }
             Statement::Deallocate(None) => {
-                self.statements.clear();
+                self.close_statements();
                 ("DEALLOCATE ALL", Ok(()))
             }
             other => unreachable!("{other:?} acts on data"),
@@ -121,7 +121,7 @@ impl Session {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.statements.clear();
+        self.close_statements();
         self.last_values.clear();
         self.reset_settings();
         Ok(())

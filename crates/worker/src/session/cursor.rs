@@ -48,7 +48,9 @@ impl Session {
     ) -> Result<(Vec<OutputColumn>, Rows)> {
         let query = self.bind(&Source::new(query.clone(), statement.params().to_vec())).await?;
         let columns = query.columns().expect("it is a query").to_vec();
-        Ok((columns, self.query(&query, params, false, Company::Alone).await?))
+        let rows = self.query(&query, params, false, Company::Alone).await?;
+        let plan_bytes = query.binding.lock().bytes;
+        Ok((columns, rows.planned_with(plan_bytes)))
     }
 
     /// The next row of `rows`, waiting for it if need be.
@@ -77,7 +79,10 @@ impl Session {
             let message = format!("a transaction can have at most {MAX_CURSORS} cursors open");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let (columns, rows) = self.run_part(query, statement, params).await?;
+        let (columns, mut rows) = self.run_part(query, statement, params).await?;
+        // Its plan has the parameters written in.
+        let params: usize = params.iter().map(Value::heap_size).sum();
+        self.keep_open(&mut rows, params)?;
         let cursor = Cursor { name: name.to_owned(), columns, rows, depth };
         self.open_implicit().cursors.push(cursor);
         Ok(Outcome::done("DECLARE CURSOR"))

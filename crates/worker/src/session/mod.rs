@@ -93,6 +93,7 @@ pub struct Session {
     settings: Settings,
     reported: Reported,
     statements: HashMap<String, Arc<Prepared>>,
+    unnamed: prepare::Unnamed,
     transaction: Option<Box<Transaction>>,
     /// A transaction that has only made [pipelined](Company::Pipeline) reads. It stands in place of `transaction`.
     batch: Option<Box<ReadBatch>>,
@@ -129,6 +130,7 @@ impl Session {
             settings: Settings::default(),
             reported: Reported::default(),
             statements: HashMap::default(),
+            unnamed: prepare::Unnamed::Free,
             transaction: None,
             batch: None,
             floor: Position::default(),
@@ -161,6 +163,7 @@ impl Session {
     pub fn rest(&mut self) {
         self.parsing = None;
         self.horizon = None;
+        self.count_unnamed();
         // The client may take its time over the rest of a batch. A failure here shows again if it matters.
         let _ = self.fix_batch_snapshot();
         if self.uncounted_reads > 0 {
@@ -171,6 +174,17 @@ impl Session {
     /// Memory for the rows that a statement brings, out of what all statements share.
     pub fn lease(&self) -> Lease {
         self.room.budget().lease()
+    }
+
+    /// What the session's statements, cursors and portals are charged to.
+    pub fn budget(&self) -> &weir_types::Budget {
+        self.room.budget()
+    }
+
+    /// Charges for a result that stays open, as a cursor or a portal, and for `bytes` besides.
+    pub fn keep_open(&self, rows: &mut Rows, bytes: usize) -> Result<()> {
+        let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
+        rows.charge(self.budget(), bytes + writes)
     }
 
     /// What a large message must pass before it is read from the client.
@@ -186,6 +200,8 @@ impl Session {
         company: Company,
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
+        // A script or a pipeline of statements that never wait must not keep the thread either.
+        tokio::task::coop::consume_budget().await;
         self.start_clock();
         // The catalog can change what a statement does, but not what kind it is.
         let binding = statement.binding.lock().clone();
@@ -336,8 +352,11 @@ impl Session {
         }
         let context = Context::new(input.params(), self.now());
         let arguments = arguments.bind(target.params(), &binding.catalog, self.zone())?;
-        let params = arguments.iter().map(|argument| argument.eval(&[], &context));
-        let input = Input::Params(params.collect::<Result<_>>()?);
+        let compute = || weir_expr::evaluate(&arguments, &[], &context);
+        let (params, mut lease) = weir_types::fuel::on_lease(self.budget(), compute)?;
+        let params = params?;
+        lease.resize(params.heap_size())?;
+        let input = Input::Params(params[..].into());
         self.execute(&target, &input, Company::Alone).await
     }
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
-use weir_types::{Error, Result, SqlState, Type, Value};
+use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value};
 
 use super::Session;
 use super::configure::show_columns;
-use crate::statement::{Binding, Prepared, Script, Source};
+use crate::statement::{Binding, Prepared, Script, Source, too_many_prepared};
 use crate::{explain, literals};
 
 /// Parsing more than this would hold up the other connections on the thread.
@@ -23,6 +23,19 @@ const MAX_STATEMENTS: usize = 1 << 14;
 /// How long a long one waits for room to be kept, and how often it looks.
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 const ROOM_POLL: Duration = Duration::from_millis(5);
+/// An unnamed statement of up to this size is not worth a lease.
+const FREE_UNNAMED_BYTES: usize = 128 << 10;
+
+/// How the memory of a session's unnamed statement is accounted for.
+pub(super) enum Unnamed {
+    Free,
+    /// It has these bytes, and the session has not rested since it was made.
+    Uncounted(usize),
+    Counted {
+        _lease: Lease,
+    },
+    Forgotten,
+}
 
 impl Session {
     /// Parses any number of statements. `declared` gives types for their first parameters.
@@ -100,18 +113,41 @@ impl Session {
         }
         let statement = self.bind(source).await?;
         if !name.is_empty() {
-            self.charge_for(&statement).await?;
+            self.charge_for(&statement, name).await?;
+            self.statements.insert(name.to_owned(), statement);
+        } else {
+            self.keep_unnamed(statement);
         }
-        self.statements.insert(name.to_owned(), statement);
         Ok(())
     }
 
+    /// Makes `statement` the unnamed one.
+    pub fn keep_unnamed(&mut self, statement: Arc<Prepared>) {
+        self.unnamed = match statement.uncounted_bytes() {
+            ..=FREE_UNNAMED_BYTES => Unnamed::Free,
+            bytes => Unnamed::Uncounted(bytes),
+        };
+        self.statements.insert(String::new(), statement);
+    }
+
+    /// Leases a large unnamed statement that is kept while the session waits for its client. Without
+    /// room it is forgotten, which matters only to a client that goes on to bind it.
+    pub(super) fn count_unnamed(&mut self) {
+        if let Unnamed::Uncounted(bytes) = self.unnamed {
+            let lease = self.worker.shares().unnamed_statements.charge(bytes);
+            if lease.is_err() {
+                self.statements.remove("");
+            }
+            self.unnamed = lease.map_or(Unnamed::Forgotten, |_lease| Unnamed::Counted { _lease });
+        }
+    }
+
     /// A long text is mostly data, which a driver prepares, runs once and closes. So it waits for others.
-    async fn charge_for(&mut self, statement: &Prepared) -> Result<()> {
+    async fn charge_for(&mut self, statement: &Prepared, name: &str) -> Result<()> {
         let is_long = statement.source.parsed.text().len() > INLINE_PARSE_BYTES;
         let deadline = Instant::now() + if is_long { ROOM_PATIENCE } else { Duration::ZERO };
         loop {
-            match statement.charge(self.worker.session_budget()) {
+            match statement.charge(self.worker.session_budget(), name) {
                 Err(_) if Instant::now() < deadline => self.guard.interrupt.check()?,
                 charged => return charged,
             }
@@ -131,6 +167,9 @@ impl Session {
     /// The statement kept under `name`.
     pub fn statement(&self, name: &str) -> Result<&Arc<Prepared>> {
         self.statements.get(name).ok_or_else(|| {
+            if name.is_empty() && matches!(self.unnamed, Unnamed::Forgotten) {
+                return too_many_prepared();
+            }
             let message = format!("prepared statement \"{name}\" does not exist");
             Error::new(SqlState::INVALID_SQL_STATEMENT_NAME, message)
         })
@@ -139,6 +178,14 @@ impl Session {
     /// Forgets the statement kept under `name`, if there is one.
     pub fn close_statement(&mut self, name: &str) {
         self.statements.remove(name);
+        if name.is_empty() {
+            self.unnamed = Unnamed::Free;
+        }
+    }
+
+    /// Forgets every statement.
+    pub(super) fn close_statements(&mut self) {
+        (self.statements, self.unnamed) = (HashMap::default(), Unnamed::Free);
     }
 
     /// The statement's binding for the catalog that the session sees now.
@@ -190,11 +237,22 @@ impl Session {
             return Ok(binding);
         }
         let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
-        let (source, catalog) = (source.clone(), catalog.clone());
-        if source.parsed.text().len() <= INLINE_PARSE_BYTES {
-            return source.bind(catalog, since, &settings);
+        let (own, catalog) = (source.clone(), catalog.clone());
+        let bind = move || own.bind(catalog, since, &settings);
+        let mut binding = match source.parsed.text().len() {
+            ..=INLINE_PARSE_BYTES => bind()?,
+            _ => self.worker.host().blocking(bind).await?,
+        };
+        let is_cached = self.worker.scripts().admits(source, binding.bytes);
+        if !is_cached && binding.bytes > source.bytes {
+            let lease = self.worker.session_budget().charge(binding.bytes);
+            binding.lease = Some(lease.map_err(|_| too_many_prepared())?);
         }
-        self.worker.host().blocking(move || source.bind(catalog, since, &settings)).await
+        let binding = Arc::new(binding);
+        if is_cached {
+            source.share(&binding);
+        }
+        Ok(binding)
     }
 
     pub(super) fn catalog(&self) -> Arc<Catalog> {

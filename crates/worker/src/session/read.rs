@@ -287,7 +287,8 @@ impl Session {
         {
             return Ok(rows);
         }
-        self.scratch().run(&read.rest, context, Some(rows)).map(Rows::streamed)
+        let batches = self.scratch().run(&read.rest, context, Some(rows.clone()))?;
+        Ok(Rows::streamed(batches).computed_from(rows))
     }
 
     /// A workspace for a query that reads no table.

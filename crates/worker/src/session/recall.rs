@@ -14,8 +14,8 @@ use super::Session;
 use crate::literals;
 use crate::statement::Prepared;
 
-/// How much text a thread keeps. The plans are shared with the worker's cache, while that has them.
-const TEXT_BYTES: usize = 32 << 10;
+/// How much a thread keeps. The plans are shared with the worker's cache, while that has them.
+const KEPT_BYTES: usize = 6 << 20;
 
 #[derive(Default)]
 pub(crate) struct Recalled(ThreadLocal<Own>);
@@ -47,10 +47,10 @@ impl Session {
         literals::is_select(text).then_some(())?;
         let statement = self.cached(text, declared)?;
         statement.binding.lock().view_read.as_ref()?;
-        if texts.bytes > TEXT_BYTES {
+        if texts.bytes > KEPT_BYTES {
             *texts = Texts::default();
         }
-        texts.bytes += text.len();
+        texts.bytes += statement.uncounted_bytes();
         texts.statements.insert(text.to_owned(), (self.role, statement.clone()));
         Some(statement)
     }
@@ -63,10 +63,5 @@ impl Session {
         let statement = self.recall(&template.text, &template.types)?;
         let values = template.values(statement.params(), self.zone())?;
         Some((statement, values))
-    }
-
-    /// Makes `statement` the unnamed one.
-    pub fn keep_unnamed(&mut self, statement: Arc<Prepared>) {
-        self.statements.insert(String::new(), statement);
     }
 }

@@ -32,6 +32,8 @@ use crate::workspace::{Purpose, Workspace};
 use crate::writes::is_transient;
 
 const MAX_SAVEPOINTS: usize = 4096;
+/// About what one takes, with two copies of settings that are too small to have leases.
+const SAVEPOINT_BYTES: usize = 3 << 10;
 /// The unit of the pause before a batch is run again, and how many of them it can grow to.
 const PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSES: u32 = 50;
@@ -74,6 +76,7 @@ struct Savepoint {
     rows: Option<weir_exec::Savepoint>,
     draft: Option<Draft>,
     loaded: bool,
+    _lease: Option<weir_types::Lease>,
 }
 
 /// To a transaction's client, a snapshot that is gone means the same as a conflict: run it again.
@@ -436,6 +439,9 @@ impl Session {
 
     pub(super) fn savepoint(&mut self, name: &str) -> Result<()> {
         let settings = self.settings.clone();
+        // The first few are free, so that they cannot fail while others have all the memory.
+        let is_free = self.block("SAVEPOINT")?.depth() < 8;
+        let _lease = (!is_free).then(|| self.budget().charge(SAVEPOINT_BYTES)).transpose()?;
         let open = self.block("SAVEPOINT")?;
         if open.savepoints.len() >= MAX_SAVEPOINTS {
             let message = format!("a transaction can have at most {MAX_SAVEPOINTS} savepoints");
@@ -443,6 +449,7 @@ impl Session {
         }
         open.savepoints.push(Savepoint {
             name: name.to_owned(),
+            _lease,
             settings,
             read_only: open.read_only,
             rows: open.data.as_ref().map(|data| data.workspace.transaction.savepoint()),

@@ -18,8 +18,8 @@ use crate::workspace::Workspace;
 /// How many queries are listed, and how many bytes of parameters.
 const MAX_READS: usize = 1024;
 const MAX_BYTES: usize = 256 << 10;
-/// How far back to look for the statement of a new read.
-const RECENT_BINDINGS: usize = 8;
+/// How much their plans may take. Most are in the worker's cache as well, but need not stay there.
+const MAX_PLAN_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct ViewReads {
@@ -29,6 +29,7 @@ pub(super) struct ViewReads {
     reads: Vec<(usize, Range<usize>)>,
     params: Vec<Value>,
     bytes: usize,
+    plan_bytes: usize,
     /// The tables under the reads that there was no room to list. They count as read in full.
     tables: BTreeSet<TableId>,
 }
@@ -36,7 +37,9 @@ pub(super) struct ViewReads {
 impl ViewReads {
     /// Whether any further read would count as one of whole tables.
     pub fn is_full(&self) -> bool {
-        self.reads.len() >= MAX_READS || self.bytes >= MAX_BYTES
+        self.reads.len() >= MAX_READS
+            || self.bytes >= MAX_BYTES
+            || self.plan_bytes >= MAX_PLAN_BYTES
     }
 
     /// Each read, with its parameters, unless some were not listed.
@@ -55,10 +58,11 @@ impl ViewReads {
                 .tables
                 .extend(binding.view_read.iter().flat_map(|read| &read.basis.tables));
         }
-        let mut recent = self.bindings.iter().enumerate().rev().take(RECENT_BINDINGS);
+        let mut recent = self.bindings.iter().enumerate().rev();
         let index = match recent.find(|(_, known)| Arc::ptr_eq(known, binding)) {
             Some((index, _)) => index,
             None => {
+                self.plan_bytes += binding.bytes;
                 self.bindings.push(binding.clone());
                 self.bindings.len() - 1
             }

@@ -1,0 +1,207 @@
+//! A client can harm only itself: its work ends when it is cancelled, and what it keeps is counted.
+
+use weir_harness::{Cluster, Options, wait_for};
+
+use crate::client::{Client, Frame, bind, execute, parse, query, run, sync};
+
+const MEMORY_MIB: u64 = 256;
+
+/// Takes a few milliseconds a row, in a plan that has no constant part to fold.
+const SLOW: &str = "md5(repeat(s, 2000000)) = ''";
+
+fn start(workers: usize) -> (Cluster, Client) {
+    let (memory, options) = (format!("{MEMORY_MIB}MiB"), Options::new(env!("CARGO_BIN_EXE_weir")));
+    let cluster = Cluster::start(Options { voters: 1, workers, threads: 1, memory, ..options });
+    let cluster = cluster.unwrap();
+    let client = Client::connect(cluster.workers[0].sql());
+    (cluster, client)
+}
+
+fn assert_within_memory(cluster: &Cluster, doing: &str) {
+    for worker in &cluster.workers {
+        let peak_mib = worker.peak_resident_bytes().unwrap() >> 20;
+        assert!(peak_mib < MEMORY_MIB, "{peak_mib} MiB after {doing}");
+    }
+}
+
+fn metric(cluster: &Cluster, name: &str) -> f64 {
+    cluster.metrics().unwrap().get(name).unwrap()
+}
+
+#[test]
+fn a_statement_of_many_slow_rows_times_out_wherever_they_are_computed() {
+    let (cluster, mut client) = start(2);
+    client.must("CREATE TABLE t (id int PRIMARY KEY, k int, s text)");
+    client.must("INSERT INTO t SELECT n, 0, 'a' FROM generate_series(1, 20000) n");
+    client.must("CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT k, id, s FROM t");
+    client.must(&format!("CREATE TABLE checked (id int PRIMARY KEY, s text CHECK (NOT {SLOW}))"));
+    client.must("SELECT count(*) FROM v WHERE k = 0; SET statement_timeout = '100ms'");
+    let series = "(SELECT chr(97 + n % 2) AS s FROM generate_series(1, 20000) n OFFSET 0) rows";
+    for statement in [
+        format!("SELECT count(*) FROM t WHERE {SLOW}"),
+        format!("SELECT id FROM v WHERE k = 0 AND {SLOW}"),
+        format!("SELECT {SLOW} FROM v WHERE k = 0"),
+        format!("SELECT bool_or({SLOW}) FROM {series}"),
+        format!("SELECT 1 FROM {series}, generate_series(1, ({SLOW})::int)"),
+        format!("SELECT 1 FROM {series} JOIN t u (i, k, x) ON md5(repeat(s || x, 999999)) = ''"),
+        format!("UPDATE t SET k = 1 RETURNING {SLOW}"),
+        "INSERT INTO checked SELECT id, s FROM t".to_owned(),
+    ] {
+        let reply = client.ask(&statement);
+        assert!(reply.contains("57014"), "{statement}: {reply:.200}");
+    }
+    // The store has been left with nothing to do: it reads no more than it is now asked to.
+    let mut other = Client::connect(cluster.workers[1].sql());
+    wait_for("a scan that has the stores to itself", || {
+        let before = metric(&cluster, "weir_store_rows_scanned_total");
+        other.must("SELECT count(*) FROM t");
+        let scanned = metric(&cluster, "weir_store_rows_scanned_total") - before;
+        anyhow::ensure!(scanned == 20_000.0, "{scanned} rows were read");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_write_of_rows_that_are_slow_for_one_view_does_not_stop_the_others() {
+    let (cluster, mut client) = start(1);
+    client.must("CREATE TABLE t (k int, id int, s text, PRIMARY KEY (k, id))");
+    let slow = "SELECT k, id FROM t WHERE md5(repeat(s, 20000000)) <> ''";
+    client.must(&format!("CREATE MATERIALIZED VIEW slow WITH (key = 'k') AS {slow}"));
+    client.must("CREATE MATERIALIZED VIEW quick WITH (key = 'k') AS SELECT k, id FROM t");
+    // A key that is both read and written is kept up to date, so each new row is evaluated.
+    for id in 0..20 {
+        client.must(&format!("INSERT INTO t VALUES (0, -{id}, '')"));
+        client.must("SELECT * FROM slow WHERE k = 0");
+    }
+    client.must("INSERT INTO t SELECT 0, n, 'a' FROM generate_series(1, 20000) n");
+    wait_for("a write and a read", || {
+        let mut client = Client::connect(cluster.workers[0].sql());
+        client.ask("INSERT INTO t VALUES (1, 12345, '') ON CONFLICT DO NOTHING");
+        let reply = client.ask("SELECT id FROM quick WHERE k = 1");
+        anyhow::ensure!(reply.contains("12345"), "{reply}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_query_ends_when_its_client_leaves_and_its_memory_goes() {
+    let (cluster, mut leaver) = start(1);
+    let hold = |name: &str| {
+        let value = "x".repeat(8 << 20);
+        Vec::from_iter((0..5).map(|n| bind(&format!("{name}{n}"), "s", &[&value], 0)))
+    };
+    let mut other = Client::connect(cluster.workers[0].sql());
+    for client in [&mut leaver, &mut other] {
+        client.exchange(&[parse("s", "SELECT length($1::text)"), sync()], 1);
+    }
+    leaver.must("BEGIN");
+    assert!(!leaver.exchange(&[hold("a").concat(), sync()], 1).contains("53200"));
+    let mut has_room = || {
+        let reply = other.exchange(&[hold("b").concat(), sync()], 1);
+        anyhow::ensure!(!reply.contains("53200") && !reply.contains("57P03"), "{reply}");
+        Ok(())
+    };
+    assert!(has_room().is_err());
+    leaver.send(&[query("SELECT count(*) FROM generate_series(1, 1000000000000000)")]);
+    drop(leaver);
+    wait_for("the memory of a client that has left", has_room).unwrap();
+}
+
+#[test]
+fn whatever_a_client_piles_up_is_refused_before_the_worker_outgrows_its_memory() {
+    let (cluster, mut client) = start(1);
+    client.must("CREATE TABLE t (id int PRIMARY KEY, s text); CREATE INDEX ON t (s, id)");
+    client.must("INSERT INTO t SELECT n, 'a' FROM generate_series(1, 3) n");
+    let (value, setting) = ("x".repeat(4 << 20), "x".repeat(16_000));
+    let rows = "FROM generate_series(1, 3) g";
+    let piles: [(&str, &dyn Fn(usize) -> Frame); 8] = [
+        ("constants of cursors", &|n| {
+            query(&format!("DECLARE c{n} CURSOR FOR SELECT repeat('x', 8000000) || g {rows}"))
+        }),
+        ("rows of cursors", &|n| {
+            let select = format!("SELECT repeat('x', 3000000 + g) {rows}");
+            query(&format!("DECLARE c{n} CURSOR FOR {select}; MOVE 1 IN c{n}"))
+        }),
+        ("parameters of portals", &|n| {
+            [bind(&format!("p{n}"), "s", &[&value], 0), sync()].concat()
+        }),
+        ("statements of portals", &|n| {
+            let name = format!("p{n}");
+            [parse("", &format!("SELECT '{value}'")), bind(&name, "", &[], 0), sync()].concat()
+        }),
+        ("suspended portals", &|n| {
+            let (name, select) =
+                (format!("p{n}"), format!("SELECT repeat('x', 3000000 + g) {rows}"));
+            [parse("", &select), bind(&name, "", &[], 0), execute(&name, 1), sync()].concat()
+        }),
+        ("names of statements", &|n| [parse(&format!("{n}{value}"), "SELECT 1"), sync()].concat()),
+        ("settings of savepoints", &|n| query(&format!("SET my.s{n} = '{setting}'; SAVEPOINT s"))),
+        ("plans of short texts", &|n| {
+            let link =
+                |i| format!(", c{} AS (SELECT * FROM c{i} UNION ALL SELECT * FROM c{i})", i + 1);
+            let (links, sum) = (String::from_iter((0..7).map(link)), "+ id".repeat(100));
+            let text = format!("WITH c0 AS (SELECT {n} {sum} FROM t) {links} SELECT * FROM c7");
+            [parse(&format!("s{n}"), &text), sync()].concat()
+        }),
+    ];
+    for (what, pile) in piles {
+        let mut client = Client::connect(cluster.workers[0].sql());
+        client.exchange(&[parse("s", "SELECT length($1::text)"), sync()], 1);
+        client.must("BEGIN");
+        let is_refused = |n| client.exchange(&[pile(n)], 1).contains("53200");
+        assert!((0..200).any(is_refused), "{what} were never refused");
+        client.must("ROLLBACK");
+        client.must("DISCARD ALL");
+        assert_within_memory(&cluster, what);
+    }
+
+    // These are kept only as far as they are of use, and so are never refused.
+    for n in 0..60 {
+        client.must(&format!("SELECT length(repeat('x', 8000000) || g) {rows} LIMIT {n}"));
+    }
+    assert_within_memory(&cluster, "constants of cached plans");
+    client.must("BEGIN");
+    for n in 0..100 {
+        client.must(&format!("SELECT id FROM t WHERE s = repeat('x', 3000000 + {n})"));
+    }
+    client.must("ROLLBACK");
+    for n in 0..80 {
+        client
+            .send(&[run(&format!("DELETE FROM t WHERE id = -{n} AND length(s || '{value}') = 0"))]);
+    }
+    assert!(!client.exchange(&[sync()], 1).contains("53200"));
+    assert_within_memory(&cluster, "statements of a batch");
+}
+
+#[test]
+fn a_large_value_is_refused_before_it_is_built() {
+    let (cluster, mut client) = start(1);
+    client
+        .must("CREATE TABLE t (a int, s text, PRIMARY KEY (s, a)); INSERT INTO t VALUES (1, 'x')");
+    let huge = "repeat(s, 60000000)";
+    let list = Vec::from_iter((0..4000).map(|n| n.to_string())).join(",");
+    for statement in [
+        format!("SELECT {huge}, {huge} FROM t"),
+        format!("SELECT {huge}, {huge} FROM unnest(ARRAY['x']) s"),
+        format!("UPDATE t SET a = 2 RETURNING {huge}, {huge}"),
+        format!("SELECT * FROM t WHERE s = repeat('x', 500000) AND a IN ({list})"),
+    ] {
+        let reply = client.ask(&statement);
+        assert!(reply.contains("53200"), "{statement:.100}: {reply:.200}");
+        assert_within_memory(&cluster, &statement);
+    }
+    let numbers = format!("{{{}1}}", "1e-16383,".repeat(100_000));
+    let frames = [parse("", "SELECT $1::numeric[]"), bind("", "", &[&numbers], 0), sync()];
+    assert!(client.exchange(&frames, 1).contains("53200"));
+}
+
+/// As many rows for each byte of the statements' share as 600,000 are at 1 GiB.
+#[test]
+fn an_insert_of_narrow_rows_holds_little_more_than_the_rows() {
+    let (cluster, mut client) = start(1);
+    client.must("CREATE TABLE big (n int PRIMARY KEY)");
+    client.must("INSERT INTO big SELECT generate_series(1, 135000)");
+    assert_within_memory(&cluster, "the insert");
+}
