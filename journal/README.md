@@ -42,6 +42,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
 - [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.
 - [bounding-a-statement](bounding-a-statement.md): no statement can exhaust the stack or the memory.
+- [fuel](fuel.md): expressions count their work, and what a client keeps is on a lease.
 
 ## Sessions
 

@@ -52,3 +52,4 @@ room stays with its worker, which sends it again.
 ## Still outside
 
 Texts of up to 16 KiB are parsed on no lease, one at a time on each thread. A frame that a voter is still receiving is on none either.
+[Fuel](fuel.md) has the sequel, and [security](../docs/security.md#what-is-not-defended) the list as it stands.
