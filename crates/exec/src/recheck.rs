@@ -58,7 +58,9 @@ impl Transaction {
                 let context = Context { effects: Some(&self.scope), ..Context::at(now) };
                 let mut failure = None;
                 for (at, row) in changed.iter().enumerate() {
-                    failure = match check.expr.eval(row, &context) {
+                    let shared = &self.scope.shared;
+                    shared.yield_if_due().await;
+                    failure = match shared.metered(|| Ok(check.expr.eval(row, &context)))?.0 {
                         Ok(Value::Bool(false)) => Some(violation::check(table, check, row)),
                         outcome => outcome.err(),
                     };
