@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_checker::Config;
 use weir_harness::{Cluster, Options};
 
@@ -121,6 +122,9 @@ impl Load {
 }
 
 fn main() -> Result<()> {
+    // At the end every group has a connection to every worker, which soon passes the usual 1,024.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     match Command::parse() {
         Command::Run(run) => inject_faults(&run),
         Command::Check(Check { load, sql }) => {
