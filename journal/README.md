@@ -75,6 +75,7 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest.
+- [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring.
 - [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield.
 - [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn.
