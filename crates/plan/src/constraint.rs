@@ -24,11 +24,19 @@ pub enum Constraint {
 }
 
 impl Constraint {
-    /// What `after` demands of the tables of `before` that `before` does not.
+    /// What `after` demands of the tables of `before` that `before` does not. That includes the foreign
+    /// keys by which new tables refer to them.
     pub fn added(before: &Catalog, after: &Catalog) -> Vec<Constraint> {
         let mut added = Vec::new();
         for table in after.tables() {
-            let Some(old) = before.table(table.id) else { continue };
+            let Some(old) = before.table(table.id) else {
+                let keys = table.foreign_keys.iter();
+                let keys = keys.map(|key| Constraint::ForeignKey(table.id, key.clone()));
+                added.extend(
+                    keys.filter(|key| key.tables(after).any(|t| before.table(t).is_some())),
+                );
+                continue;
+            };
             if old == table && before.indexes_of(table.id) == after.indexes_of(table.id) {
                 continue;
             }
@@ -96,11 +104,11 @@ impl Constraint {
         }
     }
 
-    /// Whether the rows of `before` meet it because of the value that a column of `after`, which they
-    /// lack, has in all of them.
+    /// Whether the rows of `before` meet it because its table is new, or because of the value that a
+    /// column of `after`, which they lack, has in all of them.
     pub fn holds_by_default(&self, before: &Catalog, after: &Catalog) -> bool {
         let (Some(old), Some(new)) = (before.table(self.table()), after.table(self.table())) else {
-            return false;
+            return before.table(self.table()).is_none();
         };
         let is_null = |column: usize| {
             (column >= old.columns.len()).then(|| new.columns[column].missing.is_null())

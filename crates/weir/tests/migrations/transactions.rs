@@ -73,6 +73,8 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     let refers = "ALTER TABLE c ADD FOREIGN KEY (y, x) REFERENCES p (b, a)";
+    let new_child = "CREATE TABLE n (a int PRIMARY KEY, b int, FOREIGN KEY (a, b) REFERENCES p);
+                     INSERT INTO n VALUES (3, 4)";
     for (write, change, expected) in [
         ("INSERT INTO c VALUES (2, NULL, 1)", "ALTER TABLE c ALTER x SET NOT NULL", "23502"),
         ("INSERT INTO c VALUES (2, 1, 2)", "ALTER TABLE c ADD CHECK (1 / (y - 2) < 9)", "22012"),
@@ -86,6 +88,8 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
         ("DELETE FROM p WHERE a = 3", refers, "ok"),
         ("DELETE FROM p WHERE a = 3; INSERT INTO c VALUES (2, 3, 4)", refers, "23503"),
         ("DELETE FROM c; DELETE FROM p", refers, "ok"),
+        ("DELETE FROM p WHERE a = 3", new_child, "23503"),
+        ("DELETE FROM p WHERE a = 1", new_child, "ok"),
         ("INSERT INTO p VALUES (5, 6); INSERT INTO c VALUES (2, 5, 6)", refers, "ok"),
         ("INSERT INTO c VALUES (2, 1, 1)", "ALTER TABLE c DROP y", "42703"),
         ("UPDATE c SET y = 4", "ALTER TABLE c DROP y", "42703"),
@@ -95,7 +99,7 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
         ("SELECT FROM c; INSERT INTO p VALUES (5, 6)", "TRUNCATE c", "40001"),
     ] {
         admin.batch_execute(
-            "DROP TABLE IF EXISTS c, p;
+            "DROP TABLE IF EXISTS n, c, p;
              CREATE TABLE p (a int, b int, PRIMARY KEY (a, b)); INSERT INTO p VALUES (1, 3), (3, 4);
              CREATE TABLE c (id int PRIMARY KEY, x int, y int); INSERT INTO c VALUES (1, 1, 3);
              CREATE INDEX ON c (y, x)",
