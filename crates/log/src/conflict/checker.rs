@@ -209,8 +209,12 @@ impl Batch<'_> {
                         None => (None, Some(self.span.last)),
                         Some(table) if key.is_empty() => (Some(table), any_row(table)),
                         Some(table) => {
+                            let written = |token| spans().find_map(|s| s.written(table, token));
+                            // A renewal replaces the table's indexes, but not those that it had lost.
+                            let is_lost = catalog.index(*index).is_none();
+                            let renewed = is_lost.then(|| written(Token::of_renewal(table)));
                             let token = Token::of_read(read, *index, key);
-                            (Some(table), spans().find_map(|span| span.written(table, token)))
+                            (Some(table), written(token).max(renewed.flatten()))
                         }
                     }
                 }

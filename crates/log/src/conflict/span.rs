@@ -29,6 +29,11 @@ impl Token {
         Self::hash(key, !u64::from(index.0))
     }
 
+    /// Stands for all the rows of `table` being replaced at once, with no change for each.
+    pub fn of_renewal(table: TableId) -> Self {
+        Self::hash(&[], u64::from(table.0))
+    }
+
     /// The token that `read`, which is of `key` in `index`, depends on.
     pub fn of_read(read: &Read, index: IndexId, key: &Key) -> Self {
         match read {
@@ -131,6 +136,9 @@ impl Span {
             // `TRUNCATE` and bulk loads write rows by giving a table a new primary index.
             if new.is_none_or(|new| new.primary != old.primary) {
                 self.tables.insert(old.id, self.last);
+                if let Some(tokens) = &mut self.tokens {
+                    tokens.insert(Token::of_renewal(old.id), self.last);
+                }
                 continue;
             }
             let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());

@@ -358,18 +358,19 @@ fn reads_can_be_confirmed_across_a_new_column_but_not_across_a_truncation() {
     let mut log = Log::new(PLENTY);
     let mut validation =
         |read| Submission { reads_any_schema: true, ..log.begin(vec![read], vec![]) };
-    let [early, by_key, whole] =
-        [key(PRIMARY, &[1]), key(PRIMARY, &[1]), Read::Table(VOTES)].map(&mut validation);
+    let [early, by_key, by_lost_key, whole] =
+        [key(PRIMARY, &[1]), key(PRIMARY, &[1]), key(BY_STORY, &[1]), Read::Table(VOTES)]
+            .map(&mut validation);
     let mut widened = table(VOTES, PRIMARY);
     widened.columns.push(Column::new("note", Type::Text));
-    log.declare(vec![widened.clone().into()]);
+    log.declare(vec![widened.clone().into(), Edit::Remove(ObjectId::Index(BY_STORY))]);
     assert!(log.submit(&early).is_ok());
     log.declare(vec![
         Edit::Remove(ObjectId::Index(PRIMARY)),
         index(NEW_INDEX, VOTES, &[0, 1], true),
         Table { primary: NEW_INDEX, ..widened }.into(),
     ]);
-    for late in [by_key, whole] {
+    for late in [by_key, by_lost_key, whole] {
         assert!(matches!(log.submit(&late), Err(Refusal::Conflict { .. })));
     }
 }
