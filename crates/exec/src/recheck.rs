@@ -172,10 +172,18 @@ impl Transaction {
         }
         let refers = |row: &&Row| lost.contains_key(&row.key(&key.columns));
         let mut referrer = self.written(child.id).find(refers).cloned();
-        if referrer.is_none() {
-            let indexes = self.scope.shared.stored.indexes_of(child.id).iter();
-            let fitting = indexes.filter(|other| other.leads_with(&key.columns));
-            let by_reference = fitting.max_by_key(|other| other.ready).expect("a key has an index");
+        let indexes = self.scope.shared.stored.indexes_of(child.id).iter();
+        let mut fitting = Vec::from_iter(indexes.filter(|other| other.leads_with(&key.columns)));
+        assert!(!fitting.is_empty(), "a key has an index");
+        // If none is ready then all are searched. The key's own migration waits for only one of them
+        // to be complete, and the others belong to migrations that may be far behind.
+        if let Some(&ready) = fitting.iter().find(|other| other.ready) {
+            fitting = vec![ready];
+        }
+        for by_reference in fitting {
+            if referrer.is_some() {
+                break;
+            }
             // That index may have the referring columns in another order.
             let referred = |column: &usize| {
                 index.columns[key.columns.iter().position(|c| c == column).expect("it leads")]

@@ -4,4 +4,5 @@ mod costs;
 mod database;
 mod isolation;
 mod oracle;
+mod recheck;
 mod views;
