@@ -291,3 +291,18 @@ fn a_staged_copy_that_waited_for_a_new_column_gets_its_default() -> Result<()> {
     assert_eq!(rows(&mut client, "SELECT c FROM t WHERE id = -1")?, "7");
     Ok(())
 }
+
+#[test]
+fn two_transactions_cannot_make_a_circle_of_views() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    // Every one of these views has the same plan, before and after.
+    first.batch_execute(
+        "CREATE VIEW a AS SELECT 1 n; CREATE VIEW above_a AS SELECT n FROM a;
+         CREATE VIEW b AS SELECT 1 n; CREATE VIEW above_b AS SELECT n FROM b",
+    )?;
+    first.batch_execute("BEGIN; CREATE OR REPLACE VIEW a AS SELECT n FROM above_b")?;
+    second.batch_execute("BEGIN; CREATE OR REPLACE VIEW b AS SELECT n FROM above_a")?;
+    assert_eq!([&mut first, &mut second].map(|client| codes(client, "COMMIT")), ["ok", "40001"]);
+    Ok(())
+}

@@ -94,7 +94,7 @@ impl Footprint {
         }
         match object {
             Object::Table(table) => self.table(table, base),
-            Object::View(view) => self.view(view),
+            Object::View(view) => self.view(view, base),
             Object::Index(index) => drop(self.needs.insert(ObjectId::Table(index.table))),
             Object::Sequence(_) => {}
         }
@@ -116,8 +116,18 @@ impl Footprint {
         }
     }
 
-    fn view(&mut self, view: &View) {
+    fn view(&mut self, view: &View, base: &Catalog) {
         self.needs.extend(&view.uses);
+        // Every view beneath it too, or two changes could each close one half of a circle of views.
+        let (mut beneath, mut unvisited) = (BTreeSet::new(), view.uses.clone());
+        while let Some(id) = unvisited.pop() {
+            if let Some(Object::View(used)) = base.object(id)
+                && beneath.insert(id)
+            {
+                unvisited.extend(&used.uses);
+            }
+        }
+        self.needs.extend(beneath);
         self.needs.extend(view.query.plan.operators().filter_map(|plan| match plan {
             Plan::Table { id, .. } => Some(ObjectId::Table(*id)),
             Plan::View { id, .. } => Some(ObjectId::View(*id)),
@@ -153,7 +163,8 @@ fn extends(new: &Object, old: &Object) -> bool {
                 && pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
         }
         (Object::View(new), Object::View(old)) => {
-            new.query == old.query && new.readers.starts_with(&old.readers)
+            (&new.query, &new.definition) == (&old.query, &old.definition)
+                && new.readers.starts_with(&old.readers)
         }
         (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,
