@@ -306,3 +306,15 @@ fn two_transactions_cannot_make_a_circle_of_views() -> Result<()> {
     assert_eq!([&mut first, &mut second].map(|client| codes(client, "COMMIT")), ["ok", "40001"]);
     Ok(())
 }
+
+#[test]
+fn a_sequence_inherits_nothing_from_one_that_was_rolled_back() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    let script = "BEGIN; CREATE SEQUENCE kept; SAVEPOINT s;
+                  CREATE SEQUENCE undone; SELECT nextval('undone'); ROLLBACK TO s;
+                  CREATE SEQUENCE next; COMMIT; SELECT currval('next')";
+    assert_eq!(codes(&mut client, script), "ok ok ok ok ok ok ok ok 55000");
+    assert_eq!(number(&mut client, "SELECT nextval('next')")?, 1);
+    Ok(())
+}

@@ -82,6 +82,12 @@ impl Draft {
         Arc::make_mut(&mut self.catalog).apply(&[Edit::Take(ids)]);
     }
 
+    /// The same, but with no ids left. Those that came next may have been used by statements that are
+    /// now rolled back, and what the session knows of those objects must not pass to others.
+    pub fn without_spare_ids(&self) -> Draft {
+        Draft { reserved: self.catalog.ids(), ..self.clone() }
+    }
+
     pub(super) fn remember(&mut self, request: Request) {
         self.requests.push(request);
     }

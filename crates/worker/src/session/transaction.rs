@@ -475,7 +475,7 @@ impl Session {
         open.cursors.retain(|cursor| cursor.depth <= index);
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
-            data.draft = savepoint.draft.clone();
+            data.draft = savepoint.draft.as_ref().map(Draft::without_spare_ids);
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
