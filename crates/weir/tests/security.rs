@@ -396,6 +396,28 @@ async fn errors_reveal_no_row_that_a_view_hides() {
     assert_eq!(plan[0].get::<_, &str>(0), "Read view every by key (topic)");
 }
 
+#[tokio::test]
+async fn a_broken_constraint_shows_its_row_only_to_those_who_may_read_it() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let site = "
+        CREATE TABLE users (id int PRIMARY KEY);
+        CREATE TABLE cards (number text PRIMARY KEY, owner int NOT NULL REFERENCES users ON DELETE SET NULL);
+        INSERT INTO users VALUES (1);
+        INSERT INTO cards VALUES ('hidden', 1);
+        CREATE ROLE web LOGIN;
+        GRANT ALL ON users TO web";
+    root.batch_execute(site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    let detail = async || {
+        let error = web.batch_execute("DELETE FROM users").await.unwrap_err();
+        error.as_db_error().unwrap().detail().map(str::to_owned)
+    };
+    assert_eq!(detail().await, None);
+    root.batch_execute("GRANT SELECT ON cards TO web").await.unwrap();
+    assert_eq!(detail().await.unwrap(), "Failing row contains (hidden, null).");
+}
+
 #[test]
 fn connections_and_idle_transactions_are_limited() {
     let options = Options { workers: 1, max_connections: Some(1), ..small() };

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_plan::{Catalog, Role};
-use weir_types::Result;
+use weir_plan::{Catalog, Privilege, Role};
+use weir_types::{Error, Result};
 
 use super::Session;
 use crate::Worker;
@@ -34,6 +34,20 @@ impl Session {
     pub fn idle_limit(&self) -> Option<Duration> {
         let is_open = self.transaction.is_some() || self.batch.is_some();
         self.settings.current.idle_in_transaction_timeout.filter(|_| is_open)
+    }
+
+    /// Takes the values out of an error about a table that the role may not read. A foreign key's
+    /// action can break a constraint in such a table, and so can an `INSERT`.
+    pub(super) fn conceal_values(&self, error: &mut Error) {
+        let Some(name) = &error.table else { return };
+        let (latest, known) = (self.worker.stream().head().state.catalog.clone(), self.catalog());
+        let (roles, table) = (latest.roles(), known.named(name));
+        let may_read = |role: &Arc<Role>| {
+            role.superuser || table.is_some_and(|t| roles.allow(role, t.id(), Privilege::Select))
+        };
+        if !roles.get(self.role).is_some_and(may_read) {
+            error.detail = None;
+        }
     }
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.

@@ -286,6 +286,7 @@ impl Session {
     /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
     pub fn abort(&mut self, error: Error) -> Error {
         let mut error = self.room.excuse(error);
+        self.conceal_values(&mut error);
         let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
         // Only a client that said BEGIN expects 40001. All else that can be run again has been.
         if error.code == SqlState::SERIALIZATION_FAILURE && !was_in_block {
