@@ -89,18 +89,10 @@ impl Transaction {
             let Some((old, new)) = known.table(id).zip(self.scope.shared.stored.table(id)) else {
                 continue;
             };
-            for (number, column) in old.visible_columns().filter(|(n, _)| new.columns[*n].dropped) {
-                // A default that is computed for each row cannot be told from a value that was given.
-                let default = column.default.as_ref().map_or(Some(&Value::Null), Expr::as_literal);
-                let is_given = |version: &Version| {
-                    let unchanged = version.before.as_ref().map(|row| &row[number]).or(default);
-                    let after = version.after.as_ref().map(|row| &row[number]);
-                    after.zip(unchanged).is_some_and(|(new, old)| new != old && !new.is_null())
-                };
-                if self.scope.overlay.versions(id).any(is_given) {
-                    return Err(violation::dropped_column(old, column));
-                }
-            }
+            let versions = || self.scope.overlay.versions(id);
+            check_dropped((old, new), || {
+                versions().filter_map(|v| Some((v.before.as_ref(), v.after.as_ref()?)))
+            })?;
         }
         Ok(())
     }
@@ -245,6 +237,26 @@ impl Transaction {
         }
         Ok(None)
     }
+}
+
+/// Fails if one of the `rows`, each as it was and as it is written, gives a value to a column that the
+/// `old` table has and the `new` one has dropped.
+pub(crate) fn check_dropped<'a, I: Iterator<Item = (Option<&'a Row>, &'a Row)>>(
+    (old, new): (&Table, &Table),
+    rows: impl Fn() -> I,
+) -> Result<()> {
+    for (number, column) in old.visible_columns().filter(|(n, _)| new.columns[*n].dropped) {
+        // A default that is computed for each row cannot be told from a value that was given.
+        let default = column.default.as_ref().map_or(Some(&Value::Null), Expr::as_literal);
+        let is_given = |(before, after): (Option<&Row>, &Row)| {
+            let (unchanged, value) = (before.map(|row| &row[number]).or(default), &after[number]);
+            unchanged.is_some_and(|unchanged| value != unchanged && !value.is_null())
+        };
+        if rows().any(is_given) {
+            return Err(violation::dropped_column(old, column));
+        }
+    }
+    Ok(())
 }
 
 /// The keys that `rows` have in `columns`, but for those with a NULL.

@@ -16,6 +16,7 @@ use self::amend::Candidate;
 use self::writer::{Edit, Writer};
 use crate::overlay::fit;
 use crate::planner::Planner;
+use crate::recheck::check_dropped;
 use crate::run;
 use crate::scope::Scope;
 use crate::{Transaction, Written, violation};
@@ -71,8 +72,10 @@ impl Transaction {
     ) -> Result<Vec<Row>> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
-        let rows = writer.compute(&copy.row, lines).await?.into_iter();
-        let mut rows = Vec::from_iter(rows.filter_map(|row| Edit::new(bound, None, row).new));
+        let rows = writer.compute(&copy.row, lines).await?;
+        check_dropped((bound, &table), || rows.iter().map(|row| (None, row)))?;
+        let rows = rows.into_iter().filter_map(|row| Edit::new(bound, None, row).new);
+        let mut rows = Vec::from_iter(rows);
         rows.iter_mut().for_each(|row| fit(row, &table.columns));
         let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
         let check = |at: usize| {

@@ -318,3 +318,16 @@ fn a_sequence_inherits_nothing_from_one_that_was_rolled_back() -> Result<()> {
     assert_eq!(number(&mut client, "SELECT nextval('next')")?, 1);
     Ok(())
 }
+
+#[test]
+fn a_staged_copy_cannot_write_to_a_column_that_was_dropped() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    load(&mut client, 1)?;
+    loader.batch_execute("SET weir.copy = 'staged'; BEGIN; SELECT FROM t WHERE id = 0")?;
+    client.batch_execute("ALTER TABLE t DROP b")?;
+    let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+    writeln!(copy, "-1\t1\t-1")?;
+    assert_eq!(code(copy.finish()), "42703");
+    Ok(())
+}
