@@ -48,7 +48,8 @@ wrong: two batches that each read, and then wrote, committed a write skew, and a
 3. Serve the reads as lone ones, and keep the range of positions at which all their answers are true (an answer
    [is an interval](answers-are-intervals.md)). Choose the snapshot from that range only when something needs one.
 
-The third won. A hit in a batch adds its parameters to two lists and hashes its reply; a read with its own Sync does neither. When an
+The third won. A hit in a batch adds its parameters to two lists and hashes its reply; a read with its own Sync does neither. In one profile of
+a lightly optimized build on a busy machine, hits in batches of 20 took 18% more of the worker's time than lone ones. When an
 answer is newer than the range, the earlier reads are made again, and the range grows if none has changed. Without that, a batch that
 read a key and then a busy whole view would compute that view from its tables. If one has changed, or the batch has had to wait for
 its client, the late read is computed at the snapshot. That is what a batch of reads now pays under writes, and it was not timed.

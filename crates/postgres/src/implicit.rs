@@ -103,12 +103,16 @@ impl Transcript {
         whole: bool,
     ) {
         let Request { statement, params, formats } = request;
-        let target = statement.executes().map(|name| session.statement(&name).ok());
-        self.uses_names |= target.is_some();
-        // What an `EXECUTE` ran is missing only if that was a `DEALLOCATE` of itself.
-        let repetition = target
-            .unwrap_or(Some(statement))
-            .map_or(Repetition::Impossible, |ran| ran.repetition());
+        let repetition = if session.in_reads() {
+            // It is a plain query, and a hit has no time to ask.
+            Repetition::Due
+        } else if let Some(name) = statement.executes() {
+            self.uses_names = true;
+            // What it ran is missing only if that was a `DEALLOCATE` of itself.
+            session.statement(&name).map_or(Repetition::Impossible, |ran| ran.repetition())
+        } else {
+            statement.repetition()
+        };
         let (lines, lines_lease) = self.copied.take().unzip();
         self.bytes += size_of::<Step>()
             + lines_lease.map_or(0, |lease| lease.used())

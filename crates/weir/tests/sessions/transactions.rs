@@ -145,6 +145,9 @@ fn a_transaction_has_one_clock() {
     let reply = a.ask(&format!("{view}; {table}; {INCREMENT}; {view}; COMMIT"));
     assert_eq!(rows(&reply), ["(1)"; 3]);
 
+    a.must("PREPARE is_now (timestamptz) AS SELECT $1 = now() FROM leases");
+    assert_eq!(a.ask("EXECUTE is_now (now())"), "(t); SELECT 1; ready I");
+
     // In a batch, whichever clock is read first. The log's is a little behind the worker's.
     for (first, then) in [(view, table), (table, view)].repeat(10) {
         a.must("UPDATE leases SET until = now() + interval '20 milliseconds'");

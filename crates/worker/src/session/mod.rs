@@ -351,8 +351,12 @@ impl Session {
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
         }
-        let context = Context::new(input.params(), self.now());
         let arguments = arguments.bind(target.params(), &binding.catalog, self.zone())?;
+        // Only a transaction gives the arguments and the statement the same `now()`.
+        if arguments.iter().any(|argument| argument.uses_now()) {
+            self.open_implicit();
+        }
+        let context = Context::new(input.params(), self.now());
         let compute = || weir_expr::evaluate(&arguments, &[], &context);
         let (params, mut lease) = weir_types::fuel::on_lease(self.budget(), compute)?;
         let params = params?;
