@@ -63,6 +63,14 @@ serializability: build
 	WEIR_ROUNDS=$(ROUNDS) WEIR_SEED=$(or $(SEED),$$(date +%s)) \
 		cargo test --release --locked --workspace --test sessions serializability -- --nocapture
 
+# Every function, operator, cast and aggregate on generated arguments, compared with PostgreSQL.
+WEIR_SEEDS ?= 1000
+.PHONY: conformance
+conformance:
+	@scripts/prerequisites build postgres
+	WEIR_SEEDS=$(WEIR_SEEDS) cargo test --release --locked --workspace --lib conformance:: -- --nocapture
+	WEIR_SEEDS=$(WEIR_SEEDS) cargo test --release --locked --workspace --test sql functions:: -- --nocapture
+
 # Garbled input for the client protocol, the node protocol, SQL and the disk formats, on four cores.
 MINUTES ?= 30
 .PHONY: fuzz-inputs

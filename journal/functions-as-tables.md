@@ -20,8 +20,8 @@ NULL array with no rows. The real mistakes that it found were ones that hand-wri
 - `'"a"'::jsonb -> 0` is `"a"`, since PostgreSQL stores a lone scalar as an array of one.
 - `nullif` of a `timestamp` and a `timestamptz` has the first's type, not the common one.
 
-The differences that remain are listed as patterns in `crates/expr/src/conformance/differences.rs`, so a new
-one fails the test.
+The differences that remained were listed as patterns, so that a new one failed the test. Both the fixed values and
+that list have since been replaced: see [generating-arguments](generating-arguments.md).
 
 Two choices made for planners follow from values not knowing their types. All integers are one `i64` and
 all strings one `Text`, so `int4 = int8` and `varchar = text` need no cast and stay equalities between

@@ -90,6 +90,10 @@ impl Effects for Scope {
         self.shared.snapshot.random()
     }
 
+    fn clock(&self) -> i64 {
+        self.shared.snapshot.clock()
+    }
+
     fn next_value(&self, id: SequenceId) -> Result<i64> {
         let sequence = self.catalog.sequence(id).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")

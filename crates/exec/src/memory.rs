@@ -132,6 +132,10 @@ impl Snapshot for MemorySnapshot {
         Ok((*next - count as u64..*next).collect())
     }
 
+    fn clock(&self) -> i64 {
+        0
+    }
+
     fn random(&self) -> u64 {
         const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
         self.shared.random.fetch_add(GOLDEN_RATIO, Ordering::Relaxed)

@@ -28,6 +28,9 @@ pub trait Snapshot: Send + Sync {
 
     /// Sixty-four random bits.
     fn random(&self) -> u64;
+
+    /// The time at this moment, in microseconds since 1970.
+    fn clock(&self) -> i64;
 }
 
 /// Part of the answer to a lookup.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_types::datetime::{self, DAY, Zone};
 use weir_types::{Error, Json, JsonText, Numeric, Result, SqlState, Type, Value, check_size, fuel};
 
-use crate::builtins::checked_float;
+use crate::builtins::{checked_float, wraps_around};
 use crate::function::{CALL_FUEL, USUAL_RATE};
 
 /// Where a cast happens. Each allows all that those before it do.
@@ -47,9 +47,10 @@ impl CastContext {
             | (Json | Jsonb, Json | Jsonb)
             | (Text | Varchar(_) | Bpchar(_), Char)
             | (_, Text | Varchar(_) | Bpchar(_) | Name) => Self::Assignment,
-            (Bool, Int4) | (Int4 | Jsonb, Bool) | (Text | Varchar(_) | Bpchar(_) | Name, _) => {
-                Self::Explicit
-            }
+            (Bool | Char, Int4)
+            | (Int4, Char)
+            | (Int4 | Jsonb, Bool)
+            | (Text | Varchar(_) | Bpchar(_) | Name, _) => Self::Explicit,
             (Jsonb, _) if number_rank(to).is_some() => Self::Explicit,
             _ => return None,
         })
@@ -81,6 +82,8 @@ pub(crate) enum Method {
     Document,
     /// To the text that names a member of an object.
     Name,
+    /// For a comparison, which in PostgreSQL works even for a date that no timestamp can hold.
+    Compare,
 }
 
 /// A conversion from one type to another.
@@ -100,11 +103,11 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
     use Type::*;
     match (from, to) {
         (Array(from), Array(to)) => is_identity(from, to),
-        (Int2Vector, Array(to)) => is_identity(&Int2, to),
         (Varchar(Some(from)), Varchar(Some(to))) => from <= to,
+        (_, RegType) => from == to,
         (Int2, Int4 | Int8)
         | (Int4 | Oid | RegClass | RegNamespace | RegType, Int8)
-        | (Oid | RegClass | RegNamespace | RegType, Oid | RegClass | RegNamespace | RegType)
+        | (Oid | RegClass | RegNamespace | RegType, Oid | RegClass | RegNamespace)
         | (Float4, Float8)
         | (Numeric(_), Numeric(None))
         | (Text | Varchar(_), Bpchar(None))
@@ -121,7 +124,13 @@ impl Cast {
         let result = match &self.zone {
             Some(zone) => convert_in(value, &self.from, &self.to, self.method, zone),
             None => convert(value, &self.from, &self.to, self.method),
-        }?;
+        };
+        let result = result.map_err(|error| match self.method {
+            Method::Compare => {
+                Error::unsupported("comparing a timestamp with a date beyond its range")
+            }
+            _ => error,
+        })?;
         fuel::spend(result.fuel())?;
         Ok(result)
     }
@@ -168,7 +177,11 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
             return JsonText::into_value(JsonText::of(&value, from)?);
         }
         _ if method == Method::Document => return weir_types::Json::of(&value, from)?.into_value(),
-        (_, Int2Vector, Array(_)) => return convert(value, &Type::array(Int2), to, method),
+        (_, Int2Vector, Array(_)) => {
+            return Err(Error::unsupported(
+                "an array that is indexed from zero, as an int2vector is,",
+            ));
+        }
         (Value::Array(elements), Array(from), Array(to)) => {
             let mut size = 0;
             let elements = elements.iter().map(|element| {
@@ -179,10 +192,16 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
             Value::Array(elements.collect::<Result<_>>()?)
         }
         _ if method == Method::Print => value.to_text(from).into(),
+        (_, Char, Int4 | Bpchar(_)) | (_, Int4, Char) => {
+            return Err(Error::unsupported(format_args!("a cast from {from} to {to}")));
+        }
         // Without a length in the type, the padding must be in the value.
         (_, Bpchar(Some(_)), Bpchar(None)) => value.to_text(from).into(),
         (Value::Text(text), Bpchar(None), Text | Varchar(_) | Name) => {
             text.trim_end_matches(' ').into()
+        }
+        (_, Bpchar(Some(_)), _) if *to == Char || !to.is_string() => {
+            Value::parse_text(&to.base(), &value.to_text(from))?
         }
         (Value::Text(_), ..) if to.is_string() => value,
         (Value::Text(text), ..) => Value::parse_text(&to.base(), text)?,
@@ -193,8 +212,16 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         }
         (Value::Json(json), ..) => from_document(json, to)?,
         (Value::Bool(bool), ..) => i64::from(*bool).into(),
+        // An integer and an oid with the same bits convert to each other.
+        (Value::Int(int), Int2 | Int4, Oid | RegClass | RegNamespace | RegType) => {
+            (*int as u32).into()
+        }
+        (Value::Int(oid), Oid | RegClass | RegNamespace | RegType, Int4) => (*oid as i32).into(),
         (Value::Int(int), _, Bool) => (*int != 0).into(),
         (Value::Int(micros), Time, Interval) => weir_types::Interval::new(0, 0, *micros)?.into(),
+        (Value::Interval(interval), _, Time) if interval.micros < DAY - i64::MAX => {
+            return Err(wraps_around());
+        }
         (Value::Interval(interval), _, Time) => interval.micros.rem_euclid(DAY).into(),
         (Value::Date(date), _, Timestamp | TimestampTz) => {
             Value::Timestamp(datetime::midnight(*date)?)

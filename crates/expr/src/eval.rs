@@ -21,6 +21,8 @@ const ERROR_FUEL: u64 = 256;
 pub trait Effects: Send + Sync {
     /// Sixty-four random bits.
     fn random(&self) -> u64;
+    /// The time at this moment, in microseconds since 1970.
+    fn clock(&self) -> i64;
     /// The next value of a sequence.
     fn next_value(&self, sequence: SequenceId) -> Result<i64>;
     /// What the session last drew from a sequence, or from any.
@@ -228,10 +230,7 @@ pub(crate) fn order(a: &Value, b: &Value) -> Result<Ordering> {
 }
 
 /// `OR` if `decisive` is true, and `AND` if it is false.
-pub(crate) fn decide(
-    decisive: bool,
-    operands: impl Iterator<Item = Result<Value>>,
-) -> Result<Value> {
+fn decide(decisive: bool, operands: impl Iterator<Item = Result<Value>>) -> Result<Value> {
     let mut otherwise = Ok(Value::Bool(!decisive));
     for operand in operands {
         match operand {

@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use weir_types::{HashMap, Result, Type, Value, fuel};
+use weir_types::{Error, HashMap, Result, Type, Value, fuel};
 
 use crate::Context;
 use crate::builtins::{self, Args};
@@ -22,6 +22,7 @@ enum Kind {
     Strict,
     Lenient,
     Volatile,
+    Refused,
 }
 
 /// A line of a table of functions: `name(parameters) -> result`, and what it does.
@@ -45,6 +46,11 @@ pub(crate) const fn volatile(declaration: &'static str, body: Body) -> Builtin {
     Builtin(declaration, Kind::Volatile, body)
 }
 
+/// Declares an overload that only PostgreSQL has. The resolver refuses a call that chooses it.
+pub(crate) const fn refused(declaration: &'static str) -> Builtin {
+    Builtin(declaration, Kind::Refused, |_| Err(Error::unsupported("this overload")))
+}
+
 /// What a function takes or gives in one place.
 #[derive(Clone, PartialEq)]
 pub(crate) enum Slot {
@@ -53,6 +59,8 @@ pub(crate) enum Slot {
     Element,
     /// `T[]`.
     Array,
+    /// `foreign`: a type that we lack, which only a literal could be read as.
+    Foreign,
     /// `printed`: any type, passed in its text format.
     Printed,
     /// `printed[]`: any array, with its elements passed in their text format.
@@ -68,6 +76,7 @@ impl Slot {
         match word.trim_end_matches(['.', '?']) {
             "T" => Self::Element,
             "T[]" => Self::Array,
+            "foreign" => Self::Foreign,
             "printed" => Self::Printed,
             "printed[]" => Self::PrintedArray,
             "stringified" => Self::Stringified,
@@ -173,7 +182,7 @@ impl Function {
 
     /// Every built-in function and operator.
     pub fn all() -> impl Iterator<Item = Self> {
-        BY_NAME.values().flatten().map(Self)
+        BY_NAME.values().flatten().map(Self).filter(|function| !function.is_refused())
     }
 
     /// Its name, or an operator's symbol.
@@ -189,6 +198,10 @@ impl Function {
     /// Whether the same arguments may give different results.
     pub fn is_volatile(self) -> bool {
         self.0.kind == Kind::Volatile
+    }
+
+    pub(crate) fn is_refused(self) -> bool {
+        self.0.kind == Kind::Refused
     }
 
     pub(crate) fn signature(self) -> &'static Signature {

@@ -82,7 +82,7 @@ fn what_cannot_runs_out_of_fuel() {
             "regexp_replace(text, text, text, text?)",
             [long(), text("a"), text(r"\9".repeat(100_000)), text("g")],
         ),
-        call("~*(text, text)", [text("a"), text(r"[\x00-\x{10ffff}]".repeat(3000))]),
+        many(call("~*(text, text)", [text("a"), text(r"[\x00-\U0010ffff]".repeat(3000))])),
         call(
             "@>(jsonb, jsonb)",
             [json(numbers(200_000).collect()), json(numbers(200_000).rev().collect())],

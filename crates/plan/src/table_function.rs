@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr};
-use weir_types::datetime::Zone;
-use weir_types::{Error, Result, SqlState, Value};
+use weir_types::datetime::{DAY, HOUR, Zone};
+use weir_types::{Error, Interval, Result, SqlState, Value};
 
 /// A call of a function that yields rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,6 +72,7 @@ impl TableFunction {
             ) => {
                 let direction = step.span().signum() as i64;
                 let zone = Zone::of_session(zone.first().and_then(Value::as_str).unwrap_or("UTC"))?;
+                check_step(stop, step, &zone)?;
                 let times =
                     series(start, stop, direction, move |time| zone.after(time, step).ok())?;
                 Box::new(times.map(|time| vec![Value::Timestamp(time)]))
@@ -91,6 +92,23 @@ fn side_by_side(arrays: Vec<Value>) -> impl Iterator<Item = Vec<Value>> {
     let element = |array: &Value, index: usize| array.as_array()?.get(index).cloned();
     (0..longest)
         .map(move |i| arrays.iter().map(|array| element(array, i).unwrap_or_default()).collect())
+}
+
+/// Refuses the series of times that PostgreSQL would not end by passing `stop`.
+fn check_step(stop: i64, step: Interval, zone: &Zone) -> Result<()> {
+    // Months and days differ in length, so fields of both signs that nearly cancel may go either way.
+    let fields @ [months, days, _] = step.fields();
+    let slack = months.abs() * i128::from(3 * DAY) + days.signum().abs() * i128::from(2 * HOUR);
+    let has_both_signs =
+        fields.iter().any(|&field| field < 0) && fields.iter().any(|&field| field > 0);
+    if has_both_signs && step.span() != 0 && step.span().abs() <= slack
+        || zone.after(stop, step).is_err()
+    {
+        return Err(Error::unsupported(
+            "a series of times that may turn back, or leave their range,",
+        ));
+    }
+    Ok(())
 }
 
 /// From `start` up to `stop`, or down to it if `direction` is negative.

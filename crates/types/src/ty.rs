@@ -140,6 +140,11 @@ impl Type {
         matches!(self.element().unwrap_or(self), Self::TimestampTz)
     }
 
+    /// Whether its values can be compared.
+    pub fn has_equality(&self) -> bool {
+        !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
+    }
+
     /// The element type, if this is an array.
     pub fn element(&self) -> Option<&Type> {
         match self {
@@ -166,6 +171,22 @@ impl Type {
             Some(element) => scalar(element).map(Self::array),
             None => scalar(name),
         }
+    }
+
+    /// The type that the text of a `regtype` names. Of all that SQL allows there, only plain names are read.
+    pub(crate) fn spelled(text: &str) -> crate::Result<Self> {
+        let name = text.trim_ascii().to_ascii_lowercase();
+        let (element, brackets) = name.split_at(name.strip_suffix("[]").unwrap_or(&name).len());
+        let element = match element {
+            "int" => "int4",
+            "char" => "bpchar",
+            "decimal" => "numeric",
+            "float" => "float8",
+            "\"char\"" if !text.contains(element) => "",
+            other => other,
+        };
+        Self::from_name(&format!("{element}{brackets}"))
+            .ok_or_else(|| crate::Error::unsupported(format_args!("\"{text}\" as a regtype")))
     }
 
     /// PostgreSQL's oid.

@@ -93,6 +93,10 @@ impl Snapshot for Rehearsal {
         curtain()
     }
 
+    fn clock(&self) -> i64 {
+        0
+    }
+
     fn random(&self) -> u64 {
         0
     }

@@ -255,6 +255,10 @@ impl Snapshot for StoreAt {
         self.worker.draw(sequence, count).await
     }
 
+    fn clock(&self) -> i64 {
+        self.worker.now()
+    }
+
     fn random(&self) -> u64 {
         self.worker.host().random()
     }

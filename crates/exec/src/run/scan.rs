@@ -226,6 +226,10 @@ mod tests {
             unreachable!("only pages are read")
         }
 
+        fn clock(&self) -> i64 {
+            0
+        }
+
         fn random(&self) -> u64 {
             unreachable!("only pages are read")
         }

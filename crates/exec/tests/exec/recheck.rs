@@ -37,6 +37,10 @@ impl Snapshot for Unfilled {
         self.0.draw(sequence, count).await
     }
 
+    fn clock(&self) -> i64 {
+        0
+    }
+
     fn random(&self) -> u64 {
         self.0.random()
     }

@@ -96,7 +96,9 @@ fn positions(a: Args) -> Result<Vec<i64>> {
 }
 
 fn position(a: Args) -> Result<Value> {
-    if a.values.get(2).is_some_and(Value::is_null) && elements(a, 0).next().is_some() {
+    // PostgreSQL looks at the start only if the search could succeed.
+    let may_be_there = elements(a, 0).any(|element| element.is_null() || !a.values[1].is_null());
+    if a.values.get(2).is_some_and(Value::is_null) && may_be_there {
         return Err(Error::new(
             SqlState::NULL_VALUE_NOT_ALLOWED,
             "initial position must not be null",

@@ -1,20 +1,28 @@
 //! Taking dates and intervals apart by their fields: `extract`, `date_trunc` and `age`.
 
-use weir_types::datetime::{self, Civil, DAY, FIRST_DATE, HOUR, MINUTE, Unit, is_finite, split};
+use weir_types::datetime::{
+    self, Civil, DAY, FIRST_DATE, HOUR, MINUTE, SECOND, Unit, is_finite, split,
+};
 use weir_types::{Error, Interval, Numeric, Result, Value};
 
 use super::invalid;
 
-const OTHER_FIELDS: [&str; 6] = ["epoch", "dow", "isodow", "doy", "isoyear", "julian"];
+/// Besides the units. PostgreSQL looks the name up among all the words that it knows in dates.
+const OTHER_FIELDS: &str =
+    "epoch dow isodow doy isoyear julian now today tomorrow yesterday allballs infinity -infinity";
 
 /// The error for a field that a type lacks, or that no type has.
 fn no_field(name: &str, ty: &str) -> Error {
-    if OTHER_FIELDS.contains(&name) { unsupported(name, ty) } else { no_unit(name, ty) }
+    if OTHER_FIELDS.split(' ').any(|field| field == name) {
+        unsupported(name, ty)
+    } else {
+        no_unit(name, ty)
+    }
 }
 
 /// The same, where only units of time make sense.
 fn no_unit(name: &str, ty: &str) -> Error {
-    if Unit::named(name).is_some() || name.starts_with("timezone") {
+    if Unit::named(name).is_some() || Unit::of_zone(name).is_some() {
         return unsupported(name, ty);
     }
     invalid(format!("unit \"{name}\" not recognized for type {ty}"))
@@ -24,9 +32,51 @@ fn unsupported(name: &str, ty: &str) -> Error {
     Error::unsupported(format_args!("unit \"{name}\" of type {ty}"))
 }
 
+fn field_name(name: &str) -> String {
+    let name = name.to_ascii_lowercase();
+    match name.as_str() {
+        "j" | "jd" => "julian".to_owned(),
+        "mm" => "minute".to_owned(),
+        _ => name,
+    }
+}
+
+/// A field as a float. Those with a fraction are summed in floats, and so rounded as PostgreSQL's are.
+pub(super) fn date_part(name: &str, value: &Value, zoned: bool) -> Result<Option<f64>> {
+    let Some(exact) = extract(name, value, zoned)? else { return Ok(None) };
+    let (micros, name) = match *value {
+        Value::Int(micros) | Value::Interval(Interval { micros, .. }) => (micros, field_name(name)),
+        Value::Timestamp(micros) if is_finite(micros) => (micros.rem_euclid(DAY), field_name(name)),
+        _ => return Ok(Some(exact.to_f64())),
+    };
+    let seconds = |micros: i64, per_second: f64| {
+        (micros / SECOND) as f64 * per_second + (micros % SECOND) as f64 / (1e6 / per_second)
+    };
+    Ok(Some(match (Unit::named(&name), name.as_str(), value) {
+        (Some(Unit::Micros(size @ (1000 | SECOND))), ..) => {
+            seconds(micros % MINUTE, (SECOND / size) as f64)
+        }
+        (_, "epoch", Value::Int(micros) | Value::Timestamp(micros)) => *micros as f64 / 1e6,
+        (_, "epoch", Value::Interval(interval)) => {
+            let days = [
+                (interval.months / 12, 365.25),
+                (interval.months % 12, 30.0),
+                (interval.days, 1.0),
+            ];
+            days.iter().fold(micros as f64 / 1e6, |sum, &(count, days)| {
+                sum + days * 86_400.0 * f64::from(count)
+            })
+        }
+        (_, "julian", Value::Timestamp(time)) => {
+            (time.div_euclid(DAY) - FIRST_DATE) as f64 + seconds(micros, 1.0) / 86_400.0
+        }
+        _ => exact.to_f64(),
+    }))
+}
+
 /// A field of a date, time, timestamp or interval. The infinities have only the fields that grow.
 pub(super) fn extract(name: &str, value: &Value, zoned: bool) -> Result<Option<Numeric>> {
-    let name = &name.to_ascii_lowercase();
+    let name = &*field_name(name);
     let epoch = |micros, scale| (name == "epoch").then(|| Numeric::from_i128(micros, scale));
     let (ty, field, infinite) = match *value {
         Value::Int(micros) => {
@@ -44,8 +94,10 @@ pub(super) fn extract(name: &str, value: &Value, zoned: bool) -> Result<Option<N
         }
         Value::Timestamp(micros) => {
             let (civil, time) = split(micros);
-            let field = match name.as_str() {
-                "timezone" | "timezone_hour" | "timezone_minute" if zoned => Some(Numeric::ZERO),
+            let field = match name {
+                _ if Unit::of_zone(name).is_some() && (zoned || !is_finite(micros)) => {
+                    Some(Numeric::ZERO)
+                }
                 "julian" => Some(
                     Numeric::from(time)
                         .divide(&DAY.into())?
@@ -65,7 +117,7 @@ pub(super) fn extract(name: &str, value: &Value, zoned: bool) -> Result<Option<N
         return Ok(Some(field));
     }
     let grows = matches!(Unit::named(name), Some(Unit::Months(12..)))
-        || matches!(name.as_str(), "epoch" | "isoyear" | "julian");
+        || matches!(name, "epoch" | "isoyear" | "julian");
     Ok(grows.then(|| Numeric::INFINITY.times(&infinite.into())))
 }
 
@@ -149,7 +201,7 @@ pub(super) fn truncate_interval(name: &str, interval: Interval) -> Result<Interv
 /// The difference of two timestamps in years, months and days, borrowing from the earlier's month.
 pub(super) fn age(end: i64, start: i64) -> Result<Interval> {
     if !is_finite(end) || !is_finite(start) {
-        return Err(datetime::out_of_range("timestamp"));
+        return Err(Error::unsupported("the age of an infinite timestamp"));
     } else if end < start {
         return age(start, end)?.negated();
     }

@@ -1,7 +1,7 @@
 //! What the binder makes functions of the catalog from. None can be called from SQL, and none
 //! knows a catalog: the binder passes in what they need of it.
 
-use weir_types::{Precision, Result, Type, Value, check_size};
+use weir_types::{Error, Precision, Result, Type, Value, check_size};
 
 use super::{Args, ok};
 use crate::function::{Builtin, lenient, strict};
@@ -13,7 +13,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| vec![x.clone(), n.into()].into()).collect::<Vec<Value>>())),
     strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
     strict("type named(text) -> regtype", |a| ok(Type::from_name(a.text(0)).map(|ty| ty.oid()))),
-    lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))))),
+    lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))).transpose()?)),
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
 ];
 
@@ -35,15 +35,18 @@ fn name_parts(a: Args) -> Result<Value> {
 }
 
 /// `format_type`.
-fn type_name(oid: i64, modifier: Option<i64>) -> String {
+fn type_name(oid: i64, modifier: Option<i64>) -> Result<String> {
     let Some(ty) = u32::try_from(oid).ok().and_then(Type::from_oid) else {
-        return if oid == 0 { "-" } else { "???" }.to_owned();
+        // This refuses the types that only PostgreSQL has.
+        Value::int(Some(oid), &Type::RegType)?;
+        return Ok(if oid == 0 { "-" } else { "???" }.to_owned());
     };
     let size = modifier.and_then(|modifier| u32::try_from(modifier - 4).ok());
+    let length = size.filter(|&size| size > 0);
     let name = match (ty.element().unwrap_or(&ty), modifier) {
-        (Type::Varchar(_), _) => Type::Varchar(size).to_string(),
-        (Type::Bpchar(_), Some(_)) if size.is_none() => "bpchar".to_owned(),
-        (Type::Bpchar(_), _) => Type::Bpchar(size).to_string(),
+        (Type::Varchar(_), _) => Type::Varchar(length).to_string(),
+        (Type::Bpchar(_), Some(..0)) => "bpchar".to_owned(),
+        (Type::Bpchar(_), _) => Type::Bpchar(length).to_string(),
         (Type::Numeric(_), _) => {
             // The scale is in the low eleven bits, with its sign.
             let precision = |size: u32| Precision {
@@ -55,9 +58,12 @@ fn type_name(oid: i64, modifier: Option<i64>) -> String {
         (time @ (Type::Time | Type::Timestamp | Type::TimestampTz), Some(digits @ 0..)) => {
             time.to_string().replacen(' ', &format!("({digits}) "), 1)
         }
+        (other, Some(0..)) => {
+            return Err(Error::unsupported(format_args!("a modifier of the type {other}")));
+        }
         (other, _) => other.to_string(),
     };
-    if ty.element().is_some() { name + "[]" } else { name }
+    Ok(if ty.element().is_some() { name + "[]" } else { name })
 }
 
 /// A size in the largest unit of which there are at least ten.

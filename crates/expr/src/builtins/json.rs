@@ -57,9 +57,16 @@ fn child<'a>(json: &'a Json, a: Args) -> Option<&'a Json> {
 
 fn descend<'a>(json: &'a Json, path: &[Value]) -> Option<&'a Json> {
     path.iter().try_fold(json, |json, step| match json {
-        Json::Array(elements) => Some(&elements[position(elements, step.as_str()?.parse().ok()?)?]),
+        Json::Array(elements) => {
+            Some(&elements[position(elements, index(step.as_str()?)?.into())?])
+        }
         _ => json.member(step.as_str()?),
     })
+}
+
+/// A step of a path as an index, which may have space before it.
+pub(super) fn index(step: &str) -> Option<i32> {
+    step.trim_start_matches(weir_types::is_space).parse().ok()
 }
 
 fn is_scalar(json: &Json) -> bool {
@@ -174,7 +181,11 @@ fn edit(a: Args, edit: Edit) -> Result<Value> {
             "cannot set path in scalar"
         }));
     }
-    edit_at(&mut json, a.array(1), 1, edit)?;
+    // With nothing to remove or replace, the path is not even checked.
+    let is_empty = [Json::Array(Vec::new()), Json::Object(Vec::new())].contains(&json);
+    if !(is_empty && matches!(edit, Edit::Remove | Edit::Set { create: false, .. })) {
+        edit_at(&mut json, a.array(1), 1, edit)?;
+    }
     json.into_value()
 }
 
@@ -197,10 +208,10 @@ fn edit_at(json: &mut Json, path: &[Value], step: usize, edit: Edit) -> Result<(
             (None, _) => {}
         },
         Json::Array(elements) => {
-            let not_integer = |_| {
+            let not_integer = || {
                 fault(SqlState::INVALID_TEXT_REPRESENTATION, &format!("not an integer: \"{name}\""))
             };
-            let index: i32 = name.parse().map_err(not_integer)?;
+            let index = index(name).ok_or_else(not_integer)?;
             match (position(elements, index.into()), edit) {
                 (Some(at), _) if !last => edit_at(&mut elements[at], path, step + 1, edit)?,
                 (Some(at), Edit::Remove) => drop(elements.remove(at)),

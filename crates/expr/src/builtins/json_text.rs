@@ -75,8 +75,7 @@ fn descend<'a>(json: JsonText<'a>, path: &[Value]) -> Option<JsonText<'a>> {
     let Some((step, rest)) = path.split_first() else { return Some(json) };
     let step = step.as_str()?;
     if json.kind() == "array" {
-        let index: i32 = step.trim_ascii_start().parse().ok()?;
-        return descend(element(json, index.into())?, rest);
+        return descend(element(json, super::json::index(step)?.into())?, rest);
     }
     named(json, step).filter_map(|value| descend(value, rest)).last()
 }

@@ -13,8 +13,9 @@ use regex::{Captures, Regex, RegexBuilder};
 use regex_automata::Input;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson;
-use regex_automata::util::syntax;
-use weir_types::{Error, HashMap, Result, SqlState, fuel};
+use weir_types::{Error, HashMap, Result, fuel};
+
+use super::regexp::Translation;
 
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -33,8 +34,6 @@ const STEP_FUEL: u64 = 4;
 const SEARCH_FUEL: u64 = 64;
 /// The fuel for compiling a byte of a pattern, or a state.
 const COMPILE_FUEL: u64 = 1 << 10;
-/// The fuel for finding the other case of each character in a class, which may have a million.
-const WIDE_CLASS_FUEL: u64 = 1 << 23;
 /// A worst case of up to this much is paid without a walk.
 const SHORT_FUEL: u64 = 1 << 16;
 
@@ -47,6 +46,7 @@ thread_local! {
 pub(super) struct Matcher {
     regex: Regex,
     dfa: DFA,
+    mixes_preferences: bool,
     /// What compiling it cost.
     compile_fuel: u64,
 }
@@ -84,19 +84,19 @@ impl Matcher {
         })
     }
 
-    /// Compiles a pattern in the library's own syntax.
-    pub fn new(pattern: &str, syntax: syntax::Config) -> Result<Matcher> {
-        let (syntax, meter) = (syntax.nest_limit(64), fuel::Meter::start());
-        let may_ignore_case =
-            syntax.get_case_insensitive() || pattern.replace("(?:", "").contains("(?");
-        let wide_classes = if may_ignore_case { wide_classes(pattern) } else { 0 };
-        fuel::spend(COMPILE_FUEL * pattern.len() as u64 + WIDE_CLASS_FUEL * wide_classes)?;
+    /// Compiles a pattern. It asks the library for no folding of case, which can take long.
+    pub fn new(&Translation { ref pattern, mixes_preferences }: &Translation) -> Result<Matcher> {
+        let meter = fuel::Meter::start();
+        fuel::spend(COMPILE_FUEL * pattern.len() as u64)?;
         // One that turns out to be too large has taken its time too, and `OR` goes on to the next.
-        let regex = build(pattern, &syntax).inspect_err(|_| fuel::count(fuel::PAGE))?;
+        let regex = RegexBuilder::new(pattern)
+            .size_limit(MAX_COMPILED_BYTES)
+            .dfa_size_limit(DFA_BYTES)
+            .build();
+        let regex = regex.inspect_err(|_| fuel::count(fuel::PAGE)).map_err(|_| too_complex())?;
         let dfa = DFA::builder()
-            .syntax(syntax)
             .thompson(thompson::Config::new().nfa_size_limit(Some(2 * MAX_COMPILED_BYTES)))
-            .configure(DFA::config().unicode_word_boundary(true).skip_cache_capacity_check(true))
+            .configure(DFA::config().skip_cache_capacity_check(true))
             .build(pattern)
             .map_err(|_| too_complex())?;
         let states = dfa.get_nfa().states().len();
@@ -104,7 +104,7 @@ impl Matcher {
         if states * regex.captures_len() > MAX_STATES_TIMES_GROUPS {
             return Err(too_complex());
         }
-        Ok(Matcher { regex, dfa, compile_fuel: meter.spent() })
+        Ok(Matcher { regex, dfa, mixes_preferences, compile_fuel: meter.spent() })
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
@@ -121,22 +121,20 @@ impl Matcher {
         self.search(&mut None, text, 0)
     }
 
-    /// The matches that do not overlap, from left to right. An empty one may not touch the one before.
+    /// The matches that do not overlap, from left to right. An empty one may touch the one before.
     pub fn all<'a>(&self, text: &'a str) -> impl Iterator<Item = Result<Captures<'a>>> {
-        let (mut cache, mut from, mut last_end) = (None, Some(0), None);
+        let (mut cache, mut from) = (None, Some(0));
         std::iter::from_fn(move || {
-            loop {
-                let found = match self.search(&mut cache, text, from.take()?) {
-                    Ok(found) => found?,
-                    Err(error) => return Some(Err(error)),
+            let found = self.search(&mut cache, text, from.take()?).transpose()?;
+            from = found.as_ref().ok().map(Captures::get_match).and_then(|found| {
+                let skipped = if found.is_empty() {
+                    text[found.end()..].chars().next()?.len_utf8()
+                } else {
+                    0
                 };
-                let end = found.get_match().end();
-                if last_end.replace(end) != Some(end) {
-                    from = Some(end);
-                    return Some(Ok(found));
-                }
-                from = text[end..].chars().next().map(|next| end + next.len_utf8());
-            }
+                Some(found.end() + skipped)
+            });
+            Some(found)
         })
     }
 
@@ -157,11 +155,16 @@ impl Matcher {
         }
         // Following a state also copies the bounds of the groups.
         fuel::spend(self.worst_case(bytes) * self.regex.captures_len().div_ceil(8) as u64)?;
-        Ok(self.regex.captures_at(text, from))
+        match self.regex.captures_at(text, from) {
+            Some(_) if self.mixes_preferences => Err(Error::unsupported(
+                "taking text by a regular expression that is both greedy and not",
+            )
+            .with_hint("Write [^x]* in place of .*? before x.")),
+            found => Ok(found),
+        }
     }
 
-    /// Reads the text as a search would. A DFA cannot tell a word's edge beside a character that is
-    /// not ASCII, and then there is no answer.
+    /// Reads the text as a search would. There is no answer if the DFA gives up.
     fn walk(&self, cache: &mut Cache, text: &str, from: usize) -> Result<Option<Walk>> {
         let Ok(mut state) = self.dfa.start_state_forward(cache, &Input::new(text).range(from..))
         else {
@@ -198,45 +201,15 @@ impl Matcher {
     }
 }
 
-fn build(pattern: &str, syntax: &syntax::Config) -> Result<Regex> {
-    let mut builder = RegexBuilder::new(pattern);
-    builder.size_limit(MAX_COMPILED_BYTES).dfa_size_limit(DFA_BYTES);
-    builder.nest_limit(syntax.get_nest_limit()).case_insensitive(syntax.get_case_insensitive());
-    builder.multi_line(syntax.get_multi_line()).ignore_whitespace(syntax.get_ignore_whitespace());
-    builder.dot_matches_new_line(syntax.get_dot_matches_new_line());
-    builder.unicode(syntax.get_unicode()).octal(syntax.get_octal());
-    builder.build().map_err(|error| {
-        let error = error.to_string();
-        let why = error.rsplit_once("error: ").map_or(error.as_str(), |(_, why)| why);
-        if why.contains("not supported") {
-            Error::new(SqlState::FEATURE_NOT_SUPPORTED, why)
-        } else {
-            malformed(why)
-        }
-    })
-}
-
-/// At least as many as the classes in `pattern` that reach far beyond ASCII.
-fn wide_classes(pattern: &str) -> u64 {
-    let is_wide = |pair: &&[u8]| {
-        matches!(pair, [b'\\', b'p' | b'P' | b'S' | b'x' | b'u' | b'U'] | [b'-', 0xe0..=0xff])
-    };
-    pattern.as_bytes().windows(2).filter(is_wide).count() as u64
-}
-
-fn malformed(why: &str) -> Error {
-    Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {why}"))
-}
-
 fn too_complex() -> Error {
-    malformed("regular expression is too complex")
+    Error::unsupported("so complex a regular expression")
 }
 
 #[test]
 fn a_walk_finds_the_matches_that_the_library_does() {
     let text = "ab é  aab\nb ".repeat(2000);
-    for pattern in ["a*", r"\s+", "^b|b$", r"\ba", "", "é?", "x", "(a|ab)(b?) $", "(?m)^"] {
-        let matcher = Matcher::new(pattern, syntax::Config::new()).unwrap();
+    for pattern in ["a+", r"\s+", "^b|b$", r"\ya", "", "é", "x", "(a|ab)(b?) $", "(?n)^"] {
+        let matcher = Matcher::new(&super::regexp::translate(pattern, "").unwrap()).unwrap();
         let ours = matcher.all(&text).map(|found| found.unwrap().get_match());
         assert!(ours.eq(matcher.regex.find_iter(&text)), "{pattern}");
         assert_eq!(matcher.is_match(&text), Ok(matcher.regex.is_match(&text)), "{pattern}");

@@ -91,14 +91,13 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("pow(float8, float8) -> float8", power),
     strict("power(float8, float8) -> float8", power),
     strict("sqrt(float8) -> float8", sqrt),
-    strict("cbrt(float8) -> float8", |a| ok(a.float(0).cbrt())),
     strict("exp(float8) -> float8", |a| checked_float(a.float(0).exp(), &[a.float(0)], false)),
     strict("ln(float8) -> float8", |a| logarithm(a, f64::ln)),
     strict("log(float8) -> float8", |a| logarithm(a, f64::log10)),
     strict("log10(float8) -> float8", |a| logarithm(a, f64::log10)),
     strict("pi() -> float8", |_| ok(PI)),
     strict("degrees(float8) -> float8", |a| checked_float(a.float(0) / (PI / 180.0), &[a.float(0)], true)),
-    strict("radians(float8) -> float8", |a| ok(a.float(0) * (PI / 180.0))),
+    strict("radians(float8) -> float8", |a| checked_float(a.float(0) * (PI / 180.0), &[a.float(0)], a.float(0) == 0.0)),
     strict("sin(float8) -> float8", |a| trigonometric(a, f64::sin)),
     strict("cos(float8) -> float8", |a| trigonometric(a, f64::cos)),
     strict("tan(float8) -> float8", |a| trigonometric(a, f64::tan)),
@@ -138,7 +137,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("to_char(int4, text) -> text", |a| picture::format(&a.int(0).into(), a.text(1))),
     strict("to_char(int8, text) -> text", |a| picture::format(&a.int(0).into(), a.text(1))),
     strict("to_char(numeric, text) -> text", |a| picture::format(a.numeric(0), a.text(1))),
-    strict("to_char(float8, text) -> text", |a| picture::format_float(a.float(0), a.text(1))),
+    strict("to_char(float4, text) -> text", |a| picture::format_float(a.float(0), f32::DIGITS, a.text(1))),
+    strict("to_char(float8, text) -> text", |a| picture::format_float(a.float(0), f64::DIGITS, a.text(1))),
 ];
 
 fn divisor(a: Args) -> Result<i64> {

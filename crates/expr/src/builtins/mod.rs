@@ -11,10 +11,12 @@ mod catalog;
 mod datetime;
 mod json;
 mod json_text;
+mod lacking;
 mod matcher;
 mod math;
 mod pattern;
 mod picture;
+mod regexp;
 mod string;
 mod template;
 mod zoned;
@@ -23,14 +25,16 @@ use weir_types::{Error, Interval, Json, Numeric, Result, SequenceId, SqlState, V
 
 use crate::Context;
 use crate::function::{Builtin, lenient, strict, volatile};
+pub(crate) use datetime::wraps_around;
 pub(crate) use math::checked_float;
 pub use string::quote_ident;
 
 #[rustfmt::skip]
 static GENERAL: &[Builtin] = &[
     lenient("nullif(T, T) -> T", |a| Ok(if a.values[0].sql_cmp(&a.values[1]).is_eq() { Value::Null } else { a.first() })),
-    lenient("greatest(T...) -> T", |a| ok(a.present().max().cloned())),
-    lenient("least(T...) -> T", |a| ok(a.present().min().cloned())),
+    // Of equal values that print differently, both give the first.
+    lenient("greatest(T...) -> T", |a| ok(a.present().min_by(|a, b| b.sql_cmp(a)).cloned())),
+    lenient("least(T...) -> T", |a| ok(a.present().min_by(|a, b| a.sql_cmp(b)).cloned())),
     lenient("num_nonnulls(printed...) -> int4", |a| count(a.present().count())),
     lenient("num_nulls(printed...) -> int4", |a| count(a.values.len() - a.present().count())),
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
@@ -39,7 +43,7 @@ static GENERAL: &[Builtin] = &[
     volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
     // No advisory lock can be taken, but pools release them all before they lend a connection again.
     strict("pg_advisory_unlock_all() -> void", |_| ok("")),
-    volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.now))),
+    volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.effects()?.clock()))),
 ];
 
 pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
@@ -50,6 +54,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         datetime::TABLE,
         json::TABLE,
         json_text::TABLE,
+        lacking::TABLE,
         math::TABLE,
         pattern::TABLE,
         string::TABLE,

@@ -7,13 +7,12 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use regex::Captures;
-use regex_automata::util::syntax;
 use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
 use super::array::collect;
 use super::matcher::Matcher;
-use super::{Args, count, invalid, ok};
-use crate::eval::decide;
+use super::regexp::translate;
+use super::{Args, count, ok};
 use crate::function::{Builtin, lenient, strict};
 
 #[rustfmt::skip]
@@ -53,6 +52,12 @@ fn ilike(text: &str, pattern: &str) -> Result<bool> {
 /// the end. Each of the others takes its earliest match, which leaves the most for those after it.
 fn like(text: &str, pattern: &str) -> Result<bool> {
     let (first, mut rest) = segment(pattern);
+    // Whether PostgreSQL notices an escape at the very end then depends on how it backtracks.
+    if rest.is_some() && pattern.ends_with('\\') && matched_length(pattern).is_none() {
+        return Err(Error::unsupported(
+            "a LIKE pattern that has % and ends with its escape character",
+        ));
+    }
     let Some(mut text) = after_segment(text, first)? else { return Ok(false) };
     while let Some(pattern) = rest {
         let (segment, more) = segment(pattern);
@@ -128,11 +133,16 @@ fn after_earliest<'a>(mut text: &'a str, segment: &str) -> Result<Option<&'a str
 
 fn quantified(a: Args, any: bool, test: fn(&str, &str) -> Result<bool>) -> Result<Value> {
     let Some(patterns) = a.values[1].as_array() else { return Ok(Value::Null) };
-    let pairs = patterns.iter().map(|pattern| a.maybe_text(0).zip(pattern.as_str()));
-    let test = |(text, pattern): (&str, &str)| {
-        fuel::spend(text.len() as u64).and_then(|()| test(text, pattern))
-    };
-    decide(any, pairs.map(|pair| ok(pair.map(test).transpose()?)))
+    let mut verdict = Some(!any);
+    for pattern in patterns {
+        fuel::spend(a.maybe_text(0).map_or(0, str::len) as u64)?;
+        match a.maybe_text(0).zip(pattern.as_str()) {
+            Some((text, pattern)) if test(text, pattern)? == any => return ok(any),
+            Some(_) => {}
+            None => verdict = None,
+        }
+    }
+    ok(verdict)
 }
 
 fn escape_character(a: Args) -> Result<Option<char>> {
@@ -161,20 +171,37 @@ fn like_escape(a: Args) -> Result<Value> {
 /// Rewrites a `SIMILAR TO` pattern as a regular expression.
 fn similar_to_escape(a: Args) -> Result<Value> {
     let escape = escape_character(a)?;
-    let (mut out, mut chars, mut in_class) = ("^(?:".to_owned(), a.text(0).chars(), false);
+    let (mut out, mut chars) = ("^(?:".to_owned(), a.text(0).chars());
+    // An escaped quote marks each end of the part that `substring` would take.
+    let mut markers = ["){1,1}?(", "){1,1}(?:"].into_iter();
+    // How many brackets are open, and where the first was. Just after that, `]` is a character.
+    let (mut depth, mut opened) = (0, 0);
     while let Some(c) = chars.next() {
         match c {
-            _ if Some(c) == escape => {
-                out.extend(chars.next().into_iter().flat_map(|next| ['\\', next]))
-            }
-            '%' if !in_class => out.push_str(".*"),
-            '_' if !in_class => out.push('.'),
-            '(' if !in_class => out.push_str("(?:"),
-            '.' | '^' | '$' | '\\' if !in_class => out.extend(['\\', c]),
-            _ => {
-                in_class = c == '[' || in_class && c != ']';
+            _ if Some(c) == escape => match chars.next() {
+                Some('"') if depth == 0 => {
+                    let message = "SQL regular expression may not contain more than two escape-double-quote separators";
+                    out += markers.next().ok_or_else(|| {
+                        Error::new(SqlState::INVALID_USE_OF_ESCAPE_CHARACTER, message)
+                    })?;
+                }
+                next => out.extend(next.into_iter().flat_map(|next| ['\\', next])),
+            },
+            '[' => {
+                opened = if depth == 0 { out.len() } else { opened };
+                depth += 1;
                 out.push(c);
             }
+            ']' if depth > 0 => {
+                depth -= usize::from(!matches!(&out[opened..], "[" | "[^"));
+                out.push(c);
+            }
+            '\\' => out.push_str("\\\\"),
+            '%' if depth == 0 => out.push_str(".*"),
+            '_' if depth == 0 => out.push('.'),
+            '(' if depth == 0 => out.push_str("(?:"),
+            '.' | '^' | '$' if depth == 0 => out.extend(['\\', c]),
+            _ => out.push(c),
         }
     }
     check_size(out.len())?;
@@ -187,45 +214,7 @@ fn flagged(a: Args) -> Result<Rc<Matcher>> {
 
 /// The expression in the second argument.
 fn regex(a: Args, flags: &str) -> Result<Rc<Matcher>> {
-    Matcher::cached(a.text(1), flags, || compile(a.text(1), flags))
-}
-
-fn compile(pattern: &str, flags: &str) -> Result<Matcher> {
-    let mut syntax = syntax::Config::new().dot_matches_new_line(true);
-    for flag in flags.chars() {
-        syntax = match flag {
-            'i' | 'c' => syntax.case_insensitive(flag == 'i'),
-            'n' | 'm' | 's' => syntax.multi_line(flag != 's').dot_matches_new_line(flag == 's'),
-            'x' => syntax.ignore_whitespace(true),
-            _ => return Err(invalid(format!("invalid regular expression option: \"{flag}\""))),
-        };
-    }
-    Matcher::new(&translate(pattern), syntax)
-}
-
-/// Respells the escapes that mean something else to the regex library.
-fn translate(pattern: &str) -> String {
-    let (mut out, mut chars) = (String::new(), pattern.chars());
-    while let Some(c) = chars.next() {
-        match (c, if c == '\\' { chars.next() } else { None }) {
-            (_, Some('d')) => out.push_str("[0-9]"),
-            (_, Some('D')) => out.push_str("[^0-9]"),
-            (_, Some('w')) => out.push_str("[[:word:]]"),
-            (_, Some('W')) => out.push_str("[^[:word:]]"),
-            (_, Some('y')) => out.push_str(r"\b"),
-            (_, Some('Y')) => out.push_str(r"\B"),
-            (_, Some('m')) => out.push_str(r"\b{start}"),
-            (_, Some('M')) => out.push_str(r"\b{end}"),
-            (_, Some('Z')) => out.push_str(r"\z"),
-            (_, Some('b')) => out.push('\u{8}'),
-            (_, Some(angle @ ('<' | '>'))) => out.push(angle),
-            ('{', _) if !chars.as_str().starts_with(|c: char| c.is_ascii_digit()) => {
-                out.push_str(r"\{")
-            }
-            (c, escaped) => out.extend([c].into_iter().chain(escaped)),
-        }
-    }
-    out
+    Matcher::cached(a.text(1), flags, || Matcher::new(&translate(a.text(1), flags)?))
 }
 
 /// What the groups matched, or the whole match if there are none.
@@ -263,11 +252,14 @@ fn regexp_replace(a: Args) -> Result<Value> {
 
 fn regexp_split(a: Args) -> Result<Value> {
     let (text, regex) = (a.text(0), flagged(a)?);
-    let mut delimiters = Vec::new();
+    let (mut delimiters, mut last_end) = (Vec::new(), 0);
     for found in regex.all(text) {
         let at = found?.get_match().range();
         check_size(delimiters.len() * size_of::<Value>())?;
-        delimiters.extend((at.start < text.len() && at.end > 0).then_some(at));
+        // An empty match parts nothing at either end of the text, or just after another match.
+        if std::mem::replace(&mut last_end, at.end) < at.end && at.start < text.len() {
+            delimiters.push(at);
+        }
     }
     delimiters.push(text.len()..text.len());
     let mut start = 0;

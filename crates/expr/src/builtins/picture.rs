@@ -25,13 +25,15 @@ impl<'a> Picture<'a> {
         let (places, after) = rest.split_at(rest.find(|c| !is_place(c)).unwrap_or(rest.len()));
         let (whole, fraction) =
             places.split_once(['.', 'D']).map_or((places, None), |(a, b)| (a, Some(b)));
-        let is_plain =
-            |text: &str| !text.contains(|c: char| c.is_alphanumeric() || is_place(c) || c == '"');
+        let is_plain = |text: &str| {
+            !text.contains(|c: char| c.is_alphanumeric() || is_place(c) || matches!(c, '"' | '\\'))
+        };
         let only_digits =
             fraction.is_none_or(|fraction| fraction.chars().all(|c| matches!(c, '9' | '0')));
         if text.len() > MAX_LENGTH
             || !whole.starts_with(['9', '0'])
             || !only_digits
+            || fraction == Some("") && !after.is_empty()
             || !is_plain(before)
             || !is_plain(after)
         {
@@ -45,7 +47,7 @@ impl<'a> Picture<'a> {
     }
 
     /// Lays out a number that is already at the picture's scale.
-    fn fill(&self, number: &Numeric) -> Result<Value> {
+    fn fill(&self, number: &Numeric, is_negative: bool) -> Result<Value> {
         if !number.is_finite() {
             return Err(Error::unsupported(format_args!("to_char of {number}")));
         }
@@ -67,7 +69,7 @@ impl<'a> Picture<'a> {
                 _ => shown.push(digit.unwrap_or(',')),
             }
         }
-        let sign = if number.signum() < 0 { "-" } else { "" };
+        let sign = if is_negative { "-" } else { "" };
         let width = if self.compact { 0 } else { self.whole.len() + 1 };
         let kept = match self.fraction {
             Some(places) if self.compact => {
@@ -80,7 +82,8 @@ impl<'a> Picture<'a> {
         if shown.is_empty() && fraction.is_empty() {
             shown.push('0');
         }
-        let point = if self.fraction.is_some() { "." } else { "" };
+        // A point that has no places after it is dropped.
+        let point = if self.scale() > 0 || overflows && self.fraction.is_some() { "." } else { "" };
         ok(format!(
             "{}{:>width$}{point}{fraction}{}",
             self.before,
@@ -92,11 +95,25 @@ impl<'a> Picture<'a> {
 
 pub(super) fn format(number: &Numeric, picture: &str) -> Result<Value> {
     let picture = Picture::parse(picture)?;
-    picture.fill(&number.round(picture.scale() as i64, Rounding::Nearest))
+    let number = number.round(picture.scale() as i64, Rounding::Nearest);
+    picture.fill(&number, number.signum() < 0)
 }
 
-/// A float rounds its halves to even, where a decimal rounds them away from zero.
-pub(super) fn format_float(float: f64, picture: &str) -> Result<Value> {
-    let picture = Picture::parse(picture)?;
-    picture.fill(&format!("{float:.*}", picture.scale()).parse()?)
+/// A float rounds its halves to even, where a decimal rounds them away from zero, and keeps its
+/// sign when it rounds to zero.
+pub(super) fn format_float(float: f64, significant: u32, picture: &str) -> Result<Value> {
+    let mut picture = Picture::parse(picture)?;
+    // Places after the point are dropped where the type has no more digits.
+    let room = (significant as usize).saturating_sub(format!("{:.0}", float.abs()).len());
+    if room < picture.scale() {
+        let keeps_zeros =
+            picture.compact && picture.fraction.is_some_and(|places| places.contains('0'));
+        if room == 0 || keeps_zeros || !picture.after.is_empty() {
+            return Err(Error::unsupported(
+                "this picture, with more places than the float has digits,",
+            ));
+        }
+        picture.fraction = picture.fraction.map(|places| &places[..room]);
+    }
+    picture.fill(&format!("{float:.*}", picture.scale()).parse()?, float.is_sign_negative())
 }

@@ -1,8 +1,8 @@
 //! Functions of strings and of `bytea`. Positions count characters from one, and case follows
 //! collation C, which knows only ASCII.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD as BASE64;
+use base64::engine::general_purpose::{GeneralPurpose, PAD, STANDARD as BASE64};
+use base64::{Engine, alphabet};
 use md5::Md5;
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
@@ -29,7 +29,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("substr(text, int4, int4?) -> text", substring),
     strict("substring(text, int4, int4?) -> text", substring),
     strict("left(text, int4) -> text", |a| ok(split_at(a.text(0), a.int(1), a.int(1) < 0).0)),
-    strict("right(text, int4) -> text", |a| ok(split_at(a.text(0), a.int(1), a.int(1) >= 0).1)),
+    strict("right(text, int4) -> text", right),
     strict("overlay(text, text, int4, int4?) -> text", overlay),
     strict("strpos(text, text) -> int4", position),
     strict("position(text, text) -> int4", position),
@@ -50,6 +50,8 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("to_hex(int4) -> text", |a| ok(format!("{:x}", a.int(0) as i32))),
     strict("to_hex(int8) -> text", |a| ok(format!("{:x}", a.int(0)))),
     strict("quote_ident(text) -> text", |a| ok(quote_ident(a.text(0)))),
+    strict("quote_literal(text) -> text", |a| ok(quote_literal(a.maybe_text(0)))),
+    lenient("quote_nullable(text) -> text", |a| ok(quote_literal(a.maybe_text(0)))),
     strict("quote_literal(stringified) -> text", |a| ok(quote_literal(a.maybe_text(0)))),
     lenient("quote_nullable(stringified) -> text", |a| ok(quote_literal(a.maybe_text(0)))),
     strict("md5(text) -> text", |a| ok(hex::encode(Md5::digest(a.text(0))))),
@@ -85,6 +87,14 @@ fn split_at(text: &str, count: i64, from_end: bool) -> (&str, &str) {
     })
 }
 
+fn right(a: Args) -> Result<Value> {
+    if a.int(1) == i64::from(i32::MIN) {
+        // PostgreSQL negates the count, which wraps around.
+        return Err(Error::unsupported(format_args!("right() of {} characters", i32::MIN)));
+    }
+    ok(split_at(a.text(0), a.int(1), a.int(1) >= 0).1)
+}
+
 /// How much a substring skips, and then how much it takes.
 fn extent(a: Args) -> Result<(i64, i64)> {
     let (start, length) = (a.int(1) - 1, a.maybe_int(2).unwrap_or(1 << 40));
@@ -114,6 +124,7 @@ fn overlay(a: Args) -> Result<Value> {
         return Err(negative_length());
     }
     let end = start + a.maybe_int(3).unwrap_or_else(|| new.chars().count() as i64);
+    Value::int(Some(end + 1), &Type::Int4)?;
     check_size(2 * text.len() + new.len())?;
     ok([split_at(text, start, false).0, new, split_at(text, end.max(0), false).1].concat())
 }
@@ -203,19 +214,25 @@ fn chr(a: Args) -> Result<Value> {
     ok(c.ok_or_else(refused)?.to_string())
 }
 
-/// The words that PostgreSQL reserves outright.
-const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast check collate column \
-    constraint create current_catalog current_date current_role current_time current_timestamp current_user default \
-    deferrable desc distinct do else end except false fetch for foreign from grant group having in initially \
-    intersect into lateral leading limit localtime localtimestamp not null offset on only or order placing primary \
-    references returning select session_user some symmetric table then to trailing true union unique user using \
-    variadic when where window with";
+/// The keywords that cannot stand everywhere as a name.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
+    cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign \
+    freeze from full grant greatest group grouping having ilike in initially inner inout int integer intersect \
+    interval into is isnull join lateral leading least left like limit localtime localtimestamp national natural \
+    nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay \
+    placing position precision primary real references returning right row select session_user setof similar \
+    smallint some substring symmetric table tablesample then time timestamp to trailing treat trim true union \
+    unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement \
+    xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
 /// An identifier, in quotes if it needs them.
 pub fn quote_ident(name: &str) -> String {
     let plain = name.starts_with(|c: char| !c.is_ascii_digit())
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'));
-    if plain && !RESERVED.split(' ').any(|word| word == name) {
+    if plain && !KEYWORDS.split(' ').any(|word| word == name) {
         name.to_owned()
     } else {
         format!("\"{}\"", name.replace('"', "\"\""))
@@ -239,9 +256,9 @@ fn format(a: Args) -> Result<Value> {
         let digits = after.len() - after.trim_start_matches(|c: char| c.is_ascii_digit()).len();
         let mut specifier = after.chars();
         if let (Ok(position @ 1..), Some(after)) =
-            (after[..digits].parse(), after[digits..].strip_prefix('$'))
+            (after[..digits].parse::<i32>(), after[digits..].strip_prefix('$'))
         {
-            (next, specifier) = (position, after.chars());
+            (next, specifier) = (position as usize, after.chars());
         }
         let mut argument = || {
             let value =
@@ -256,7 +273,7 @@ fn format(a: Args) -> Result<Value> {
             )
         };
         match specifier.next() {
-            Some('%') => out.push('%'),
+            Some('%') if digits == 0 => out.push('%'),
             Some('s') => out.push_str(argument()?.unwrap_or("")),
             Some('L') => out.push_str(&quote_literal(argument()?)),
             Some('I') => out.push_str(&quote_ident(argument()?.ok_or_else(unnamed)?)),
@@ -293,13 +310,27 @@ fn encode(a: Args) -> Result<Value> {
 fn decode(a: Args) -> Result<Value> {
     match a.text(1).to_ascii_lowercase().as_str() {
         "hex" => Value::parse_text(&Type::Bytea, &format!("\\x{}", a.text(0))),
-        "base64" => {
-            let symbols: String = a.text(0).split_ascii_whitespace().collect();
-            ok(BASE64.decode(symbols).map_err(|_| invalid("invalid base64 sequence"))?)
+        "base64" => decode_base64(a.text(0)),
+        // As the text of a `bytea`, but for the prefix of hexadecimal.
+        "escape" if a.text(0).starts_with("\\x") => {
+            Err(Error::invalid_input(&Type::Bytea, a.text(0)))
         }
         "escape" => Value::parse_text(&Type::Bytea, a.text(0)),
         _ => Err(unknown_encoding(a)),
     }
+}
+
+fn decode_base64(text: &str) -> Result<Value> {
+    // PostgreSQL ignores the unused bits of the last symbol.
+    const LENIENT: GeneralPurpose =
+        GeneralPurpose::new(&alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true));
+    let symbols = text.replace([' ', '\t', '\n', '\r'], "");
+    // It also reads on after padding, and garbles what it finds there.
+    let unpadded = symbols.trim_end_matches('=');
+    if unpadded.contains('=') || symbols.len() - unpadded.len() > 2 {
+        return Err(Error::unsupported("base64 that goes on after its padding"));
+    }
+    ok(LENIENT.decode(symbols).map_err(|_| invalid("invalid base64 sequence"))?)
 }
 
 fn unknown_encoding(a: Args) -> Error {

@@ -1,313 +1,441 @@
-//! Puts every function, operator, cast and aggregate to a real PostgreSQL, over edge values of
-//! every type, and requires the same result type and text, or the same SQLSTATE.
+//! Puts every function, operator, cast and aggregate to a real PostgreSQL, on generated arguments
+//! and in several time zones. We must give the same type and text or the same SQLSTATE, or refuse.
 //!
-//! The cases come from the tables of functions, so a new function is tested once it is declared.
+//! The cases come from the tables of functions and types, so a new one is tested once it is declared.
+//! `WEIR_SEEDS` and `WEIR_FIRST_SEED` choose a longer run, as `make conformance` does.
 
-mod differences;
-mod samples;
+mod allowed;
+mod cases;
+mod spellings;
+mod values;
 
 use std::collections::BTreeSet;
 
 use bytes::BytesMut;
 use postgres::types::FromSql;
 use weir_harness::Postgres;
-use weir_types::{Result, Type, Value};
+use weir_types::datetime::{Zone, midnight};
+use weir_types::{Interval, Precision, Result, Type, Value};
 
-use crate::function::Slot;
-use crate::{CastContext, Context, Expr, Function, Resolver, Typed};
+use crate::cast::number_rank;
+use crate::function::{Signature, Slot};
+use crate::{CastContext, Context, Expr, Function, Resolver, SortKey, Typed};
+use cases::{Cases, Operand, compare, spelled};
+use values::Generator;
 
-/// The most combinations of arguments that one overload is tried with.
-const CASES_PER_OVERLOAD: usize = 250;
+/// The functions that only the binder calls, with what it knows of the catalog. The scripts in
+/// `crates/sql/tests/sql/answers` compare the statements that use them.
+const INTERNAL: [&str; 6] = [
+    "entry for",
+    "name parts",
+    "numbered elements",
+    "vector subscripts",
+    "type named",
+    "json of row",
+];
 
-const PROBE: &str = "
-    create function probe(query text) returns text language plpgsql as $$
-    declare answer text;
-    begin
-        execute 'select pg_typeof(x) || '': '' || case when x is null then ''NULL'' else format(''%s'', x) end
-                 from (select ' || query || ') t(x)' into answer;
-        return answer;
-    exception when others then return sqlstate;
-    end $$";
-
-/// An operand, as SQL and as we resolve it.
-#[derive(Clone)]
-struct Operand {
-    sql: String,
-    typed: Typed,
+/// The types whose values need no catalog.
+fn types() -> Vec<Type> {
+    let scalars = Type::scalars().filter(|ty| *ty != Type::Unknown && !ty.names_object());
+    let elements = [Type::Int4, Type::Int8, Type::Text, Type::Numeric(None), Type::TimestampTz];
+    scalars.chain(elements.map(Type::array)).collect()
 }
 
-fn quoted(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
+/// Those of them that tables have columns of, as against the system catalogs.
+fn column_types() -> Vec<Type> {
+    let is_of_catalogs = |ty: &Type| {
+        matches!(ty, Type::Oid | Type::Char | Type::RegType | Type::Int2Vector | Type::Void)
+    };
+    types().into_iter().filter(|ty| !is_of_catalogs(ty)).chain(modified_types()).collect()
 }
 
-fn named(name: &str) -> Type {
-    Type::from_name(name).unwrap()
+fn modified_types() -> [Type; 5] {
+    let numeric = |precision, scale| Type::Numeric(Some(Precision { precision, scale }));
+    [numeric(5, 2), numeric(2, -1), numeric(2, 4), Type::Varchar(Some(3)), Type::Bpchar(Some(3))]
 }
 
-/// A type's name in a cast, where a bare `character` would mean `character(1)`.
-fn spelled(ty: &Type) -> String {
-    if *ty == Type::Bpchar(None) { "bpchar".to_owned() } else { ty.to_string() }
+fn text(text: String) -> Operand {
+    Operand::new(&Type::Text, text.into())
 }
 
-impl Operand {
-    fn new(ty: &Type, text: Option<&str>) -> Self {
-        let literal = text.map_or("NULL".to_owned(), quoted);
-        let value = text.map_or(Value::Null, |text| Value::parse_text(ty, text).unwrap());
-        let sql =
-            if *ty == Type::Unknown { literal } else { format!("{literal}::{}", spelled(ty)) };
-        Self { sql, typed: (Expr::Literal(value), ty.clone()) }
+fn typed(operands: &[Operand]) -> Vec<Typed> {
+    operands.iter().map(|operand| operand.typed.clone()).collect()
+}
+
+fn is_operator(name: &str) -> bool {
+    !name.starts_with(char::is_alphabetic)
+}
+
+/// How SQL spells a call.
+fn syntax(name: &str, operands: &[Operand]) -> String {
+    let sql: Vec<_> = operands.iter().map(|operand| operand.sql.as_str()).collect();
+    let list = sql.join(", ");
+    match (name, sql.as_slice()) {
+        (_, [only]) if is_operator(name) => format!("{name} {only}"),
+        _ if is_operator(name) => sql.join(&format!(" {name} ")),
+        ("array element", [array, index]) => format!("{array}[{index}]"),
+        ("array slice", [array, from, to]) => format!("{array}[{from}:{to}]"),
+        ("nullif" | "greatest" | "least" | "coalesce", _) => format!("{name}({list})"),
+        ("type name", _) => format!("format_type({list})"),
+        ("size name", _) => format!("pg_size_pretty({list})"),
+        _ if let Some(name) = name.strip_prefix("rows of ") => {
+            format!("array(select {name}({list}))")
+        }
+        _ if name.contains(' ') => panic!("say here how SQL calls \"{name}\""),
+        _ => format!("\"{name}\"({list})"),
     }
-
-    fn all(ty: &Type, texts: &[&str]) -> Vec<Self> {
-        texts.iter().copied().map(Some).chain([None]).map(|text| Self::new(ty, text)).collect()
-    }
-
-    fn samples(ty: &Type) -> Vec<Self> {
-        Self::all(ty, samples::values(ty))
-    }
 }
-
-/// Expressions, and what we make of each.
-#[derive(Default)]
-struct Cases(Vec<(String, String)>);
 
 impl Cases {
-    fn add(&mut self, sql: String, typed: Result<Typed>) {
-        let value = typed.and_then(|(expr, ty)| Ok((expr.eval(&[], &Context::default())?, ty)));
-        let ours = match value {
-            Ok((Value::Null, ty)) => format!("{}: NULL", ty.base()),
-            Ok((value, ty)) => format!("{}: {}", ty.base(), value.to_text(&ty)),
-            Err(error) => error.code.to_string(),
-        };
-        self.0.push((sql, ours));
-    }
-
     fn call(&mut self, name: &str, operands: &[Operand]) {
-        let sql: Vec<_> = operands.iter().map(|operand| format!("({})", operand.sql)).collect();
-        let args = operands.iter().map(|operand| operand.typed.clone()).collect();
-        let mut resolver = Resolver::default();
-        let is_operator = !name.starts_with(char::is_alphabetic);
-        let typed =
-            if is_operator { resolver.operator(name, args) } else { resolver.function(name, args) };
-        let typed = match typed {
-            Ok((Expr::Literal(Value::Null), ty)) if name.starts_with("rows of ") => {
-                Ok((Expr::Array(Vec::new()), ty))
-            }
-            other => other,
-        };
-        let sql = match (name, sql.as_slice()) {
-            (_, [only]) if is_operator => format!("{name} {only}"),
-            _ if is_operator => sql.join(&format!(" {name} ")),
-            ("array element", [array, index]) => format!("{array}[{index}]"),
-            ("array slice", [array, from, to]) => format!("{array}[{from}:{to}]"),
-            ("nullif" | "greatest" | "least" | "coalesce", _) => {
-                format!("{name}({})", sql.join(", "))
-            }
-            _ if let Some(name) = name.strip_prefix("rows of ") => {
-                format!("array(select {name}({}))", sql.join(", "))
-            }
-            _ => format!("\"{name}\"({})", sql.join(", ")),
-        };
-        self.add(sql, typed);
-    }
-
-    /// Calls with every combination of operands, or an even spread of them.
-    fn combinations(&mut self, name: &str, choices: &[Vec<Operand>], most: usize) {
-        let total: usize = choices.iter().map(Vec::len).product();
-        for case in 0..total.min(most) {
-            // A prime stride visits each combination at most once.
-            let mut rest = case * 1_000_003 % total;
-            let pick = |choices: &Vec<Operand>| {
-                let pick = choices[rest % choices.len()].clone();
-                rest /= choices.len();
-                pick
+        // PostgreSQL's planner drops a call that has a NULL, before a cast by time zone can fail.
+        let values = || operands.iter().filter_map(|operand| operand.typed.0.as_literal());
+        let is_too_late =
+            |value: &Value| matches!(value, Value::Date(date) if midnight(*date).is_err());
+        if values().any(Value::is_null) && values().any(is_too_late) {
+            return;
+        }
+        self.add(name, syntax(name, operands), |resolver| {
+            let mut args = typed(operands);
+            let call = match name {
+                "array element" => resolver.subscript(args.remove(0), args.remove(0)),
+                "array slice" => resolver.slice(args.remove(0), Some(args.remove(0)), args.pop()),
+                _ if is_operator(name) => resolver.operator(name, args),
+                _ => resolver.function(name, args),
             };
-            self.call(name, &choices.iter().map(pick).collect::<Vec<_>>());
-        }
+            Ok(match call? {
+                (Expr::Literal(Value::Null), ty) if name.starts_with("rows of ") => {
+                    (Expr::Array(Vec::new()), ty)
+                }
+                other => other,
+            })
+        });
     }
 
-    fn check(self) {
-        let postgres = Postgres::start().unwrap();
-        let mut client = postgres.connect().unwrap();
-        client.batch_execute(PROBE).unwrap();
-        let queries: Vec<_> = self.0.iter().map(|(sql, _)| sql).collect();
-        let answers =
-            client.query("select probe(query) from unnest($1::text[]) query", &[&queries]).unwrap();
-        let mut wrong = 0;
-        for ((sql, ours), answer) in self.0.iter().zip(&answers) {
-            let theirs: &str = answer.get(0);
-            if ours != theirs && !differences::is_known(sql, ours, theirs) {
-                println!("{sql}\t{ours:.100}\tshould be\t{theirs:.100}");
-                wrong += 1;
+    fn cast(&mut self, subject: &str, operand: Operand, to: &Type) {
+        self.add(subject, format!("{}::{}", operand.sql, spelled(to)), |resolver| {
+            Ok((resolver.cast(operand.typed, to, CastContext::Explicit)?, to.clone()))
+        });
+    }
+
+    /// The types of some call that fits a signature.
+    fn parameter_types(&mut self, signature: &Signature) -> Vec<Type> {
+        let most = if signature.takes(usize::MAX) { 4 } else { 7 };
+        let counts: Vec<_> = (0..=most).filter(|&count| signature.takes(count)).collect();
+        let mut scalars = column_types();
+        scalars.retain(|ty| ty.element().is_none());
+        let element = if self.one_in(2) { Type::Int2 } else { self.pick(&scalars) };
+        let indexes = 0..self.pick(&counts);
+        let ty = |index| match signature.param(index) {
+            // An argument that must be converted may well choose another overload.
+            Slot::Exactly(ty) if self.one_in(4) => {
+                let converts =
+                    |from: &&Type| CastContext::required(from, ty) == Some(CastContext::Implicit);
+                self.pick(&scalars.iter().filter(converts).chain([ty]).collect::<Vec<_>>()).clone()
             }
-        }
-        println!("{} cases", answers.len());
-        assert!(wrong == 0 && !answers.is_empty(), "{wrong} answers differ from PostgreSQL's");
+            Slot::Exactly(ty) => ty.clone(),
+            Slot::Element => element.clone(),
+            Slot::Array | Slot::PrintedArray => Type::array(element.clone()),
+            Slot::Stringified => self.pick(&scalars),
+            _ if self.one_in(2) => Type::Text,
+            _ => self.pick(&column_types()),
+        };
+        indexes.map(ty).collect()
+    }
+
+    fn arguments(&mut self, signature: &Signature) -> Vec<Operand> {
+        let types = self.parameter_types(signature);
+        let of_number = types.first().and_then(number_rank).is_some();
+        let operand = |(index, ty): (usize, &Type)| {
+            let text = self.argument(signature.name, index, of_number).filter(|_| ty.is_string());
+            let operand = match text.and_then(|text| Value::parse_text(ty, &text).ok()) {
+                Some(value) => Operand::new(ty, value),
+                None => self.operand(ty),
+            };
+            if self.one_in(12) { operand.untyped() } else { operand }
+        };
+        types.iter().enumerate().map(operand).collect()
     }
 }
 
-fn operands_for(function: Function, index: usize) -> Vec<Operand> {
-    let of =
-        |names: &[&str]| names.iter().flat_map(|name| Operand::samples(&named(name))).collect();
-    match (function.signature().param(index), samples::words(function, index)) {
-        (Slot::Exactly(ty), Some(words)) if ty.is_string() => Operand::all(ty, words),
-        (Slot::Exactly(ty), _) => Operand::samples(ty),
-        (Slot::Element, _) => of(&["int4"]),
-        (Slot::Array, _) => of(&["int4[]"]),
-        (Slot::PrintedArray, _) => of(&["int4[]", "text[]"]),
-        (Slot::Stringified, _) => of(&["bool", "text", "float8", "date"]),
-        (Slot::Printed | Slot::Document, _) => {
-            of(&["bool", "text", "float8", "timestamptz", "int4[]", "interval"])
-        }
-    }
+/// The overloads that SQL can name. A zoned one is reached through its twin, outside UTC.
+fn functions() -> Vec<Function> {
+    let is_named = |function: &Function| {
+        let name = function.name();
+        !name.starts_with("zoned ") && name != "time rounded" && !INTERNAL.contains(&name)
+    };
+    let mut all: Vec<_> = Function::all().filter(|f| !f.is_volatile() && is_named(f)).collect();
+    all.sort_by_key(|function| format!("{function:?}"));
+    all
 }
 
 #[test]
 fn functions_give_the_same_values() {
-    let mut cases = Cases::default();
-    // The rest of those that SQL cannot name are checked through the statements that lower to them.
-    let has_syntax = |name: &str| {
-        !name.contains(' ')
-            || name.starts_with("array ")
-            || name.starts_with("rows of ")
-            || name.ends_with(" ANY")
-            || name.ends_with(" ALL")
-    };
-    for function in Function::all().filter(|f| !f.is_volatile() && has_syntax(f.name())) {
-        let signature = function.signature();
-        for count in (0..=7)
-            .filter(|&count| signature.takes(count) && (count <= 4 || !signature.takes(usize::MAX)))
-        {
-            let choices: Vec<_> = (0..count).map(|index| operands_for(function, index)).collect();
-            cases.combinations(function.name(), &choices, CASES_PER_OVERLOAD);
+    let always_refused = compare(|cases| {
+        for function in functions() {
+            // Templates and patterns have far more ways to go wrong than numbers.
+            let has_language =
+                (0..2).any(|at| cases.argument(function.name(), at, false).is_some());
+            for _ in 0..if has_language { 100 } else { 20 } {
+                let operands = cases.arguments(function.signature());
+                cases.call(function.name(), &operands);
+            }
         }
-    }
-    cases.check();
+    });
+    assert_eq!(always_refused, [""; 0]);
 }
 
-/// PostgreSQL is not asked, since it wraps around on many of these.
+/// Random text would hardly ever fit its template, so this starts from what `to_char` writes.
 #[test]
-fn extreme_arguments_do_not_panic() {
-    let mut cases = Cases::default();
-    let extremes = |ty: &Type| Operand::all(ty, samples::extremes(ty));
-    for function in Function::all() {
-        let choices =
-            |index| match (function.signature().param(index), samples::words(function, index)) {
-                (Slot::Exactly(ty), Some(_)) => {
-                    [operands_for(function, index), extremes(ty)].concat()
-                }
-                (Slot::Exactly(ty), None) => extremes(ty),
-                _ => operands_for(function, index),
-            };
-        if let Some(count) = (0..=7).rfind(|&count| function.signature().takes(count)) {
-            cases.combinations(
-                function.name(),
-                &(0..count).map(choices).collect::<Vec<_>>(),
-                CASES_PER_OVERLOAD,
-            );
+fn templates_read_the_same_times() {
+    compare(|cases| {
+        for _ in 0..2000 {
+            let template = text(cases.template());
+            let args = typed(&[cases.operand(&Type::TimestampTz), template.clone()]);
+            let zone = Zone::of_session("America/St_Johns").unwrap();
+            let written = Resolver { zone, ..Resolver::default() }.function("to_char", args);
+            let Ok((Expr::Literal(Value::Text(written)), _)) = written else { continue };
+            let input = text(cases.damaged(written.into(), " ¦ ¦-¦+¦:¦0¦1¦9¦x¦é"));
+            let name = cases.pick(&["to_timestamp", "to_timestamp", "to_date"]);
+            cases.call(name, &[input, template]);
         }
-    }
-    for from in samples::TYPES.map(named) {
-        for (operand, to) in
-            extremes(&from).iter().flat_map(|operand| samples::TYPES.map(|to| (operand, named(to))))
-        {
-            let cast = Resolver::default().cast(operand.typed.clone(), &to, CastContext::Explicit);
-            cases.add(operand.sql.clone(), cast.map(|expr| (expr, to)));
+    });
+}
+
+/// What has a syntax of its own, or needs particular arguments to do anything.
+#[test]
+fn special_forms_agree() {
+    let postgres = Postgres::start().unwrap();
+    let keywords =
+        postgres.connect().unwrap().query("select word from pg_get_keywords()", &[]).unwrap();
+    compare(|cases| {
+        for keyword in &keywords {
+            cases.call("quote_ident", &[text(keyword.get(0))]);
         }
-    }
+        for _ in 0..300 {
+            let operands = [text(cases.text()), text(cases.similar()), text(cases.word("#¦\\"))];
+            let [subject, pattern, escape] = operands.each_ref().map(|operand| &operand.sql);
+            cases.add("similar", format!("{subject} similar to {pattern} escape {escape}"), |r| {
+                let regex = r.function("similar_to_escape", typed(&operands[1..]))?;
+                r.operator("~", vec![operands[0].typed.clone(), regex])
+            });
+
+            let ty = cases.pick(&[Type::Int4, Type::Text, Type::Unknown, Type::Int2, Type::Int8]);
+            let (document, index) = (cases.operand(&Type::Jsonb), cases.operand(&ty));
+            cases.add("subscript", format!("{}[{}]", document.sql, index.sql), |resolver| {
+                resolver.subscript(document.typed, index.typed)
+            });
+
+            let ty = cases.pick(&[Type::Time, Type::Timestamp, Type::TimestampTz]);
+            let (time, digits) = (cases.operand(&ty), cases.between(0, 6) as u8);
+            cases.add("precision", format!("{}::{}({digits})", time.sql, ty.name()), |_| {
+                Ok((time.typed.0.rounded_time(digits), ty))
+            });
+
+            let ranges = [(-50, 2100), (1, 12), (1, 31), (0, 24), (0, 59)];
+            let fields = ranges.map(|(low, high)| cases.between(low, high).into());
+            let mut operands = fields.map(|field| Operand::new(&Type::Int4, field)).to_vec();
+            operands.push(Operand::new(&Type::Float8, (cases.between(0, 420) as f64 / 7.0).into()));
+            operands.extend(cases.argument("timezone", 0, false).map(text));
+            operands.truncate(cases.pick(&[6, 7, 7]));
+            cases.call("make_timestamptz", &operands);
+        }
+    });
 }
 
 #[test]
 fn overloads_resolve_to_the_same_types() {
-    let nulls: Vec<_> =
-        samples::TYPES.iter().map(|name| Operand::new(&named(name), None)).collect();
     let mut calls = BTreeSet::from([("=", 2), ("<", 2), ("coalesce", 2)]);
-    for function in Function::all().filter(|function| !function.name().contains(' ')) {
-        calls.extend(
-            [1, 2]
-                .into_iter()
-                .filter(|&count| function.signature().takes(count))
-                .map(|count| (function.name(), count)),
-        );
+    for function in functions().into_iter().filter(|function| !function.name().contains(' ')) {
+        let counts = (1..=4).filter(|&count| function.signature().takes(count));
+        calls.extend(counts.map(|count| (function.name(), count)));
     }
-    let mut cases = Cases::default();
-    for (name, count) in calls {
-        let most =
-            if name.starts_with(char::is_alphabetic) { CASES_PER_OVERLOAD / 2 } else { usize::MAX };
-        cases.combinations(name, &vec![nulls.clone(); count], most);
-    }
-    cases.check();
-}
-
-#[test]
-fn comparisons_agree() {
-    let mut cases = Cases::default();
-    let families: [&[&str]; 9] = [
-        &["int4", "int8", "float4", "float8", "numeric"],
-        &["text", "varchar"],
-        &["date", "timestamp", "timestamptz"],
-        &["interval"],
-        &["jsonb"],
-        &["bytea"],
-        &["bool"],
-        &["int4[]"],
-        &["text[]"],
-    ];
-    for family in families {
-        let operands: Vec<_> =
-            family.iter().flat_map(|name| Operand::samples(&named(name))).collect();
-        for symbol in ["=", "<"] {
-            cases.combinations(symbol, &[operands.clone(), operands.clone()], usize::MAX);
-        }
-    }
-    cases.check();
-}
-
-#[test]
-fn casts_and_input_agree() {
-    let precision =
-        |precision, scale| Type::Numeric(Some(weir_types::Precision { precision, scale }));
-    let modified =
-        [precision(5, 2), precision(2, -1), Type::Varchar(Some(3)), Type::Bpchar(Some(3))];
-    let types = || samples::TYPES.into_iter().map(named);
-    let mut operands: Vec<_> = types().flat_map(|ty| Operand::samples(&ty)).collect();
-    operands.extend(Operand::all(&Type::Unknown, samples::INPUTS));
-    let mut cases = Cases::default();
-    for to in types().skip(1).chain(modified) {
-        for Operand { sql, typed } in &operands {
-            let cast = Resolver::default().cast(typed.clone(), &to, CastContext::Explicit);
-            cases.add(format!("({sql})::{}", spelled(&to)), cast.map(|expr| (expr, to.clone())));
-        }
-    }
-    cases.check();
-}
-
-#[test]
-fn aggregates_agree() {
-    let mut cases = Cases::default();
-    for name in
-        ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "array_agg", "jsonb_agg"]
-    {
-        for ty in samples::TYPES.into_iter().skip(1).map(named) {
-            for window in Operand::samples(&ty).windows(3) {
-                let resolved =
-                    Resolver::default().aggregate(name, vec![(Expr::Column(0), ty.clone())]);
-                let value = resolved.and_then(|(mut aggregate, result)| {
-                    aggregate.order.push(crate::SortKey::ascending(1));
-                    let (mut accumulator, context) = (aggregate.accumulator(), Context::default());
-                    for (operand, number) in window.iter().zip(0..) {
-                        let row = [operand.typed.0.eval(&[], &context)?, Value::Int(number)];
-                        accumulator.update(&aggregate, &row, 1, &context)?;
-                    }
-                    Ok((Expr::Literal(accumulator.finish(&aggregate)?), result))
-                });
-                let rows: Vec<_> =
-                    window.iter().map(|operand| format!("({})", operand.sql)).collect();
-                cases.add(format!("{name}(v) from (values {}) t(v)", rows.join(", ")), value);
+    let types = column_types();
+    compare(|cases| {
+        for &(name, count) in &calls {
+            for _ in 0..if is_operator(name) { 80 } else { 15 } {
+                let null = |_| {
+                    let ty = if cases.one_in(3) { Type::Unknown } else { cases.pick(&types) };
+                    Operand::new(&ty, Value::Null)
+                };
+                let operands: Vec<_> = (0..count).map(null).collect();
+                cases.call(name, &operands);
             }
         }
+    });
+}
+
+/// Every pair of types that one converts to the other unasked, since those meet in operators.
+#[test]
+fn mixed_operands_agree() {
+    let types = [types(), modified_types().into()].concat();
+    compare(|cases| {
+        for (a, b) in types.iter().flat_map(|a| types.iter().map(move |b| (a, b))) {
+            if CastContext::required(a, b) != Some(CastContext::Implicit) {
+                continue;
+            }
+            for name in "= <> < <= > >= + - * / % || nullif greatest least coalesce".split(' ') {
+                let mut operands = [cases.operand(a), cases.operand(b)];
+                if cases.one_in(8) {
+                    operands[0] = operands[0].clone().untyped();
+                }
+                operands.rotate_left(cases.pick(&[0, 1]));
+                cases.call(name, &operands);
+            }
+
+            if b.element().is_some() || matches!(b, Type::Void | Type::Int2Vector) {
+                continue;
+            }
+            let (value, array) = (cases.operand(a), cases.operand(&Type::array(b.clone())));
+            let (symbol, all) = (cases.pick(&["=", "<>", "<"]), cases.one_in(2));
+            let sql =
+                format!("{} {symbol} {} {}", value.sql, if all { "all" } else { "any" }, array.sql);
+            cases.add("any", sql, |r| {
+                Ok((r.quantified(symbol, all, value.typed, array.typed)?, Type::Bool))
+            });
+
+            let operands = [cases.operand(a), cases.operand(b), cases.operand(a)];
+            let [value, first, second] = operands.each_ref().map(|operand| &operand.sql);
+            cases.add("in", format!("{value} in ({first}, {second})"), |resolver| {
+                Ok((
+                    resolver.in_list(operands[0].typed.clone(), typed(&operands[1..]))?,
+                    Type::Bool,
+                ))
+            });
+        }
+    });
+}
+
+#[test]
+fn casts_agree() {
+    let types = [types(), modified_types().into()].concat();
+    compare(|cases| {
+        for from in &types {
+            for to in &types {
+                for _ in 0..if CastContext::required(from, to).is_some() { 8 } else { 1 } {
+                    let operand = cases.operand(from);
+                    cases.cast(&format!("{from} to {to}"), operand, to);
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn input_agrees() {
+    let always_refused = compare(|cases| {
+        for ty in types() {
+            let is_time = matches!(
+                ty,
+                Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval
+            );
+            for _ in 0..if is_time { 800 } else { 100 } {
+                let literal = Operand::new(&Type::Unknown, cases.input(&ty).into());
+                cases.cast(&ty.to_string(), literal, &ty);
+            }
+        }
+    });
+    assert_eq!(always_refused, [""; 0]);
+}
+
+/// An aggregate's value over rows, each of which ends with its place in the order.
+fn aggregate(
+    resolver: &mut Resolver,
+    name: &str,
+    types: &[Type],
+    rows: &[Vec<Operand>],
+    distinct: bool,
+) -> Result<Typed> {
+    let columns = types.iter().enumerate().map(|(at, ty)| (Expr::Column(at), ty.clone()));
+    let (mut aggregate, result) = resolver.aggregate(name, columns.collect())?;
+    aggregate.distinct = distinct;
+    aggregate.order.push(SortKey::ascending(types.len()));
+    let (mut accumulator, context) = (aggregate.accumulator(), Context::default());
+    for row in rows {
+        let row = row.iter().map(|operand| operand.typed.0.eval(&[], &context));
+        accumulator.update(&aggregate, &row.collect::<Result<Vec<_>>>()?, 1, &context)?;
     }
-    cases.check();
+    Ok((Expr::Literal(accumulator.finish(&aggregate)?), result))
+}
+
+/// Where PostgreSQL's own answer depends on the order in which its plan meets the rows, there is
+/// nothing to compare. So floats are eighths, which add without rounding, intervals are too short to overflow on the way,
+/// and values that are equal
+/// also print alike.
+#[test]
+fn aggregates_agree() {
+    let always_refused = compare(|cases| {
+        for (signature, function) in crate::resolve::AGGREGATES.iter() {
+            for _ in 0..50 {
+                let (name, types) = (signature.name, cases.parameter_types(signature));
+                let adds = matches!(name, "sum" | "avg");
+                let mut rows: Vec<Vec<Operand>> = Vec::new();
+                for place in 0..cases.between(1, 5) {
+                    let operand = |ty: &Type| match ty {
+                        Type::Float4 | Type::Float8 if adds && !cases.one_in(20) => {
+                            Operand::new(ty, (cases.between(-9999, 9999) as f64 / 8.0).into())
+                        }
+                        Type::Float4 | Type::Float8 if adds => {
+                            Operand::new(ty, cases.pick(&[f64::NAN, f64::INFINITY]).into())
+                        }
+                        Type::Interval if adds => {
+                            let [months, days, micros] =
+                                [300, 400, 1 << 40].map(|most| cases.between(-most, most));
+                            Operand::new(ty, Interval::new(months, days, micros).unwrap().into())
+                        }
+                        _ => cases.operand(ty),
+                    };
+                    let mut row: Vec<_> = types.iter().map(operand).collect();
+                    row.push(Operand::new(&Type::Int8, place.into()));
+                    let is_twin = |other: &Vec<Operand>| match (&row[0].typed.0, &other[0].typed.0)
+                    {
+                        (Expr::Literal(a), Expr::Literal(b)) => a != b && a.sql_cmp(b).is_eq(),
+                        _ => false,
+                    };
+                    if !rows.iter().any(is_twin) {
+                        rows.push(row);
+                    }
+                }
+                let may_be_distinct = matches!(&types[..], [only] if only.has_equality() && Resolver::refuse_unknown_length(only).is_ok());
+                let distinct = may_be_distinct && !function.is_ordered() && cases.one_in(3);
+                let row = |row: &Vec<Operand>| {
+                    format!(
+                        "({})",
+                        row.iter().map(|o| o.sql.as_str()).collect::<Vec<_>>().join(", ")
+                    )
+                };
+                let sql = format!(
+                    "{name}({}{}) from (values {}) t",
+                    if distinct { "distinct " } else { "" },
+                    ["*", "column1", "column1, column2"][types.len()],
+                    rows.iter().map(row).collect::<Vec<_>>().join(", "),
+                );
+                cases.add(name, sql, |resolver| aggregate(resolver, name, &types, &rows, distinct));
+            }
+        }
+    });
+    assert_eq!(always_refused, [""; 0]);
+}
+
+/// PostgreSQL is not asked, since it takes seconds over some of these.
+#[test]
+fn the_largest_numerics_do_not_panic() {
+    let extremes = ["9e131071", "-9e131071", "1e-16383", "5999", "1.00000000000000000001", "1e22"];
+    let numeric = Type::Numeric(None);
+    let extremes = extremes.map(|text| Value::parse_text(&numeric, text).unwrap());
+    let mut generator = Generator::new(0);
+    for function in functions() {
+        let signature = function.signature();
+        let Some(count) = (1..=2).rfind(|&count| signature.takes(count)) else { continue };
+        for _ in 0..if *signature.param(0) == Slot::Exactly(numeric.clone()) { 20 } else { 0 } {
+            let value = |index| match signature.param(index) {
+                Slot::Exactly(Type::Int4) => generator.pick(&[1, i32::MAX, i32::MIN]).into(),
+                Slot::Exactly(Type::Text) => "9.9".into(),
+                _ => generator.pick(&extremes),
+            };
+            let _ = function.call(&(0..count).map(value).collect::<Vec<_>>(), &Context::default());
+        }
+    }
 }
 
 /// A value as the server sent it.
@@ -330,19 +458,21 @@ impl FromSql<'_> for Binary {
 fn binary_formats_agree() {
     let postgres = Postgres::start().unwrap();
     let mut client = postgres.connect().unwrap();
-    for ty in samples::TYPES.into_iter().skip(1).map(named) {
-        for text in samples::values(&ty) {
-            let row = client
-                .query_one(&format!("select {}", Operand::new(&ty, Some(text)).sql), &[])
-                .unwrap();
-            let (Binary(theirs), value) = (row.get(0), Value::parse_text(&ty, text).unwrap());
+    for seed in cases::seeds() {
+        let mut generator = Generator::new(seed);
+        for ty in std::iter::repeat_n(column_types(), 5).flatten() {
+            let Operand { sql, typed: (Expr::Literal(value), _) } = generator.operand(&ty) else {
+                unreachable!("operands are literals")
+            };
+            let row = client.query_one(&format!("select {sql}"), &[]).unwrap();
+            let Some(Binary(theirs)) = row.get(0) else { continue };
             let mut ours = BytesMut::new();
             value.write_binary(&ty, &mut ours);
             assert_eq!(row.columns()[0].type_().oid(), ty.oid());
-            assert_eq!(Value::parse_binary(&ty, &theirs), Ok(value.clone()), "{text} as {ty}");
+            assert_eq!(Value::parse_binary(&ty, &theirs), Ok(value), "{sql}");
             // PostgreSQL gives the infinities of `numeric` a scale that means nothing.
-            if !matches!(value, Value::Numeric(number) if !number.is_finite()) {
-                assert_eq!(ours, theirs, "{text} as {ty}");
+            if !(ty.name() == "numeric" && sql.contains("Infinity")) {
+                assert_eq!(ours, theirs, "{sql}");
             }
         }
     }

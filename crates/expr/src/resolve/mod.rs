@@ -33,7 +33,7 @@ pub struct Resolver {
     pub used_zone: bool,
 }
 
-static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new(|| {
+pub(crate) static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new(|| {
     use AggregateFunction::*;
     const NUMERIC: Type = Type::Numeric(None);
     let table = [
@@ -60,7 +60,7 @@ static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new
         ("array_agg(T) -> T[]", ArrayAgg),
         ("json_agg(document) -> json", JsonAgg),
         ("jsonb_agg(document) -> jsonb", JsonbAgg),
-        ("jsonb_object_agg(printed, document) -> jsonb", JsonbObjectAgg),
+        ("jsonb_object_agg(document, document) -> jsonb", JsonbObjectAgg),
     ];
     table
         .into_iter()
@@ -69,7 +69,15 @@ static AGGREGATES: LazyLock<Vec<(Signature, AggregateFunction)>> = LazyLock::new
 });
 
 /// Functions whose arguments are names and values by turns.
-const TAKE_MEMBERS: [&str; 3] = ["json_build_object", "jsonb_build_object", "json of row"];
+const TAKE_MEMBERS: [&str; 4] =
+    ["json_build_object", "jsonb_build_object", "jsonb_object_agg", "json of row"];
+
+/// Functions of any type that compare its values.
+#[rustfmt::skip]
+const COMPARING: [&str; 11] = [
+    "@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace",
+    "greatest", "least", "min", "max",
+];
 
 impl Resolver {
     /// A resolver for a statement whose client gave these parameter types.
@@ -169,6 +177,11 @@ impl Resolver {
         types: impl IntoIterator<Item = &'a Type>,
     ) -> Result<Type> {
         overload::common_type(types).map_err(|(a, b)| {
+            if Category::of(&a) == Category::of(&b) && a.oid() != b.oid() {
+                let message =
+                    format!("{construct} could not convert type {} to {}", b.base(), a.base());
+                return Error::new(SqlState::CANNOT_COERCE, message);
+            }
             let message =
                 format!("{construct} types {} and {} cannot be matched", a.base(), b.base());
             Error::new(SqlState::DATATYPE_MISMATCH, message)
@@ -199,7 +212,20 @@ impl Resolver {
     /// `value[index]`, on an array or a `jsonb`.
     pub fn subscript(&mut self, value: Typed, index: Typed) -> Result<Typed> {
         match &value.1 {
-            Type::Jsonb => self.operator("->", vec![value, index]),
+            Type::Jsonb => {
+                // A subscript is a step of a path, whichever type it has.
+                if !matches!(index.1, Type::Unknown | Type::Int2 | Type::Int4)
+                    && !index.1.is_string()
+                {
+                    let message = format!("subscript type {} is not supported", index.1.base());
+                    return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+                }
+                let step = self.cast(index, &Type::Text, CastContext::Explicit)?;
+                self.operator(
+                    "#>",
+                    vec![value, (folded(Expr::Array(vec![step])), Type::array(Type::Text))],
+                )
+            }
             Type::Int2Vector => {
                 let index = self.operator("+", vec![index, (Expr::literal(1), Type::Int4)])?;
                 self.subscript((value.0, Type::array(Type::Int2)), index)
@@ -217,8 +243,26 @@ impl Resolver {
         }
     }
 
+    /// An `int2vector`, even one that was cast to an array of integers, as an array indexed from one.
+    /// This is for uses that see no subscripts, since otherwise the conversion is refused.
+    pub fn only_elements(operand: Typed) -> Typed {
+        match operand {
+            (expr, Type::Int2Vector) => (expr, Type::array(Type::Int2)),
+            (Expr::Cast(cast, vector), ty)
+                if cast.from == Type::Int2Vector && ty.element().is_some_and(Type::is_integer) =>
+            {
+                (*vector, ty)
+            }
+            other => other,
+        }
+    }
+
     /// `array[from:to]`.
     pub fn slice(&mut self, array: Typed, from: Option<Typed>, to: Option<Typed>) -> Result<Typed> {
+        if Category::of(&array.1) != Category::Array {
+            let message = format!("cannot take a slice of type {}", array.1);
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         let mut args = vec![array];
         for (bound, absent) in [(from, 1), (to, i32::MAX)] {
             let bound = bound.unwrap_or((Expr::literal(absent), Type::Int4));
@@ -261,9 +305,9 @@ impl Resolver {
         value: Typed,
         array: Typed,
     ) -> Result<Expr> {
+        let array = Self::only_elements(array);
         let element = match &array.1 {
             Type::Array(element) => element,
-            Type::Int2Vector => &Type::Int2,
             Type::Unknown => &Type::Unknown,
             _ => {
                 let message = "op ANY/ALL (array) requires array on right side";
@@ -289,6 +333,9 @@ impl Resolver {
 
     /// A prefix or infix operator. `LIKE` is `~~`, as in PostgreSQL's parse tree.
     pub fn operator(&mut self, symbol: &str, mut args: Vec<Typed>) -> Result<Typed> {
+        if matches!(symbol, "@>" | "<@" | "&&") {
+            args = args.into_iter().map(Self::only_elements).collect();
+        }
         if let (Some(comparison), 2) = (Comparison::from_symbol(symbol), args.len()) {
             let (left, right) = self.comparable(symbol, args.remove(0), args.remove(0))?;
             return Ok((left.compare(comparison, right), Type::Bool));
@@ -296,14 +343,13 @@ impl Resolver {
         let types = types_of(&args);
         let function = overload::choose_operator(symbol, &types)
             .map_err(|miss| miss.of_operator(symbol, &types))?;
-        let (args, ty) = self.arguments(function.signature(), args)?;
-        Ok((self.call(function, args), ty))
+        self.apply(function, args)
     }
 
     /// A call of a scalar function, or of `coalesce`, `nullif`, `greatest` or `least`.
     pub fn function(&mut self, name: &str, mut args: Vec<Typed>) -> Result<Typed> {
         match (name, args.as_slice()) {
-            ("now" | "transaction_timestamp" | "statement_timestamp", []) => {
+            ("now" | "transaction_timestamp", []) => {
                 return Ok((Expr::Now, Type::TimestampTz));
             }
             ("coalesce", [_, ..]) => {
@@ -330,9 +376,21 @@ impl Resolver {
         }
         let types = types_of(&args);
         let candidates = Function::named(name).map(|function| (function.signature(), function));
-        let (signature, function) =
+        let (_, function) =
             overload::choose(candidates, &types).map_err(|miss| miss.of_function(name, &types))?;
-        let (args, ty) = self.arguments(signature, args)?;
+        self.apply(function, args)
+    }
+
+    /// A call of the overload that was chosen.
+    fn apply(&mut self, function: Function, args: Vec<Typed>) -> Result<Typed> {
+        let types = types_of(&args);
+        let compares = COMPARING.contains(&function.name());
+        if function.is_refused() || compares && !types.iter().all(Type::has_equality) {
+            let types: Vec<_> = types.iter().map(Type::to_string).collect();
+            let name = function.name().trim_start_matches("rows of ");
+            return Err(Error::unsupported(format_args!("{name}({})", types.join(", "))));
+        }
+        let (args, ty) = self.arguments(function.signature(), args)?;
         Ok((self.call(function, args), ty))
     }
 
@@ -375,11 +433,23 @@ impl Resolver {
 
     fn null_if(&mut self, value: Typed, other: Typed) -> Result<Typed> {
         let (compared, _) = compared_as("=", &value.1, &other.1)?;
-        // A value that is compared as it is keeps its type.
-        let ty = if matches!(value.1, Type::Float4 | Type::Name | Type::Timestamp) {
-            value.1.clone()
-        } else {
-            compared
+        // A value that PostgreSQL compares as it is keeps its type. A date or a local time is
+        // converted for our comparison, so the result must be taken from before that.
+        if matches!(value.1, Type::Date | Type::Timestamp) && value.1 != compared {
+            if value.0.is_volatile() {
+                return Err(Error::unsupported(
+                    "nullif of a volatile time and one of another type",
+                ));
+            }
+            let (is_equal, _) = self.operator("=", vec![value.clone(), other])?;
+            return Ok((Expr::when(is_equal, Expr::NULL, value.0), value.1));
+        }
+        let ty = match (&value.1, &other.1) {
+            (Type::Float4 | Type::Name, _) | (Type::Char, Type::Char | Type::Unknown) => {
+                value.1.clone()
+            }
+            _ if compared == Type::RegType || compared.names_object() => Type::Oid,
+            _ => compared,
         };
         let ty = if ty == value.1.base() { value.1.clone() } else { ty };
         if ty == Type::Bpchar(None) {
@@ -401,6 +471,18 @@ impl Resolver {
             overload::element_type(signature, &types_of(&args)).expect("the overload was chosen");
         let element = padding::element_type(element, signature, &args);
         let ignores_padding = padding::is_ignored(signature, &element)?;
+        // Some parameters take their type from the argument, so a literal must have a typed neighbour.
+        let is_open = |index: usize| match signature.param(index) {
+            Slot::Array | Slot::PrintedArray if overload::takes_arrays_as_they_are(signature) => {
+                args.iter().all(|(_, ty)| Category::of(ty) != Category::Array)
+            }
+            Slot::Document => !signature.takes(2) && args[index].1 == Type::Unknown,
+            _ => false,
+        };
+        if (0..args.len()).any(is_open) {
+            let message = "could not determine polymorphic type because input has type unknown";
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         let concrete = |slot: &Slot| match slot {
             Slot::Exactly(ty) => Ok(ty.clone()),
             Slot::Array => array_of(element.clone()),
@@ -459,7 +541,11 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
     let (left, right) = (left.base(), right.base());
     let both = |ty: Type| Some((ty.clone(), ty));
     let types = match (&left, &right) {
-        (Type::Json, _) | (_, Type::Json) => None,
+        (Type::Json | Type::Void, _) | (_, Type::Json | Type::Void) => None,
+        _ if !left.has_equality() => {
+            return Err(Error::unsupported(format_args!("comparing values of type {left}")));
+        }
+        (Type::RegType, Type::Unknown) | (Type::Unknown, Type::RegType) => both(Type::Oid),
         (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => both(Type::Interval),
         _ if left.is_integer() && right.is_integer() => Some((left.clone(), right.clone())),
         (Type::Float4, other) | (other, Type::Float4)
@@ -471,7 +557,12 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
         | (Type::Varchar(_) | Type::Unknown, Type::Bpchar(_)) => both(Type::Bpchar(None)),
         (Type::Varchar(_), Type::Unknown) | (Type::Unknown, Type::Varchar(_)) => both(Type::Text),
         _ if left.is_string() && right.is_string() => both(Type::Text),
-        (Type::Array(a), Type::Array(b)) if Category::of(a) != Category::of(b) => None,
+        (Type::Array(a), Type::Array(b)) if a != b => None,
+        (Type::Array(a), Type::Int2Vector) | (Type::Int2Vector, Type::Array(a))
+            if **a != Type::Int2 =>
+        {
+            None
+        }
         _ => overload::common_type([&left, &right]).ok().and_then(both),
     };
     types.ok_or_else(|| Miss::None.of_operator(symbol, &[left, right]))

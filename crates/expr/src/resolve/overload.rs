@@ -19,6 +19,8 @@ pub(super) enum Category {
     Moment,
     Array,
     Polymorphic,
+    /// Types that PostgreSQL has not classified.
+    Other,
     /// A type that mixes with no other, by its oid.
     Alone(u32),
 }
@@ -28,15 +30,20 @@ impl Category {
         match ty {
             Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => Self::Number,
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Self::Moment,
-            Type::Array(_) => Self::Array,
-            _ if ty.is_string() => Self::String,
+            Type::Array(_) | Type::Int2Vector => Self::Array,
+            Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => Self::Other,
+            _ if ty.is_string() && *ty != Type::Char => Self::String,
             _ if number_rank(ty).is_some() => Self::Number,
             _ => Self::Alone(ty.oid()),
         }
     }
 
     fn of_slot(slot: &Slot) -> Self {
-        if let Slot::Exactly(ty) = slot { Self::of(ty) } else { Self::Polymorphic }
+        match slot {
+            Slot::Exactly(ty) => Self::of(ty),
+            Slot::Foreign => Self::Alone(0),
+            _ => Self::Polymorphic,
+        }
     }
 }
 
@@ -45,6 +52,10 @@ fn is_preferred(ty: &Type) -> bool {
         ty,
         Type::Float8 | Type::Oid | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool
     )
+}
+
+fn takes_preferred(slot: &Slot) -> bool {
+    matches!(slot, Slot::Exactly(ty) if is_preferred(ty))
 }
 
 fn coerces(from: &Type, to: &Type) -> bool {
@@ -58,14 +69,15 @@ pub(super) fn common_type<'a>(
     let types: Vec<_> = types.into_iter().collect();
     let mut known = types.iter().copied().filter(|ty| **ty != Type::Unknown);
     let Some(mut common) = known.next() else { return Ok(Type::Text) };
-    for ty in known {
-        let (widens, narrows) = (coerces(common, ty), coerces(ty, common));
-        if Category::of(ty) != Category::of(common) || !widens && !narrows {
+    for ty in known.clone() {
+        if Category::of(ty) != Category::of(common) {
             return Err((common.clone(), ty.clone()));
-        }
-        if !narrows {
+        } else if coerces(common, ty) && !coerces(ty, common) {
             common = ty;
         }
+    }
+    if let Some(misfit) = known.find(|ty| !coerces(ty, common)) {
+        return Err((common.clone(), misfit.clone()));
     }
     Ok(if types.iter().all(|ty| *ty == common) { common.clone() } else { common.base() })
 }
@@ -120,24 +132,46 @@ impl Miss {
     }
 }
 
+/// Whether its `T[]` is PostgreSQL's `anyarray`, to which no array is converted and which a literal
+/// alone cannot be. The others, which add or look for an element, bring their arguments to one type.
+pub(super) fn takes_arrays_as_they_are(signature: &Signature) -> bool {
+    matches!(
+        signature.name,
+        "@>" | "<@"
+            | "&&"
+            | "cardinality"
+            | "array_length"
+            | "array_upper"
+            | "array_lower"
+            | "array_ndims"
+            | "trim_array"
+            | "array_to_string"
+            | "rows of generate_subscripts"
+    )
+}
+
 /// What `T` stands for in a call, or `None` if the arguments do not fit the signature.
 pub(super) fn element_type(signature: &Signature, types: &[Type]) -> Option<Type> {
     let mut elements = Vec::new();
-    let mut in_array = false;
     for (index, ty) in types.iter().enumerate() {
         match (signature.param(index), ty) {
             (Slot::Exactly(wanted), _) if !coerces(ty, wanted) => return None,
             (Slot::Element, _) => elements.push(ty),
-            (Slot::Array, Type::Array(element)) => elements.push(element),
-            (Slot::Array, Type::Unknown) | (Slot::PrintedArray, Type::Array(_)) => {}
-            (Slot::Array | Slot::PrintedArray, _) | (Slot::Stringified, Type::Array(_)) => {
+            (Slot::Array, Type::Array(element))
+                if takes_arrays_as_they_are(signature)
+                    && elements.iter().any(|other| *other != &**element) =>
+            {
                 return None;
             }
+            (Slot::Array, Type::Array(element)) => elements.push(element),
+            (Slot::Array, Type::Int2Vector) => elements.push(&Type::Int2),
+            (_, Type::Unknown) | (Slot::PrintedArray, Type::Array(_)) => {}
+            (Slot::Array | Slot::PrintedArray | Slot::Foreign, _)
+            | (Slot::Stringified, Type::Array(_) | Type::Int2Vector) => return None,
             _ => {}
         }
-        in_array |= *signature.param(index) == Slot::Array;
     }
-    common_type(elements).ok().filter(|element| !in_array || element.element().is_none())
+    common_type(elements).ok()
 }
 
 /// An operator first assumes that an open operand has the type of the other.
@@ -146,7 +180,7 @@ pub(super) fn choose_operator(symbol: &str, types: &[Type]) -> Result<Function, 
     if let [Type::Unknown, known] | [known, Type::Unknown] = types {
         let exact = |slot: &Slot| match slot {
             Slot::Exactly(ty) => ty == known,
-            _ => *slot == Slot::Array && known.element().is_some(),
+            _ => matches!(slot, Slot::Array) && known.element().is_some(),
         };
         if let Some((_, function)) =
             candidates().find(|(s, _)| s.takes(2) && exact(s.param(0)) && exact(s.param(1)))
@@ -176,15 +210,29 @@ pub(super) fn choose<'a, T>(
             ty == to || is_preferred(to) && Category::of(ty) == Category::of(to)
         })
     });
-    for index in (0..types.len()).filter(|&index| types[index] == Type::Unknown) {
-        let category = |signature: &Signature| Category::of_slot(signature.param(index));
-        keep_best(&mut left, |signature| category(signature) == Category::String);
-        if left.windows(2).all(|pair| category(pair[0].0) == category(pair[1].0)) {
-            keep_best(
-                &mut left,
-                |signature| matches!(signature.param(index), Slot::Exactly(to) if is_preferred(to)),
-            );
-        }
+    // An open argument is a string if any candidate takes one there, and otherwise of the category
+    // that they all take. If one of them is neither, this step decides nothing.
+    let expected = |index: usize| {
+        let slots = || left.iter().map(|(signature, _)| signature.param(index));
+        let first = Category::of_slot(slots().next()?);
+        let category = match slots().any(|slot| Category::of_slot(slot) == Category::String) {
+            true => Category::String,
+            false => {
+                Some(first).filter(|_| slots().all(|slot| Category::of_slot(slot) == first))?
+            }
+        };
+        let any_preferred =
+            slots().any(|slot| Category::of_slot(slot) == category && takes_preferred(slot));
+        Some((index, category, any_preferred))
+    };
+    let open = (0..types.len()).filter(|&index| types[index] == Type::Unknown);
+    if let Some(expected) = open.map(expected).collect::<Option<Vec<_>>>() {
+        keep_best(&mut left, |signature| {
+            expected.iter().all(|&(index, category, any_preferred)| {
+                let slot = signature.param(index);
+                Category::of_slot(slot) == category && (!any_preferred || takes_preferred(slot))
+            })
+        });
     }
     let mut known = types.iter().filter(|ty| **ty != Type::Unknown);
     if let Some(first) = known.next()

@@ -7,19 +7,13 @@
 
 use weir_types::{Error, Result, Type, Value};
 
-use super::{Resolver, Typed};
+use super::{COMPARING, Resolver, Typed};
+use crate::cast::Method;
 use crate::function::{Signature, Slot};
 use crate::{CastContext, Expr};
 
 /// Functions that PostgreSQL has for `character` itself, and which see the padding.
 const SEEING: [&str; 9] = ["~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length"];
-
-/// Functions of any type that compare its values.
-#[rustfmt::skip]
-const COMPARING: [&str; 11] = [
-    "@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace",
-    "greatest", "least", "min", "max",
-];
 
 fn scalar(ty: &Type) -> &Type {
     ty.element().unwrap_or(ty)
@@ -73,6 +67,9 @@ pub(super) fn with_common_length<'a>(
 impl Resolver {
     /// `value` as `ty`, in the form in which that type's values compare.
     pub fn compared(&mut self, value: Typed, ty: &Type) -> Result<Expr> {
+        if let (Type::Date, Type::Timestamp | Type::TimestampTz) = (&value.1, ty) {
+            return Ok(self.convert(value, ty.clone(), Method::Compare));
+        }
         if !matches!(scalar(ty), Type::Bpchar(_)) {
             return self.cast(value, ty, CastContext::Implicit);
         }

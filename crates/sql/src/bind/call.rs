@@ -31,6 +31,17 @@ const ARRAY_BACKED: [&str; 6] = [
     "string_to_table",
 ];
 
+/// The functions to which it makes no difference that an `int2vector` is indexed from zero.
+const IGNORE_SUBSCRIPTS: [&str; 7] = [
+    "unnest",
+    "_pg_expandarray",
+    "cardinality",
+    "array_length",
+    "array_to_string",
+    "to_json",
+    "to_jsonb",
+];
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
         let name = ast::builtin_name(&call.funcname)?;
@@ -62,11 +73,8 @@ impl Binder<'_> {
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
         let mut args = self.arguments(name, &call.args)?;
-        // Only its subscripts set an `int2vector` apart from an array.
-        for (_, ty) in args.iter_mut().filter(|(_, ty)| *ty == Type::Int2Vector) {
-            if name != "generate_subscripts" {
-                *ty = Type::array(Type::Int2);
-            }
+        if IGNORE_SUBSCRIPTS.contains(&name) {
+            args = args.into_iter().map(Resolver::only_elements).collect();
         }
         if let Some(value) = self.catalog_function(name, &args)? {
             return Ok(value);
@@ -215,7 +223,7 @@ impl Binder<'_> {
         let (kind, takes, yields) = match (name, types.as_slice()) {
             ("generate_series", [a, b, _]) if moment(a) || moment(b) => {
                 let zoned =
-                    [a, b].iter().any(|ty| **ty == Type::TimestampTz) || a == b && *a == Type::Date;
+                    [a, b].contains(&&Type::TimestampTz) || ![a, b].contains(&&Type::Timestamp);
                 let ty = if zoned { Type::TimestampTz } else { Type::Timestamp };
                 (Series, vec![ty.clone(), ty.clone(), Type::Interval], ty)
             }
@@ -293,6 +301,10 @@ impl Binder<'_> {
                 let number = compatible.split(' ').next().unwrap_or_default();
                 let version = format!("PostgreSQL {number} (Weir {})", env!("CARGO_PKG_VERSION"));
                 (Expr::literal(version), Type::Text)
+            }
+            ("statement_timestamp", []) => {
+                let time = self.session()?.statement_time().map(Value::Timestamp);
+                (time.map_or(Expr::Now, Expr::Literal), Type::TimestampTz)
             }
             // Every worker takes writes.
             ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
-use weir_expr::Expr;
+use weir_expr::{Expr, Resolver};
 use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind};
 use weir_types::{Error, Result, SqlState, Type};
 
@@ -201,12 +201,9 @@ impl<'a> Binder<'a> {
             && name == "unnest"
             && call.args.len() > 1
         {
-            let (arrays, types): (_, Vec<Type>) = self.exprs(&call.args)?.into_iter().unzip();
-            let element = |ty: &Type| match ty {
-                Type::Int2Vector => Some(Type::Int2),
-                _ => ty.element().cloned(),
-            };
-            let Some(types) = types.iter().map(element).collect() else {
+            let (arrays, types): (_, Vec<Type>) =
+                self.exprs(&call.args)?.into_iter().map(Resolver::only_elements).unzip();
+            let Some(types) = types.iter().map(|ty| ty.element().cloned()).collect() else {
                 bail!(UNDEFINED_FUNCTION, "every argument of unnest must be an array");
             };
             return Ok((Some(TableFunctionKind::Unnest), arrays, types));

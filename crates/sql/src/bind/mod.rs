@@ -62,6 +62,11 @@ pub trait Environment {
         0
     }
 
+    /// When the statement began, if that was after its transaction did.
+    fn statement_time(&self) -> Option<i64> {
+        None
+    }
+
     /// The session's time zone.
     fn zone(&self) -> Zone {
         Zone::default()

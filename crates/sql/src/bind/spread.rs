@@ -70,7 +70,10 @@ impl Binder<'_> {
             let scale = self.resolver.function("scale", vec![result.clone()])?;
             // Only a NaN has no scale.
             let scale = (Expr::Coalesce(vec![scale.0, Expr::literal(0)]), scale.1);
-            let root = self.resolver.function("sqrt", vec![result])?;
+            // A root with only a few digits to spare would now and then be rounded up twice.
+            let spare = self.resolver.operator("+", vec![scale.clone(), number(40)])?;
+            let widened = self.resolver.function("round", vec![result, spare])?;
+            let root = self.resolver.function("sqrt", vec![widened])?;
             result = self.resolver.function("round", vec![root, scale])?;
         }
         let result = Expr::when(is_defined, Expr::when(varies, result.0, zero), Expr::NULL);

@@ -25,6 +25,6 @@ macro_rules! scripts {
 }
 
 scripts!(
-    select, joins, groups, subqueries, writes, parameters, errors, catalog, sequence, guards, json,
-    padding
+    select, functions, joins, groups, subqueries, writes, parameters, errors, catalog, sequence,
+    guards, json, padding
 );

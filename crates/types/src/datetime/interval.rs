@@ -4,15 +4,13 @@
 //! hours.
 
 use std::fmt;
-use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::parse::parse_clock;
 use super::{
     Civil, DAY, HOUR, MINUTE, SECOND, is_finite, out_of_range, split, timestamp, write_time,
 };
-use crate::{Error, Result, SqlState};
+use crate::Result;
 
 /// A length of time. `Ord` is identity: SQL's order is that of [`span`](Self::span).
 #[derive(
@@ -39,11 +37,11 @@ pub enum Unit {
 }
 
 impl Unit {
-    /// The unit with a name or abbreviation, in lower case.
+    /// The unit with a name or abbreviation, in lower case. Only its first ten letters count.
     pub fn named(name: &str) -> Option<Self> {
-        Some(match name {
-            "us" | "usec" | "usecs" | "microsecond" | "microseconds" => Self::Micros(1),
-            "ms" | "msec" | "msecs" | "millisecond" | "milliseconds" => Self::Micros(1000),
+        Some(match significant(name) {
+            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecon" => Self::Micros(1),
+            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecon" => Self::Micros(1000),
             "s" | "sec" | "secs" | "second" | "seconds" => Self::Micros(SECOND),
             "m" | "min" | "mins" | "minute" | "minutes" => Self::Micros(MINUTE),
             "h" | "hr" | "hrs" | "hour" | "hours" => Self::Micros(HOUR),
@@ -52,12 +50,26 @@ impl Unit {
             "mon" | "mons" | "month" | "months" => Self::Months(1),
             "qtr" | "quarter" => Self::Months(3),
             "y" | "yr" | "yrs" | "year" | "years" => Self::Months(12),
-            "decade" | "decades" => Self::Months(120),
-            "century" | "centuries" => Self::Months(1200),
-            "millennium" | "millennia" => Self::Months(12_000),
+            "dec" | "decs" | "decade" | "decades" => Self::Months(120),
+            "c" | "cent" | "century" | "centuries" => Self::Months(1200),
+            "mil" | "mils" | "millennium" | "millennia" => Self::Months(12_000),
             _ => return None,
         })
     }
+
+    /// The unit in which a field such as `timezone_hour` counts a zone's offset, in microseconds.
+    pub fn of_zone(name: &str) -> Option<i64> {
+        match significant(name) {
+            "timezone" => Some(SECOND),
+            "timezone_h" => Some(HOUR),
+            "timezone_m" => Some(MINUTE),
+            _ => None,
+        }
+    }
+}
+
+fn significant(name: &str) -> &str {
+    name.get(..10).unwrap_or(name)
 }
 
 impl Interval {
@@ -97,6 +109,12 @@ impl Interval {
         Self::new(a[0] + b[0], a[1] + b[1], a[2] + b[2])
     }
 
+    /// The difference.
+    pub fn minus(self, other: Self) -> Result<Self> {
+        let (a, b) = (self.fields(), other.fields());
+        Self::new(a[0] - b[0], a[1] - b[1], a[2] - b[2])
+    }
+
     /// The same length, backward.
     pub fn negated(self) -> Result<Self> {
         let [months, days, micros] = self.fields();
@@ -107,11 +125,18 @@ impl Interval {
     pub fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
         let to_micro = |float: f64| (float * 1e6).round_ties_even() / 1e6;
         let (months, days) = (scale(self.months.into()), scale(self.days.into()));
+        // Each must fit before its fraction is dropped.
+        if ![months, days]
+            .iter()
+            .all(|field| (f64::from(i32::MIN)..-f64::from(i32::MIN)).contains(field))
+        {
+            return Err(out_of_range("interval"));
+        }
         let carried_days = to_micro(months.fract() * 30.0);
         let seconds = to_micro((days.fract() + carried_days.fract()) * 86_400.0);
         let days = days.trunc() + carried_days.trunc() + (seconds / 86_400.0).trunc();
         let micros = (scale(self.micros as f64) + seconds % 86_400.0 * 1e6).round_ties_even();
-        if (months + days + micros).is_nan() {
+        if micros.is_nan() {
             return Err(out_of_range("interval"));
         }
         Self::new(months as i128, days as i128, micros as i128)
@@ -130,109 +155,9 @@ impl Interval {
                 Civil { year: months.div_euclid(12), month: months.rem_euclid(12) + 1, day: 1 };
             days = Civil { day: civil.day.min(moved.month_length()), ..moved }.days();
         }
-        timestamp(
-            days + i64::from(self.days),
-            i128::from(start.rem_euclid(DAY)) + i128::from(self.micros),
-        )
-    }
-
-    /// A number, as it is written, of a unit.
-    fn of(number: &str, unit: Unit) -> Option<Result<Self>> {
-        let (whole, fraction) = number.split_at(number.find('.').unwrap_or(number.len()));
-        let fraction: f64 =
-            if fraction.len() <= 1 && !whole.is_empty() { 0.0 } else { fraction.parse().ok()? };
-        let fraction = if whole.starts_with('-') { -fraction } else { fraction };
-        let whole: i64 = if matches!(whole, "" | "-" | "+") && number.contains('.') {
-            0
-        } else {
-            whole.parse().ok()?
-        };
-        let rounded = |float: f64| float.round_ties_even() as i128;
-        let with_days = |months: i128, days: i128, more: f64| {
-            Self::new(months, days + more as i128, rounded(more.fract() * DAY as f64))
-        };
-        let (Unit::Micros(size) | Unit::Days(size) | Unit::Months(size)) = unit;
-        let (whole, fraction) = (i128::from(whole) * i128::from(size), fraction * size as f64);
-        Some(match unit {
-            Unit::Micros(_) => Self::new(0, 0, whole + rounded(fraction)),
-            Unit::Days(_) => with_days(0, whole, fraction),
-            Unit::Months(1) => with_days(whole, 0, fraction * 30.0),
-            Unit::Months(_) => Self::new(whole + rounded(fraction), 0, 0),
-        })
-    }
-}
-
-/// Splits text into numbers, which may be signed or be clock times, and words.
-fn tokens(mut rest: &str) -> impl Iterator<Item = &str> {
-    std::iter::from_fn(move || {
-        rest = rest.trim_start_matches([' ', '\t', '\n', '\r', ',', '@']);
-        let is_word = rest.chars().next()?.is_alphabetic();
-        let end = rest.find(|c: char| {
-            c.is_alphabetic() != is_word || matches!(c, ' ' | '\t' | '\n' | '\r' | ',')
-        });
-        let (token, left) = rest.split_at(end.unwrap_or(rest.len()));
-        rest = left;
-        Some(token)
-    })
-}
-
-/// The terms of `P1Y2M3DT4H5M6S`, after the `P`.
-fn iso_terms(text: &str) -> Option<Vec<Result<Interval>>> {
-    let (date, time) = text.split_once('t').unwrap_or((text, ""));
-    let mut terms = Vec::new();
-    for (part, m) in [(date, "month"), (time, "minute")] {
-        let mut tokens = tokens(part);
-        while let Some(number) = tokens.next() {
-            let unit = tokens.next()?;
-            terms.push(Interval::of(number, Unit::named(if unit == "m" { m } else { unit })?)?);
-        }
-    }
-    Some(terms)
-}
-
-/// The terms of `1 year 2 mons 04:05:06` or `1-2 3 4:05:06`.
-fn terms(text: &str) -> Option<Vec<Result<Interval>>> {
-    let mut tokens = tokens(text).peekable();
-    let mut terms = Vec::new();
-    while let Some(token) = tokens.next() {
-        let sign = if token.starts_with('-') { -1 } else { 1 };
-        let unsigned = token.strip_prefix(['-', '+']).unwrap_or(token);
-        terms.push(if token.contains(':') {
-            Interval::new(0, 0, i128::from(sign) * parse_clock(unsigned)?)
-        } else if let Some((years, months)) = unsigned.split_once('-') {
-            let months = months.parse::<u8>().ok().filter(|&months| months < 12)?;
-            Interval::new(
-                sign * (i64::from(years.parse::<u32>().ok()?) * 12 + i64::from(months)),
-                0,
-                0,
-            )
-        } else {
-            let unit = match tokens.peek() {
-                None => Unit::Micros(SECOND),
-                Some(next) if next.contains(':') => Unit::Days(1),
-                Some(_) => Unit::named(tokens.next()?)?,
-            };
-            Interval::of(token, unit)?
-        });
-    }
-    Some(terms)
-}
-
-impl FromStr for Interval {
-    type Err = Error;
-
-    fn from_str(input: &str) -> Result<Self> {
-        let text = input.trim_ascii().to_ascii_lowercase();
-        let ago = text.strip_suffix(" ago");
-        let terms = text.strip_prefix('p').map_or_else(|| terms(ago.unwrap_or(&text)), iso_terms);
-        let terms = terms.filter(|terms| !terms.is_empty()).ok_or_else(|| {
-            Error::new(
-                SqlState::INVALID_DATETIME_FORMAT,
-                format!("invalid input syntax for type interval: \"{input}\""),
-            )
-        })?;
-        let sum = terms.into_iter().try_fold(Self::default(), |sum, term| sum.plus(term?))?;
-        if ago.is_some() { sum.negated() } else { Ok(sum) }
+        // The time must be in range after each field is added.
+        let moved = timestamp(days, start.rem_euclid(DAY))?;
+        timestamp(0, i128::from(timestamp(self.days.into(), moved)?) + i128::from(self.micros))
     }
 }
 

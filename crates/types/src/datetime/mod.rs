@@ -6,6 +6,8 @@
 
 mod interval;
 mod parse;
+mod parse_interval;
+mod token;
 mod zone;
 
 use std::fmt::{self, Write};
@@ -28,6 +30,8 @@ pub const DAY: i64 = 24 * HOUR;
 pub const FIRST_DATE: i64 = -2_440_588;
 /// The last day of the year 5874897.
 const LAST_DATE: i64 = 2_145_042_905;
+/// The last day of the year 294276, where PostgreSQL's timestamps end.
+const POSTGRES_LAST_DAY: i64 = 106_762_939;
 
 /// The names of the months.
 #[rustfmt::skip]
@@ -145,10 +149,19 @@ pub fn date(days: i64) -> Result<i32> {
 
 /// The finite timestamp this many days and microseconds after 1970-01-01.
 pub fn timestamp(days: i64, micros: impl Into<i128>) -> Result<i64> {
-    let micros = i64::try_from(i128::from(days) * i128::from(DAY) + micros.into()).ok();
-    micros
-        .filter(|micros| (FIRST_DATE * DAY..i64::MAX).contains(micros))
-        .ok_or_else(|| out_of_range("timestamp"))
+    let micros = i128::from(days) * i128::from(DAY) + micros.into();
+    match i64::try_from(micros) {
+        Ok(micros) if (FIRST_DATE * DAY..i64::MAX).contains(&micros) => Ok(micros),
+        // PostgreSQL counts from 2000, so its range ends 30 years later. And within a day of either
+        // end, it may have a local time for an instant that we do not.
+        _ if (FIRST_DATE - 1..=POSTGRES_LAST_DAY + 1)
+            .contains(&(micros.div_euclid(DAY.into()) as i64))
+            && micros.unsigned_abs() < 1 << 64 =>
+        {
+            Err(Error::unsupported("a timestamp before 4714-11-24 BC or after 294247-01-10"))
+        }
+        _ => Err(out_of_range("timestamp")),
+    }
 }
 
 /// The start of a date.
@@ -208,9 +221,21 @@ pub(crate) fn write_timestamp(
     between: &str,
     zone: &str,
 ) -> fmt::Result {
-    write_day(out, date_of(timestamp), |out| {
+    write_local(out, timestamp, 0, between, zone)
+}
+
+/// Writes a timestamp as clocks that are `offset` ahead show it, which may be out of its range.
+fn write_local(
+    out: &mut impl Write,
+    timestamp: i64,
+    offset: i64,
+    between: &str,
+    zone: &str,
+) -> fmt::Result {
+    let time = if is_finite(timestamp) { timestamp.rem_euclid(DAY) + offset } else { 0 };
+    write_day(out, date_of(timestamp) + time.div_euclid(DAY) as i32, |out| {
         out.write_str(between)?;
-        write_time(out, timestamp.rem_euclid(DAY) as u64)?;
+        write_time(out, time.rem_euclid(DAY) as u64)?;
         out.write_str(zone)
     })
 }

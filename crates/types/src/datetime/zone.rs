@@ -2,21 +2,25 @@
 //! agrees on them whatever its host has installed.
 
 use std::hash::{Hash, Hasher};
+use std::sync::LazyLock;
 
 use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use serde::{Deserialize, Serialize};
 
-use super::{HOUR, Interval, SECOND, is_finite, timestamp, write_timestamp};
-use crate::{Error, Result, SqlState, Text};
+use super::parse::offset_of;
+use super::token::{Fault, is_digit, take_number, take_while};
+use super::{DAY, ERA_DAYS, HOUR, Interval, SECOND, is_finite, timestamp, write_local};
+use crate::{Error, HashMap, Result, SqlState, Text, Type};
 
-/// Common abbreviations, with their hours east of Greenwich.
-#[rustfmt::skip]
-const ABBREVIATIONS: [(&str, i8); 19] = [
-    ("z", 0), ("utc", 0), ("gmt", 0), ("est", -5), ("edt", -4), ("cst", -6), ("cdt", -5), ("mst", -7),
-    ("mdt", -6), ("pst", -8), ("pdt", -7), ("bst", 1), ("cet", 1), ("cest", 2), ("eet", 2),
-    ("eest", 3), ("jst", 9), ("aest", 10), ("aedt", 11),
-];
+/// The abbreviations that PostgreSQL knows by default, with their minutes east of Greenwich. Those
+/// whose offset has changed over the years have none.
+static ABBREVIATIONS: LazyLock<HashMap<&str, Option<i64>>> = LazyLock::new(|| {
+    let lines = include_str!("abbreviations.txt").lines().filter_map(|line| line.split_once(' '));
+    lines
+        .flat_map(|(minutes, names)| names.split(' ').map(move |name| (name, minutes.parse().ok())))
+        .collect()
+});
 
 /// A rule for the difference between local time and UTC.
 ///
@@ -47,17 +51,88 @@ impl Zone {
                 format!("<{}>{}", offset_text(offset), offset_text(offset.saturating_neg()));
             return Self::of_session(&posix);
         }
-        // That notation with a colon between the brackets, which the library does not read.
-        if let Some((_, offset)) = name.strip_prefix('<').and_then(|rest| rest.split_once('>'))
-            && let Ok(offset) =
-                Self::named(offset).map(|zone| zone.rules.to_offset(Timestamp::UNIX_EPOCH))
+        Self::of_place(name)
+    }
+
+    /// The zone with a name such as `Europe/Oslo`, in any case, or a rule in POSIX's notation.
+    pub(super) fn of_place(name: &str) -> Result<Self> {
+        if let Ok(rules) = TimeZone::get(name)
+            && !rules.is_unknown()
         {
-            return Ok(Self { name: name.into(), rules: TimeZone::fixed(offset) });
+            return Ok(Self { name: rules.iana_name().unwrap_or(name).into(), rules });
         }
-        match TimeZone::get(name) {
-            Ok(rules) => Ok(Self { name: rules.iana_name().unwrap_or(name).into(), rules }),
-            Err(_) => Self::named(name),
+        let unknown = || {
+            Error::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("time zone \"{name}\" not recognized"),
+            )
+        };
+        let refused = || Error::unsupported(format_args!("the time zone \"{name}\""));
+        let (_, mut rest) = split_posix(name).ok_or_else(unknown)?;
+        // The offset is westward, as `[-]h[:m[:s]]`.
+        let sign = if rest.starts_with('-') { 1 } else { -1 };
+        rest = rest.strip_prefix(['-', '+']).unwrap_or(rest);
+        let mut seconds = 0;
+        for (before, size, most) in [("", 3600, 167), (":", 60, 59), (":", 1, 60)] {
+            let Some(after) = rest.strip_prefix(before) else { break };
+            rest = after;
+            let number = rest.starts_with(is_digit).then(|| take_number(&mut rest)).flatten();
+            seconds += size * number.filter(|&number| number <= most).ok_or_else(unknown)?;
         }
+        let name = name.to_ascii_uppercase();
+        let rules = match rest {
+            "" => Offset::from_seconds((sign * seconds) as i32).ok().map(TimeZone::fixed),
+            // Summer time, which we take only with a rule for when it starts and ends.
+            _ => TimeZone::posix(&name).ok(),
+        };
+        Ok(Self { rules: rules.ok_or_else(refused)?, name: name.into() })
+    }
+
+    /// The zone that is always this many microseconds ahead of UTC, which is under a day.
+    pub(super) fn fixed(offset: i64) -> Self {
+        let offset =
+            Offset::from_seconds((offset / SECOND) as i32).expect("the offset is under a day");
+        Self { name: Text::default(), rules: TimeZone::fixed(offset) }
+    }
+
+    /// The zone with an abbreviation such as `pst`, in lower case.
+    pub(super) fn of_abbreviation(name: &str) -> Result<Option<Self>> {
+        match ABBREVIATIONS.get(name) {
+            Some(None) => Err(Error::unsupported(format_args!(
+                "the time zone abbreviation \"{name}\""
+            ))
+            .with_hint(
+                "Its offset has changed over the years. Name a place, such as Europe/Moscow.",
+            )),
+            known => Ok(known.copied().flatten().map(|minutes| Self::fixed(minutes * 60 * SECOND))),
+        }
+    }
+
+    /// The zone that `AT TIME ZONE` means. Here `CET` is an offset, and `+02` is west of Greenwich.
+    pub fn named(name: &str) -> Result<Self> {
+        Self::of_abbreviation(&name.to_ascii_lowercase())?.map_or_else(|| Self::of_place(name), Ok)
+    }
+
+    /// The zone that `make_timestamptz` means. Here `+02` is east of Greenwich, as in a timestamp.
+    pub fn named_or_offset(name: &str) -> Result<Self> {
+        let sign = if name.starts_with('-') { -1 } else { 1 };
+        match name.strip_prefix(['-', '+']).map(offset_of) {
+            Some(Ok(offset)) => Ok(Self::fixed(sign * offset)),
+            None if !name.starts_with(is_digit) => Self::named(name),
+            Some(Err(Fault::Syntax)) => Self::named(name),
+            Some(Err(Fault::Unsupported)) => {
+                Err(Fault::Unsupported.error(&Type::TimestampTz, name))
+            }
+            _ => Err(Error::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("invalid numeric time zone \"{name}\""),
+            )),
+        }
+    }
+
+    /// Whether its offset has always been the same.
+    pub(super) fn is_fixed(&self) -> bool {
+        self.rules.following(Timestamp::MIN).next().is_none()
     }
 
     /// Its name, as `SHOW` gives it.
@@ -88,37 +163,22 @@ impl Zone {
 
     /// What it is called at an instant, such as `CEST`.
     pub fn abbreviation(&self, utc: i64) -> String {
-        self.rules.to_offset_info(nearest_known(utc)).abbreviation().to_owned()
+        match split_posix(&self.name) {
+            Some((abbreviation, _)) if self.rules.iana_name().is_none() && self.is_fixed() => {
+                abbreviation.to_owned()
+            }
+            _ => self.rules.to_offset_info(nearest_known(utc)).abbreviation().to_owned(),
+        }
     }
 
     /// A `timestamptz` as its clocks show it, with their offset. `iso` is the form that JSON has.
     pub fn show(&self, utc: i64, iso: bool) -> String {
-        // At the very ends of the range there may be no local time to show.
-        let (local, offset) =
-            self.to_local(utc).map_or((utc, 0), |local| (local, self.offset(utc)));
+        let offset = self.offset(utc);
         let minutes = if iso && offset % HOUR == 0 { ":00" } else { "" };
         let (mut text, between) = (String::new(), if iso { "T" } else { " " });
-        write_timestamp(&mut text, local, between, &(offset_text(offset) + minutes))
+        write_local(&mut text, utc, offset, between, &(offset_text(offset) + minutes))
             .expect("strings grow");
         text
-    }
-
-    /// The zone with a name such as `Europe/Oslo` or `PST`, in any case.
-    pub fn named(name: &str) -> Result<Self> {
-        let abbreviation = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
-        let zone = match abbreviation {
-            Some(&(_, hours)) => Some(TimeZone::fixed(Offset::constant(hours))),
-            None => TimeZone::get(name)
-                .or_else(|_| TimeZone::posix(name))
-                .or_else(|_| TimeZone::posix(&format!("UTC{name}")))
-                .ok(),
-        };
-        zone.map(|rules| Self { name: name.into(), rules }).ok_or_else(|| {
-            Error::new(
-                SqlState::INVALID_PARAMETER_VALUE,
-                format!("time zone \"{name}\" not recognized"),
-            )
-        })
     }
 
     /// What the zone's clocks show at an instant.
@@ -128,12 +188,26 @@ impl Zone {
 
     /// The instant at which the zone's clocks show a time. If that is twice or never, the later one.
     pub fn to_utc(&self, local: i64) -> Result<i64> {
+        if is_finite(local) { self.instant(0, local) } else { Ok(local) }
+    }
+
+    /// The same for a time after some midnight, which need not itself be in the range of timestamps.
+    pub(super) fn instant(&self, days: i64, micros: i64) -> Result<i64> {
+        let local = days.saturating_mul(DAY).saturating_add(micros);
         let civil = Offset::UTC.to_datetime(nearest_known(local));
         let (AmbiguousOffset::Unambiguous { offset }
         | AmbiguousOffset::Gap { before: offset, .. }
         | AmbiguousOffset::Fold { after: offset, .. }) =
             self.rules.to_ambiguous_timestamp(civil).offset();
-        shift(local, offset.negate())
+        timestamp(days, i128::from(micros) - i128::from(i64::from(offset.seconds()) * SECOND))
+    }
+}
+
+/// The abbreviation at the start of a rule such as `EST5` or `<+03>-3`, and the rest.
+fn split_posix(mut rule: &str) -> Option<(&str, &str)> {
+    match rule.strip_prefix('<') {
+        Some(quoted) => quoted.split_once('>'),
+        None => Some((take_while(&mut rule, |c| !matches!(c, '0'..='9' | ',' | '-' | '+')), rule)),
     }
 }
 
@@ -175,10 +249,13 @@ pub fn offset_text(offset: i64) -> String {
     }
 }
 
+/// An instant in the library's range at which every zone has the same offset as at this one.
 fn nearest_known(micros: i64) -> Timestamp {
-    let second =
-        micros.div_euclid(SECOND).clamp(Timestamp::MIN.as_second(), Timestamp::MAX.as_second());
-    Timestamp::from_second(second).expect("the second was clamped")
+    // The calendar repeats every 400 years, and with it the rules that hold for all the future.
+    const ERA: i64 = ERA_DAYS * (DAY / SECOND);
+    let second = micros.div_euclid(SECOND).max(Timestamp::MIN.as_second());
+    let second = if second > 2 * ERA { ERA + second % ERA } else { second };
+    Timestamp::from_second(second).expect("the second is in range")
 }
 
 fn shift(micros: i64, offset: Offset) -> Result<i64> {

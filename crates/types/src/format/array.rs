@@ -2,11 +2,11 @@
 
 use std::fmt::{self, Write};
 
-use super::dimensions_unsupported;
+use super::{dimensions_unsupported, is_space};
 use crate::{Error, Result, SqlState, Type, Value};
 
 pub(super) fn write(out: &mut impl Write, ty: &Type, elements: &[Value]) -> fmt::Result {
-    let is_special = |c: char| c.is_ascii_whitespace() || matches!(c, '{' | '}' | ',' | '"' | '\\');
+    let is_special = |c: char| is_space(c) || matches!(c, '{' | '}' | ',' | '"' | '\\');
     out.write_char('{')?;
     for (index, element) in elements.iter().enumerate() {
         out.write_str(if index == 0 { "" } else { "," })?;
@@ -30,30 +30,40 @@ pub(super) fn parse(ty: &Type, text: &str) -> Result<Vec<Value>> {
             format!("malformed array literal: \"{text}\""),
         )
     };
-    let trimmed = text.trim_ascii();
-    if trimmed.starts_with('[') && trimmed.contains("]=") {
+    let trimmed = text.trim_matches(is_space);
+    if trimmed.starts_with('[') && trimmed.contains('=') {
         return Err(dimensions_unsupported());
     }
     let inside =
         trimmed.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).ok_or_else(malformed)?;
-    let mut rest = inside.trim_ascii_start();
+    let mut rest = inside.trim_start_matches(is_space);
     if rest.starts_with('{') {
         return Err(dimensions_unsupported());
     }
     let (mut elements, mut size) = (Vec::new(), 0);
+    // A bad element is reported only if the array around it is well formed.
+    let mut failure = None;
     while !rest.is_empty() {
         if !elements.is_empty() {
-            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_ascii_start();
+            rest = rest.strip_prefix(',').ok_or_else(malformed)?.trim_start_matches(is_space);
+        }
+        if rest.starts_with('{') {
+            return Err(dimensions_unsupported());
         }
         let element = match take_element(&mut rest).ok_or_else(malformed)? {
-            Some(text) => Value::parse_text(ty, &text)?,
-            None => Value::Null,
+            Some(text) if failure.is_none() => {
+                Value::parse_text(ty, &text).unwrap_or_else(|error| {
+                    failure = Some(error);
+                    Value::Null
+                })
+            }
+            _ => Value::Null,
         };
         size += element.size_as_element();
         crate::check_size(size)?;
         elements.push(element);
     }
-    Ok(elements)
+    failure.map_or(Ok(elements), Err)
 }
 
 /// Takes an element and the space after it: its text, or none for NULL. Fails if it is malformed.
@@ -77,11 +87,11 @@ fn take_element(rest: &mut &str) -> Option<Option<String>> {
             Some('"' | '{' | '}' | ',') if !quoted => return None,
             next => {
                 text.push(next?);
-                kept = if quoted || !next?.is_ascii_whitespace() { text.len() } else { kept };
+                kept = if quoted || !is_space(next?) { text.len() } else { kept };
             }
         }
     }
-    *rest = chars.as_str().trim_ascii_start();
+    *rest = chars.as_str().trim_start_matches(is_space);
     text.truncate(kept);
     Some((literal || !text.eq_ignore_ascii_case("null")).then_some(text))
 }

@@ -42,13 +42,25 @@ impl Value {
             (Self::Text(text), Type::Name) => {
                 Ok(text[..text.floor_char_boundary(NAME_BYTES)].into())
             }
-            (Self::Text(text), Type::Char) => Ok(text[..text.floor_char_boundary(1)].into()),
+            (Self::Text(text), Type::Char) => match text.as_bytes() {
+                [128..=255, ..] | [b'\\', b'0'..=b'9', _, _] => {
+                    Err(Error::unsupported("a \"char\" beyond ASCII, or in octal,"))
+                }
+                _ => Ok(text[..text.len().min(1)].into()),
+            },
+            (Self::Text(_), Type::Void) => Ok("".into()),
             _ => Ok(self),
         }
     }
 
     /// An integer of type `ty`, from arithmetic that gave `None` if it overflowed.
     pub fn int(int: Option<i64>, ty: &Type) -> Result<Value> {
+        // These are the oids of PostgreSQL's own types, which it would print by name.
+        if let (Type::RegType, Some(oid @ 1..16_384)) = (ty, int)
+            && Type::from_oid(oid as u32).is_none()
+        {
+            return Err(Error::unsupported(format_args!("the type with oid {oid}")));
+        }
         let fits = |int: &i64| match ty {
             Type::Int2 => i16::try_from(*int).is_ok(),
             Type::Int4 => i32::try_from(*int).is_ok(),
@@ -61,6 +73,11 @@ impl Value {
             || Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{ty} out of range"));
         int.filter(fits).map(Self::Int).ok_or_else(out_of_range)
     }
+}
+
+/// Whether input may be padded with a character. Rust's own test leaves out the vertical tab.
+pub fn is_space(c: char) -> bool {
+    matches!(c, ' ' | '\t'..='\r')
 }
 
 /// Bytes from a client as a string, which PostgreSQL requires to be UTF-8 without NUL.

@@ -1,16 +1,17 @@
 //! The text format, as under `DateStyle = ISO` and `IntervalStyle = postgres`, and in UTC unless a
 //! zone is given.
 
-use std::fmt::{self, Display, Write};
-use std::num::IntErrorKind;
+use std::fmt::{self, Display, LowerExp, Write};
+use std::str::FromStr;
 
 use bytes::BytesMut;
+use num_traits::Float;
 
-use super::{array, utf8};
+use super::{array, is_space, utf8};
 use crate::datetime::{
     Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
 };
-use crate::{Error, Json, JsonText, Result, SqlState, Type, Value};
+use crate::{Error, Json, JsonText, Numeric, Result, SqlState, Type, Value};
 
 impl Value {
     /// Reads the text format, applying the type's modifier.
@@ -18,8 +19,11 @@ impl Value {
         let invalid = || Error::invalid_input(ty, text);
         let value = match ty {
             Type::Bool => Self::Bool(parse_bool(text).ok_or_else(invalid)?),
-            Type::RegType if let Some(named) = Type::from_name(text) => {
-                Self::Int(named.oid().into())
+            Type::RegType
+                if !text.starts_with(|c: char| c.is_ascii_digit())
+                    || text.parse::<u64>().is_err() =>
+            {
+                Self::Int(Type::spelled(text)?.oid().into())
             }
             Type::Int2
             | Type::Int4
@@ -50,7 +54,15 @@ impl Value {
             Type::Array(element) => array::parse(element, text)?.into(),
             Type::Int2Vector => {
                 crate::check_size(text.len() * size_of::<Value>())?;
-                let words = text.split_ascii_whitespace();
+                let words = text.split(' ').map(|word| word.trim_start_matches(is_space));
+                let words = words.filter(|word| !word.is_empty());
+                if words.clone().any(|word| {
+                    word[word.ceil_char_boundary(1)..].contains(|c: char| !c.is_ascii_digit())
+                }) {
+                    return Err(Error::unsupported(
+                        "an int2vector of other than numbers and spaces",
+                    ));
+                }
                 Self::Array(words.map(|word| parse_int(&Type::Int2, word)).collect::<Result<_>>()?)
             }
             Type::Numbered(_) => return Err(Error::unsupported("input of a record")),
@@ -114,6 +126,7 @@ impl Value {
             (Self::Int(oid), Type::RegType) if let Some(named) = Type::from_oid(*oid as u32) => {
                 write!(out, "{named}")
             }
+            (Self::Int(0), Type::RegType) => out.write_char('-'),
             (Self::Int(int), _) => out.write_str(itoa::Buffer::new().format(*int)),
             (Self::Float(float), _) if float.is_infinite() => {
                 out.write_str(if *float < 0.0 { "-Infinity" } else { "Infinity" })
@@ -173,9 +186,14 @@ impl Display for Value {
 
 /// Writes the fewest digits that read back as the same float. They come from Ryū, as PostgreSQL's
 /// do: the standard library breaks ties the other way.
-fn write_float(out: &mut impl Write, float: impl ryu::Float, plain_digits: u32) -> fmt::Result {
+fn write_float<F>(out: &mut impl Write, float: F, plain_digits: u32) -> fmt::Result
+where
+    F: ryu::Float + Float + FromStr + LowerExp,
+{
     let mut buffer = ryu::Buffer::new();
     let shortest = buffer.format(float);
+    let longer = (float.abs() * F::epsilon() >= F::one()).then(|| unambiguous(float, shortest));
+    let shortest = longer.as_deref().unwrap_or(shortest);
     let (mantissa, exponent) = shortest.split_once('e').unwrap_or((shortest, "0"));
     let unsigned = mantissa.trim_start_matches('-');
     let (Some(first), Ok(exponent)) =
@@ -195,8 +213,21 @@ fn write_float(out: &mut impl Write, float: impl ryu::Float, plain_digits: u32) 
     write!(out, "{sign}{head}{point}{tail}e{exponent:+03}")
 }
 
+/// Among large floats the shortest digits may lie exactly halfway to a neighbour, as `1e23` does.
+/// PostgreSQL then takes more digits, so that no reader has to break a tie.
+fn unambiguous<F: Float + FromStr + LowerExp>(float: F, shortest: &str) -> String {
+    let is_inside = |text: &String| {
+        let nudged =
+            |by| Some(text.parse::<Numeric>().ok()?.plus(&Numeric::new(by, 1)).to_string());
+        [-1, 1].into_iter().all(|by| nudged(by).and_then(|text| text.parse().ok()) == Some(float))
+    };
+    let longer = (1..17).map(|digits| format!("{float:.digits$e}"));
+    let mut candidates = [shortest.to_owned()].into_iter().chain(longer);
+    candidates.find(is_inside).expect("seventeen digits are enough")
+}
+
 fn parse_bool(text: &str) -> Option<bool> {
-    let text = text.trim_ascii().to_ascii_lowercase();
+    let text = text.trim_matches(is_space).to_ascii_lowercase();
     let abbreviates = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
     let (yes, no) =
         (abbreviates(["true", "yes", "on", "1"]), abbreviates(["false", "no", "off", "0"]));
@@ -204,25 +235,45 @@ fn parse_bool(text: &str) -> Option<bool> {
 }
 
 fn parse_int(ty: &Type, text: &str) -> Result<Value> {
-    let int = match text.trim_ascii().parse::<i64>() {
-        Ok(int) => Some(int),
+    let trimmed = text.trim_matches(is_space);
+    let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
+    let junk = unsigned.trim_start_matches(|c: char| c.is_ascii_digit());
+    let int = trimmed[..trimmed.len() - junk.len()].parse::<i64>().ok();
+    // An oid may be written as the signed integer with the same bits.
+    let int = int.map(|int| match i32::try_from(int) {
+        Ok(int) if !ty.is_integer() => int.cast_unsigned().into(),
+        _ => int,
+    });
+    match Value::int(int, ty) {
+        _ if junk.len() == unsigned.len() => Err(Error::invalid_input(ty, text)),
+        Ok(value) if junk.is_empty() => Ok(value),
+        // Digits that overflow are noticed before what follows them.
         Err(error)
-            if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) =>
+            if junk.is_empty()
+                || ty.is_integer() && Value::int(int.and_then(i64::checked_neg), ty).is_err() =>
         {
-            None
+            Err(Error::new(error.code, format!("value \"{text}\" is out of range for type {ty}")))
         }
-        Err(_) => return Err(Error::invalid_input(ty, text)),
-    };
-    Value::int(int, ty).map_err(|error| {
-        Error::new(error.code, format!("value \"{text}\" is out of range for type {ty}"))
-    })
+        _ => Err(Error::invalid_input(ty, text)),
+    }
 }
 
 fn parse_float(ty: &Type, text: &str) -> Result<f64> {
-    let trimmed = text.trim_ascii();
+    let trimmed = text.trim_matches(is_space);
     let float =
         if *ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
-    let float = float.map_err(|_| Error::invalid_input(ty, text))?;
+    let float = float.map_err(|_| {
+        let unsigned = trimmed.trim_start_matches(['-', '+']).to_ascii_lowercase();
+        if unsigned.starts_with("0x") || unsigned.starts_with("nan(") {
+            return Error::unsupported("a float in hexadecimal, or a NaN with a payload,");
+        }
+        // A number that is out of range is noticed before what follows it.
+        let numbers = (1..trimmed.len().min(400)).rev().filter_map(|end| trimmed.get(..end));
+        let number = numbers.into_iter().find(|number| number.parse::<f64>().is_ok());
+        number
+            .and_then(|number| parse_float(ty, number).err())
+            .unwrap_or_else(|| Error::invalid_input(ty, text))
+    })?;
     let mut mantissa = trimmed.chars().take_while(|c| !matches!(c, 'e' | 'E'));
     if (float == 0.0 || float.is_infinite()) && mantissa.any(|c| matches!(c, '1'..='9')) {
         return Err(Error::new(
@@ -235,8 +286,9 @@ fn parse_float(ty: &Type, text: &str) -> Result<f64> {
 
 fn parse_bytea(text: &str) -> Result<Vec<u8>> {
     if let Some(digits) = text.strip_prefix("\\x") {
-        let digits: String = digits.split_ascii_whitespace().collect();
-        return hex::decode(digits).map_err(|_| {
+        // Space may stand between bytes, but not between the two digits of one.
+        let groups = digits.split([' ', '\t', '\n', '\r']).map(hex::decode);
+        return groups.collect::<Result<Vec<_>, _>>().map(|groups| groups.concat()).map_err(|_| {
             Error::new(SqlState::INVALID_PARAMETER_VALUE, "invalid hexadecimal data")
         });
     }

@@ -5,6 +5,8 @@ use std::str::FromStr;
 use super::{Json, too_deep};
 use crate::{Error, Result, SqlState, Text, check_size};
 
+const SPACE: [char; 4] = [' ', '\t', '\n', '\r'];
+
 struct Parser<'a> {
     rest: &'a str,
     /// The digits that the numbers so far would print, since `1e100000` is short to write.
@@ -23,13 +25,13 @@ impl FromStr for Json {
     fn from_str(text: &str) -> Result<Self> {
         let mut parser = Parser { rest: text, digits: 0, items: 0 };
         let json = parser.value(0)?;
-        if parser.rest.trim_ascii().is_empty() { Ok(json) } else { Err(invalid()) }
+        if parser.rest.trim_start_matches(SPACE).is_empty() { Ok(json) } else { Err(invalid()) }
     }
 }
 
 impl Parser<'_> {
     fn eat(&mut self, token: &str) -> bool {
-        self.rest = self.rest.trim_ascii_start();
+        self.rest = self.rest.trim_start_matches(SPACE);
         self.rest.strip_prefix(token).map(|rest| self.rest = rest).is_some()
     }
 
@@ -84,7 +86,7 @@ impl Parser<'_> {
     }
 
     fn number(&mut self) -> Result<Json> {
-        let end = self.rest.find(|c| !matches!(c, '0'..='9' | '-' | '+' | '.' | 'e' | 'E'));
+        let end = self.rest.find(|c| !matches!(c, '0'..='9' | 'a'..='z' | 'A'..='Z' | '-' | '+' | '.' | '_' | '\u{80}'..));
         let (text, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
         self.rest = rest;
         let unsigned = text.strip_prefix('-').unwrap_or(text);

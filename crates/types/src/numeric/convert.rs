@@ -1,6 +1,7 @@
 //! Decimals to and from text, machine numbers, PostgreSQL's binary format and key bytes.
 
 use std::fmt;
+use std::num::IntErrorKind;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -8,7 +9,7 @@ use num_bigint::BigInt;
 use num_traits::{Float, ToPrimitive};
 
 use super::{MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, Repr, Rounding, overflow};
-use crate::{Error, Result, Type};
+use crate::{Error, Result, Type, is_space};
 
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
@@ -146,7 +147,7 @@ impl FromStr for Numeric {
 
     fn from_str(input: &str) -> Result<Self> {
         let invalid = || Error::invalid_input(&Type::Numeric(None), input);
-        let text = input.trim_ascii();
+        let text = input.trim_matches(is_space);
         let sign = if text.starts_with('-') { -1 } else { 1 };
         let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
         if text.eq_ignore_ascii_case("nan") {
@@ -161,10 +162,25 @@ impl FromStr for Numeric {
         if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
             return Err(invalid());
         }
-        let scale =
-            fraction.len() as i128 - i128::from(exponent.parse::<i64>().map_err(|_| invalid())?);
+        let exponent = exponent.trim_start_matches(is_space);
+        let junk = exponent.strip_prefix(['-', '+']).unwrap_or(exponent);
+        let junk = junk.trim_start_matches(|c: char| c.is_ascii_digit());
+        let exponent = &exponent[..exponent.len() - junk.len()];
+        let exponent = match exponent.parse::<i32>().map_err(|error| *error.kind()) {
+            Ok(exponent) if exponent.unsigned_abs() < (1 << 30) - 1 => exponent,
+            Ok(_) | Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+                return Err(overflow());
+            }
+            Err(_) => return Err(invalid()),
+        };
+        let scale = fraction.len() as i128 - i128::from(exponent);
         let significant = digits.trim_start_matches('0');
-        if scale > MAX_SCALE.into() || significant.len() as i128 - scale > MAX_WHOLE_DIGITS.into() {
+        if !junk.is_empty() {
+            return Err(invalid());
+        } else if scale > MAX_SCALE.into()
+            || !significant.is_empty()
+                && significant.len() as i128 - scale > MAX_WHOLE_DIGITS.into()
+        {
             return Err(overflow());
         }
         if let (Ok(digits), Some(scale)) = (digits.parse::<i64>(), scale.to_u16()) {

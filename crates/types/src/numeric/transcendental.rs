@@ -9,7 +9,7 @@ use num_bigint::BigInt;
 use num_traits::{One, Signed, Zero};
 
 use super::arithmetic::{MAX_INEXACT_SCALE, SIGNIFICANT_DIGITS};
-use super::{Numeric, Rounding, fuel_for_digits, overflow, ten_to};
+use super::{MAX_WHOLE_DIGITS, Numeric, Rounding, fuel_for_digits, overflow, ten_to};
 use crate::{Error, Result, SqlState, fuel};
 
 /// The greatest natural logarithm of a result.
@@ -102,7 +102,7 @@ impl Numeric {
         if !self.is_finite() {
             return Ok(Self::from_limit(estimate.exp()));
         }
-        Self::exp_of(estimate, &[self], 0, |fixed| fixed.of(self))
+        Self::exp_of(estimate, |size| scale_for(size, &[self]), 0, |fixed| fixed.of(self))
     }
 
     /// The natural logarithm.
@@ -121,7 +121,7 @@ impl Numeric {
         if base.sql_cmp(&1.into()).is_eq() {
             return Err(Error::division_by_zero());
         } else if !self.is_finite() || !base.is_finite() {
-            return Ok(Self::from_limit(self.ln_estimate() / base.ln_estimate()));
+            return Ok(Self::from_limit(self.ln_estimate() / base.ln_estimate().abs()));
         } else if base_size < -MAX_INEXACT_SCALE {
             return Err(overflow());
         }
@@ -142,17 +142,38 @@ impl Numeric {
                 "a negative number raised to a non-integer power yields a complex result",
             );
         } else if !self.is_finite() || !exponent.is_finite() {
-            return Ok(Self::from_limit(self.to_f64().powf(exponent.to_f64())));
-        } else if self.signum() == 0 {
-            return Ok(Self::from(i64::from(exponent.signum() == 0))
-                .round(SIGNIFICANT_DIGITS.into(), Rounding::Nearest));
+            // Beside an infinity only a number's sign, its side of one and its parity matter, and a
+            // float can lose all three.
+            let stand_in = |number: &Self, is_base: bool| match number.abs().sql_cmp(&1.into()) {
+                _ if !number.is_finite() => number.to_f64(),
+                side if is_base => number.signum() as f64 * 2_f64.powi(side as i32),
+                _ => {
+                    number.signum() as f64
+                        * if whole && number.trimmed().digits().bit(0) { 1.0 } else { 2.0 }
+                }
+            };
+            return Ok(Self::from_limit(stand_in(self, true).powf(stand_in(exponent, false))));
         }
         let exponent_size = exponent.scientific().1;
-        let estimate = self.ln_estimate() * exponent.to_f64();
         if exponent_size > 300 {
-            return Err(overflow());
+            return Err(Error::unsupported("an exponent of more than 300 digits"));
         }
-        match exponent.to_i64().filter(|_| whole) {
+        // The result's scale follows from its logarithm to eight digits, as in PostgreSQL. That
+        // matters where the result is a power of ten.
+        let estimate = || {
+            let places = (8 - self.abs().size_of_ln()?).clamp(0, MAX_INEXACT_SCALE) as u16;
+            let fixed = FixedPoint::for_digits(places.into());
+            let ln = fixed.round(fixed.ln(&self.abs()), places).times(exponent);
+            Ok::<_, Error>(ln.round(places.into(), Rounding::Nearest).to_f64())
+        };
+        // The scale of a power by an `integer` does not depend on the result's size.
+        let count = exponent.to_i64().filter(|&count| whole && i32::try_from(count).is_ok());
+        let scale = |size| {
+            if count.is_some() { scale_for(0, &[self]) } else { scale_for(size, &[self, exponent]) }
+        };
+        match count {
+            None if self.signum() == 0 => Ok(Self::new(0, SIGNIFICANT_DIGITS as u16)),
+            Some(1..) if self.signum() == 0 => Ok(Self::new(0, scale(0))),
             // Exact, unless that would take too many digits.
             Some(count)
                 if self
@@ -166,14 +187,20 @@ impl Numeric {
                 let (above, below) = (self.digits().pow(times), ten_to(self.scale()).pow(times));
                 fuel::count(4 * fuel_for_digits(above.bits().max(below.bits()) / 3));
                 let (above, below) = if count < 0 { (below, above) } else { (above, below) };
-                let scale = scale_for(0, &[self]);
+                let scale = scale(0);
                 Self::from_big(Rounding::Nearest.divide(above * ten_to(scale), below), scale)
                     .bounded()
             }
             _ => {
+                let estimate = estimate()?;
+                if count.is_some()
+                    && (MAX_LN - 1.0..f64::from(MAX_WHOLE_DIGITS + 1) * LN_10).contains(&estimate)
+                {
+                    return Err(Error::unsupported("a power with so many digits"));
+                }
                 let ln =
                     |fixed: FixedPoint| (fixed.ln(&self.abs()) * fixed.of(exponent)) >> fixed.0;
-                let power = Self::exp_of(estimate, &[self, exponent], exponent_size.max(0), ln)?;
+                let power = Self::exp_of(estimate, scale, exponent_size.max(0), ln)?;
                 Ok(if self.signum() < 0 && exponent.trimmed().digits().bit(0) {
                     power.negated()
                 } else {
@@ -186,15 +213,17 @@ impl Numeric {
     /// `e` to a power that is about `estimate`, and that loses `lost` digits as it is computed.
     fn exp_of(
         estimate: f64,
-        operands: &[&Self],
+        scale: impl Fn(i32) -> u16,
         lost: i32,
         power: impl Fn(FixedPoint) -> BigInt,
     ) -> Result<Self> {
         if estimate < -MAX_LN {
-            return Ok(Self::new(0, MAX_INEXACT_SCALE as u16));
+            return Ok(Self::new(0, scale(-MAX_INEXACT_SCALE)));
+        } else if estimate > MAX_LN + 1.0 {
+            return Err(overflow());
         }
         let size = (estimate.min(MAX_LN) * LOG10_E) as i32;
-        let scale = scale_for(size, operands);
+        let scale = scale(size);
         let fixed = FixedPoint::for_digits(i32::from(scale) + size.max(0) + lost);
         // The estimate is too coarse to be trusted with a base near one.
         let power = power(fixed);

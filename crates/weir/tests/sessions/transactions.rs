@@ -158,6 +158,19 @@ fn a_transaction_has_one_clock() {
 }
 
 #[test]
+fn statements_and_the_wall_clock_move_on_within_a_transaction() {
+    let (_cluster, mut a, _) = counters();
+    let alone = "SELECT statement_timestamp() = now() AND clock_timestamp() >= now()";
+    assert_eq!(rows(&a.ask(alone)), ["(t)"]);
+    a.must("BEGIN");
+    a.must("SELECT pg_sleep(0.01)");
+    let later =
+        "SELECT statement_timestamp() > now() AND clock_timestamp() >= statement_timestamp()
+                 AND statement_timestamp() = statement_timestamp()";
+    assert_eq!(rows(&a.ask(later)), ["(t)"]);
+}
+
+#[test]
 fn a_statement_that_is_run_again_sees_no_value_that_it_drew_itself() {
     let (cluster, mut a, mut b) = counters();
     a.must("CREATE SEQUENCE s");

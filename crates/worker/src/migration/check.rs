@@ -184,6 +184,10 @@ impl Snapshot for Background {
         Err(Error::unsupported("nextval in a constraint"))
     }
 
+    fn clock(&self) -> i64 {
+        self.migrations.0.endpoint.host().wall_clock_micros()
+    }
+
     fn random(&self) -> u64 {
         self.migrations.0.endpoint.host().random()
     }

@@ -28,6 +28,7 @@ pub(super) struct VisibleSettings {
     give_up_after: Duration,
     max_backfill_rate: u32,
     process_id: i32,
+    statement_time: Option<i64>,
 }
 
 impl Environment for VisibleSettings {
@@ -44,6 +45,10 @@ impl Environment for VisibleSettings {
 
     fn process_id(&self) -> i32 {
         self.process_id
+    }
+
+    fn statement_time(&self) -> Option<i64> {
+        self.statement_time
     }
 
     fn zone(&self) -> Zone {
@@ -108,6 +113,7 @@ impl Session {
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
             process_id: self.process_id,
+            statement_time: transaction.map(|_| self.worker.now()),
             values,
         }
     }

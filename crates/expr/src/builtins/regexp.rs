@@ -1,0 +1,365 @@
+//! Translates PostgreSQL's regular expressions into the syntax of the `regex` library.
+//!
+//! The two look alike and differ in dozens of details, so nothing is passed through: the pattern is
+//! parsed, and every character, class and flag is written out in a form that has only one meaning.
+//! Classes and case are those of collation C, which knows only ASCII.
+
+use std::fmt::Write;
+
+use weir_types::{Error, Result, SqlState, is_space};
+
+use super::invalid;
+
+const MAX_REPETITIONS: u32 = 255;
+const MAX_DEPTH: usize = 20;
+
+#[rustfmt::skip]
+const CLASSES: [&str; 14] = [
+    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper", "xdigit", "word",
+];
+
+/// A pattern in the library's syntax.
+pub(super) struct Translation {
+    pub pattern: String,
+    /// Whether some parts prefer long matches and others short ones. PostgreSQL then lets the first
+    /// decide for the whole, so it agrees with the library only on whether there is a match.
+    pub mixes_preferences: bool,
+}
+
+#[derive(Default)]
+struct Flags {
+    ignores_case: bool,
+    /// Whether `.` and `[^x]` stop at a newline.
+    stops_at_newline: bool,
+    /// Whether `^` and `$` match at one.
+    anchors_at_newline: bool,
+    /// Whether space and comments are ignored.
+    is_expanded: bool,
+    is_literal: bool,
+}
+
+impl Flags {
+    /// Applies an option, unless there is none with that letter.
+    fn set(&mut self, letter: char) -> Result<Option<()>> {
+        match letter {
+            'i' | 'c' => self.ignores_case = letter == 'i',
+            'n' | 'm' | 'p' | 'w' | 's' => {
+                self.stops_at_newline = !matches!(letter, 'w' | 's');
+                self.anchors_at_newline = !matches!(letter, 'p' | 's');
+            }
+            'x' | 't' => self.is_expanded = letter == 'x',
+            'q' => self.is_literal = true,
+            'b' | 'e' => return Err(refused("POSIX's basic or extended syntax")),
+            _ => return Ok(None),
+        }
+        Ok(Some(()))
+    }
+}
+
+fn malformed(why: &str) -> Error {
+    Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {why}"))
+}
+
+fn refused(what: &str) -> Error {
+    Error::unsupported(format_args!("{what} in a regular expression"))
+}
+
+/// A character in a form that means only itself, between brackets or not.
+fn spelled(c: char) -> String {
+    if c.is_alphanumeric() { c.to_string() } else { format!(r"\x{{{:x}}}", u32::from(c)) }
+}
+
+/// What a backslash, or a place between brackets, stands for.
+enum Item {
+    Char(char),
+    /// A class, in a form that may stand between brackets.
+    Class(String),
+    /// A condition on the place, which matches no character.
+    Anchor(&'static str),
+}
+
+#[derive(Default)]
+struct Translator<'a> {
+    rest: &'a str,
+    flags: Flags,
+    out: String,
+    prefers_long: bool,
+    prefers_short: bool,
+}
+
+/// Translates a pattern under the option letters that a function was given.
+pub(super) fn translate(pattern: &str, options: &str) -> Result<Translation> {
+    let mut translator = Translator { rest: pattern, ..Translator::default() };
+    for letter in options.chars() {
+        let unknown = || invalid(format!("invalid regular expression option: \"{letter}\""));
+        translator.flags.set(letter)?.ok_or_else(unknown)?;
+    }
+    translator.prefix()?;
+    if translator.flags.is_literal {
+        translator.rest.chars().for_each(|c| translator.literal(c));
+    } else {
+        translator.alternatives(0)?;
+    }
+    let mixes_preferences = translator.prefers_long && translator.prefers_short;
+    Ok(Translation { pattern: translator.out, mixes_preferences })
+}
+
+impl Translator<'_> {
+    fn eat(&mut self, text: &str) -> bool {
+        self.rest.strip_prefix(text).map(|rest| self.rest = rest).is_some()
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let next = self.rest.chars().next()?;
+        self.rest = &self.rest[next.len_utf8()..];
+        Some(next)
+    }
+
+    /// Reads the options that a pattern may start with: `***=`, `***:` and `(?i)`.
+    fn prefix(&mut self) -> Result<()> {
+        let flags = &self.flags;
+        if flags.is_literal
+            && (flags.is_expanded || flags.stops_at_newline || flags.anchors_at_newline)
+        {
+            return Err(malformed("invalid argument to regex function"));
+        }
+        self.flags.is_literal = self.flags.is_literal || self.eat("***=");
+        if self.flags.is_literal {
+            return Ok(());
+        }
+        self.eat("***:");
+        if let Some(letters) = self.rest.strip_prefix("(?")
+            && letters.starts_with(|c: char| c.is_ascii_alphabetic())
+        {
+            self.rest = letters;
+            while !self.eat(")") {
+                let letter = self.next().unwrap_or_default();
+                self.flags.set(letter)?.ok_or_else(|| malformed("invalid embedded option"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn skip_space(&mut self) {
+        while self.flags.is_expanded {
+            self.rest = self.rest.trim_start_matches(is_space);
+            if !self.eat("#") {
+                break;
+            }
+            self.rest = self.rest.trim_start_matches(|c| c != '\n');
+        }
+    }
+
+    /// Reads to the end of a group, or at depth zero to the end of the pattern.
+    fn alternatives(&mut self, depth: usize) -> Result<()> {
+        if depth > MAX_DEPTH {
+            return Err(refused("such deep nesting"));
+        }
+        loop {
+            if self.quantifier()?.is_some() {
+                return Err(malformed("quantifier operand invalid"));
+            } else if self.eat("[[:<:]]") {
+                self.out += r"(?-u:\b{start})";
+                continue;
+            } else if self.eat("[[:>:]]") {
+                self.out += r"(?-u:\b{end})";
+                continue;
+            }
+            let item = match self.next() {
+                None if depth == 0 => return Ok(()),
+                Some(')') if depth > 0 => return Ok(()),
+                None | Some(')') => return Err(malformed("parentheses () not balanced")),
+                Some('|') => {
+                    self.prefers_long = true;
+                    Item::Anchor("|")
+                }
+                Some('^') => {
+                    Item::Anchor(if self.flags.anchors_at_newline { "(?m:^)" } else { r"\A" })
+                }
+                Some('$') => {
+                    Item::Anchor(if self.flags.anchors_at_newline { "(?m:$)" } else { r"\z" })
+                }
+                Some('.') => Item::Class(
+                    if self.flags.stops_at_newline { r"[^\n]" } else { "(?s:.)" }.into(),
+                ),
+                Some('[') => Item::Class(self.brackets()?),
+                Some('\\') => self.escape()?,
+                Some('(') => {
+                    if ["?=", "?!", "?<=", "?<!", "?#"]
+                        .iter()
+                        .any(|mark| self.rest.starts_with(mark))
+                    {
+                        return Err(refused("lookahead, lookbehind or a comment"));
+                    }
+                    let opening = if self.eat("?:") { "(?:" } else { "(" };
+                    self.out += opening;
+                    self.alternatives(depth + 1)?;
+                    Item::Class(")".into())
+                }
+                Some(c) => Item::Char(c),
+            };
+            match item {
+                // No quantifier may follow, which the top of the loop sees to.
+                Item::Anchor(text) => {
+                    self.out += text;
+                    continue;
+                }
+                Item::Class(text) => self.out += &text,
+                Item::Char(c) => self.literal(c),
+            }
+            let quantifier = self.quantifier()?;
+            self.out.extend(quantifier);
+        }
+    }
+
+    fn literal(&mut self, c: char) {
+        let folds = self.flags.ignores_case && c.is_ascii_alphabetic();
+        self.out += &if folds { format!("[{}]", self.range(c, c)) } else { spelled(c) };
+    }
+
+    /// A range of characters as it stands between brackets, with its other case if that is ignored.
+    fn range(&self, first: char, last: char) -> String {
+        let mut text = format!("{}-{}", spelled(first), spelled(last));
+        let letters =
+            (first..=last.min('z')).filter(|c| self.flags.ignores_case && c.is_ascii_alphabetic());
+        text.extend(letters.flat_map(|c| [c.to_ascii_lowercase(), c.to_ascii_uppercase()]));
+        text
+    }
+
+    fn quantifier(&mut self) -> Result<Option<String>> {
+        self.skip_space();
+        let (mut text, is_exact) = match self.rest.as_bytes() {
+            [b'*' | b'+' | b'?', ..] => (self.next().into_iter().collect(), false),
+            [b'{', b'0'..=b'9', ..] => self.bounds()?,
+            [b'{', b'#' | ..=b' ', ..] if self.flags.is_expanded => {
+                return Err(refused("space after a brace"));
+            }
+            _ => return Ok(None),
+        };
+        let is_lazy = self.eat("?");
+        if !is_exact {
+            self.prefers_short |= is_lazy;
+            self.prefers_long |= !is_lazy;
+            text.extend(is_lazy.then_some('?'));
+        }
+        Ok(Some(text))
+    }
+
+    /// Reads `{m}`, `{m,}` or `{m,n}`, and says whether it was the first.
+    fn bounds(&mut self) -> Result<(String, bool)> {
+        let bad = || malformed("invalid repetition count(s)");
+        let (inside, rest) = self.rest[1..].split_once('}').ok_or_else(bad)?;
+        if self.flags.is_expanded && inside.contains(|c| c == '#' || is_space(c)) {
+            return Err(refused("space between braces"));
+        }
+        self.rest = rest;
+        let count = |digits: &str| {
+            let count = digits.parse().ok().filter(|_| !digits.starts_with('+'));
+            count.filter(|&count: &u32| count <= MAX_REPETITIONS).ok_or_else(bad)
+        };
+        Ok(match inside.split_once(',') {
+            None => (format!("{{{}}}", count(inside)?), true),
+            Some((least, "")) => (format!("{{{},}}", count(least)?), false),
+            Some((least, most)) if count(least)? > count(most)? => return Err(bad()),
+            Some((least, most)) => (format!("{{{},{}}}", count(least)?, count(most)?), false),
+        })
+    }
+
+    /// Reads what follows a backslash.
+    fn escape(&mut self) -> Result<Item> {
+        let bad = || malformed("invalid escape \\ sequence");
+        let class = |text: &str| Item::Class(text.to_owned());
+        Ok(match self.next().ok_or_else(bad)? {
+            'd' => class("[0-9]"),
+            'D' => class("[^0-9]"),
+            's' => class("[[:space:]]"),
+            'S' => class("[^[:space:]]"),
+            'w' => class("[[:word:]]"),
+            'W' => class("[^[:word:]]"),
+            'A' => Item::Anchor(r"\A"),
+            'Z' => Item::Anchor(r"\z"),
+            'm' => Item::Anchor(r"(?-u:\b{start})"),
+            'M' => Item::Anchor(r"(?-u:\b{end})"),
+            'y' => Item::Anchor(r"(?-u:\b)"),
+            'Y' => Item::Anchor(r"(?-u:\B)"),
+            'a' => Item::Char('\x07'),
+            'b' => Item::Char('\x08'),
+            'B' => Item::Char('\\'),
+            'e' => Item::Char('\x1b'),
+            'f' => Item::Char('\x0c'),
+            'n' => Item::Char('\n'),
+            'r' => Item::Char('\r'),
+            't' => Item::Char('\t'),
+            'v' => Item::Char('\x0b'),
+            'c' => Item::Char(char::from(self.next().ok_or_else(bad)? as u8 & 0x1f)),
+            letter @ ('x' | 'u' | 'U') => {
+                let (least, most) = match letter {
+                    'x' => (1, 255),
+                    'u' => (4, 4),
+                    _ => (8, 8),
+                };
+                let length = self.rest.bytes().take(most).take_while(u8::is_ascii_hexdigit).count();
+                let (digits, rest) = self.rest.split_at(length);
+                self.rest = rest;
+                let c = u32::from_str_radix(digits, 16).ok().and_then(char::from_u32);
+                match c {
+                    _ if length < least => return Err(bad()),
+                    Some(c) => Item::Char(c),
+                    None => return Err(refused("a code that is not a character's")),
+                }
+            }
+            '0'..='9' => return Err(refused("a backreference or an octal escape")),
+            c if c.is_ascii_alphabetic() => return Err(bad()),
+            c => Item::Char(c),
+        })
+    }
+
+    /// Reads what follows `[`.
+    fn brackets(&mut self) -> Result<String> {
+        let is_negated = self.eat("^");
+        let (mut out, mut is_first) = (String::from(if is_negated { "[^" } else { "[" }), true);
+        let bad_range = || malformed("invalid character range");
+        // A dash is itself only at either end.
+        let is_range = |rest: &str| rest.starts_with('-') && !rest.starts_with("-]");
+        while is_first || !self.eat("]") {
+            if !std::mem::take(&mut is_first) && is_range(self.rest) {
+                return Err(bad_range());
+            }
+            match self.bracketed_item()? {
+                Item::Char(first) if is_range(self.rest) && self.eat("-") => {
+                    match self.bracketed_item()? {
+                        Item::Char(last) if first <= last => out += &self.range(first, last),
+                        _ => return Err(bad_range()),
+                    }
+                }
+                Item::Char(only) => out += &self.range(only, only),
+                Item::Class(class) => out += &class,
+                Item::Anchor(_) => return Err(malformed("invalid escape \\ sequence")),
+            }
+        }
+        let newline = if is_negated && self.flags.stops_at_newline { r"\n" } else { "" };
+        write!(out, "{newline}]").expect("strings grow");
+        Ok(out)
+    }
+
+    fn bracketed_item(&mut self) -> Result<Item> {
+        let unclosed = || malformed("brackets [] not balanced");
+        match self.next().ok_or_else(unclosed)? {
+            '\\' => self.escape(),
+            '[' if self.rest.starts_with(['.', '=']) => Err(refused("a collating element")),
+            '[' if self.eat(":") => {
+                let name;
+                (name, self.rest) = self.rest.split_once(":]").ok_or_else(unclosed)?;
+                match name {
+                    "lower" | "upper" if self.flags.ignores_case => {
+                        Ok(Item::Class("[:alpha:]".into()))
+                    }
+                    "cntrl" => Ok(Item::Class(r"[:cntrl:]\x{80}-\x{9f}".into())),
+                    _ if CLASSES.contains(&name) => Ok(Item::Class(format!("[:{name}:]"))),
+                    _ => Err(malformed("invalid character class")),
+                }
+            }
+            c => Ok(Item::Char(c)),
+        }
+    }
+}
