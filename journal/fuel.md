@@ -25,7 +25,8 @@ One count serves three ends. A row fails with `54000` at 2^29 units. A loop ends
 statement is cancelled between those. A shortcut (a page of a held key, a read on the thread that brought it, folding a constant, the leader's
 redoing of an update) is an *attempt*: if it needs more than its allowance, its result is dropped and the general path runs.
 
-A unit is meant to be a nanosecond. The rates were estimated and not calibrated, so the limit is a second only roughly.
+A unit is meant to be a nanosecond. The rates were guessed, and then checked by running 50 kinds of call to the limit, in a lightly optimized
+build. All but five took under 1.2 s of processor time. Four took up to 2.3 s. `to_char` of a long template took 13 s, and now pays 16 times as much.
 
 The regular expression library cannot be interrupted. Charging its worst case, the text's length times the pattern's states for each match,
 would refuse `regexp_replace(s, '\s+', ' ', 'g')` on 100 KB. So a long text is first walked through a lazy DFA that starts empty, which tells how

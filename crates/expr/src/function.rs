@@ -136,6 +136,9 @@ fn rate(signature: &Signature) -> u64 {
         "array element" | "cardinality" | "array_length" | "array_upper" | "array_lower"
         | "array_ndims" | "octet_length" | "jsonb_typeof" | "jsonb_array_length" => 0,
         "->" | "->>" if of_jsonb => 0,
+        // These try every pattern at each place of a template.
+        "to_char" | "zoned to_char" => 128,
+        "||" if signature.result == Slot::Array => USUAL_RATE,
         // These copy or scan many bytes at a time.
         "||" | "concat" | "length" | "char_length" | "lower" | "upper" | "repeat" | "left"
         | "right" | "substr" | "starts_with" | "~~" | "!~~" | "~~*" | "!~~*" => 1,

@@ -69,10 +69,11 @@ fn a_write_of_rows_that_are_slow_for_one_view_does_not_stop_the_others() {
     let slow = "SELECT k, id FROM t WHERE md5(repeat(s, 20000000)) <> ''";
     client.must(&format!("CREATE MATERIALIZED VIEW slow WITH (key = 'k') AS {slow}"));
     client.must("CREATE MATERIALIZED VIEW quick WITH (key = 'k') AS SELECT k, id FROM t");
-    // A key that is both read and written is kept up to date, so each new row is evaluated.
+    // A large key that is read is kept up to date, so each new row is evaluated.
+    client.must("INSERT INTO t SELECT 0, -n, '' FROM generate_series(100, 3000) n");
     for id in 0..20 {
         client.must(&format!("INSERT INTO t VALUES (0, -{id}, '')"));
-        client.must("SELECT * FROM slow WHERE k = 0");
+        client.must("SELECT count(*) FROM slow WHERE k = 0");
     }
     client.must("INSERT INTO t SELECT 0, n, 'a' FROM generate_series(1, 20000) n");
     wait_for("a write and a read", || {
