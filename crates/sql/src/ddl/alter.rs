@@ -177,10 +177,13 @@ impl Editor {
 
     fn rename_constraint(&mut self, table: &Table, old: &str, new: String) -> Result<()> {
         self.check_has_constraint(table, old)?;
-        self.check_constraint_name(table, &new)?;
         if let Some(index) = self.key_constraint(table, old) {
+            // The name of its index is taken first, and a relation that has it gives another error.
+            self.claim(&new, false)?;
+            self.check_constraint_name(table, &new)?;
             return self.rename_relation(Object::Index(index), new);
         }
+        self.check_constraint_name(table, &new)?;
         self.edit_table(table.id, |table| {
             let checks = table.checks.iter_mut().map(|check| &mut check.name);
             let names = checks.chain(table.foreign_keys.iter_mut().map(|key| &mut key.name));

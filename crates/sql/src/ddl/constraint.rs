@@ -66,12 +66,12 @@ impl Editor {
             "a DEFERRABLE constraint other than a foreign key",
         )?;
         refuse(node.skip_validation, "a constraint that is NOT VALID or NOT ENFORCED")?;
-        self.check_constraint_name(table, &node.conname)?;
         match node.contype() {
             ConstrPrimary | ConstrUnique => self.add_key(table, declared),
             ConstrCheck => self.add_check(table, node),
             ConstrForeign => self.add_foreign_key(table, declared),
             ConstrNotnull => {
+                self.check_constraint_name(table, &node.conname)?;
                 self.forbid_nulls(table.id, &declared.columns(table, &node.keys)?);
                 Ok(())
             }
@@ -113,6 +113,7 @@ impl Editor {
         };
         let name = if node.conname.is_empty() { chosen } else { node.conname.clone() };
         self.claim(&name, false)?;
+        self.check_constraint_name(table, &name)?;
         self.put(Index {
             name,
             unique: true,
@@ -128,6 +129,7 @@ impl Editor {
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = self.constraint_name(table, node, named_after, "check");
+        self.check_constraint_name(table, &name)?;
         // PostgreSQL uses each writer's zone, so that a row can pass for one and fail for another.
         if definition.uses_zone {
             let zone = definition.zone.name();
@@ -140,6 +142,7 @@ impl Editor {
 
     fn add_foreign_key(&mut self, table: &Table, declared: &Declared) -> Result<()> {
         let node = declared.node;
+        self.check_constraint_name(table, &node.conname)?;
         let written = declared.columns(table, &node.fk_attrs)?;
         refuse(node.fk_matchtype == "f" && written.len() > 1, "MATCH FULL")?;
         refuse(node.fk_with_period || node.pk_with_period, "PERIOD")?;
@@ -233,7 +236,7 @@ impl Editor {
     pub(super) fn key_constraint(&self, table: &Table, name: &str) -> Option<Arc<Index>> {
         self.catalog
             .index_named(name)
-            .filter(|index| index.unique && index.table == table.id)
+            .filter(|index| index.constraint && index.table == table.id)
             .cloned()
     }
 }

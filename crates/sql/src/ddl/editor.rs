@@ -65,6 +65,8 @@ impl Editor {
     pub fn edit_table(&mut self, id: TableId, edit: impl FnOnce(&mut Table)) {
         let mut table = Table::clone(&self.table(id));
         edit(&mut table);
+        // As in PostgreSQL, a row is tested in this order. So one check can guard the next from an error.
+        table.checks.sort_by(|a, b| a.name.cmp(&b.name));
         self.put(table);
     }
 
