@@ -9,7 +9,7 @@ use super::audit::IN_POSTGRES;
 use super::catalog::is_opaque;
 use super::connection::{Connection, Reply, show};
 use super::record::Transaction;
-use super::script::Kind;
+use super::script::{BATCH, Kind};
 use super::session::{Exchange, Status};
 use crate::pair::Row;
 
@@ -89,12 +89,13 @@ impl Oracle {
                 (_, Kind::Commit) => self.client.execute(AS_IF_COMMIT)?,
                 // Outside a block these can only fail, and a shortened script may have them there.
                 (Status::Idle, Kind::Savepoint | Kind::RollbackTo | Kind::Other) => continue,
-                (_, Kind::Write) if was == Status::Idle || is_failed_copy => {
-                    let reply = self.client.execute(&translate(&ours.sql))?;
+                (_, Kind::Write | Kind::Ddl) if was == Status::Idle || is_failed_copy => {
+                    let reply =
+                        self.client.execute(&ours.sql.split(BATCH).map(translate).join(BATCH))?;
                     let commit = self.client.execute(AS_IF_COMMIT)?;
                     if reply.code().is_none() && commit.code().is_some() { commit } else { reply }
                 }
-                _ => self.client.execute(&translate(&ours.sql))?,
+                _ => self.client.execute(&ours.sql.split(BATCH).map(translate).join(BATCH))?,
             };
             if is_left_to_commit(ours, &theirs)
                 && let Some(undone) = transaction.undoing(at).filter(|&undone| undone < length)
@@ -174,7 +175,10 @@ pub fn is_left_to_commit(ours: &Exchange, theirs: &Reply) -> bool {
 /// Only an `INSERT` of one row is sure to meet its errors in one order.
 pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
     let is_about_rows = |code: &str| matches!(&code[..2], "21" | "22" | "23");
-    let is_one_row = sql.starts_with("INSERT") && sql.contains(" VALUES ") && !sql.contains("), (");
+    let is_one_row = sql.starts_with("INSERT")
+        && sql.contains(" VALUES ")
+        && !sql.contains("), (")
+        && !sql.contains(BATCH);
     // PostgreSQL converts constants before it looks at privileges or for the index of `ON CONFLICT`.
     let has_two_faults = matches!(ours, "42501" | "42P10") && theirs.starts_with("22");
     ours == theirs

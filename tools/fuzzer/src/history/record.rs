@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::connection::Reply;
 use super::oracle::changes_beneath_views;
-use super::script::{GUEST, Kind, SESSIONS};
+use super::script::{BATCH, GUEST, Kind, SESSIONS};
 use super::session::{Exchange, Status};
 use super::tally::{Failure, Tally};
 
@@ -44,8 +44,13 @@ impl Transaction<'_> {
         self.statements[0].sent..self.last().answered
     }
 
+    /// Its statements, with each batch taken apart.
+    fn texts(&self) -> impl Iterator<Item = &str> {
+        self.statements.iter().flat_map(|statement| statement.sql.split(BATCH))
+    }
+
     pub fn has(&self, kind: Kind) -> bool {
-        self.statements.iter().any(|statement| statement.kind() == kind)
+        self.texts().any(|sql| Kind::of(sql) == kind)
     }
 
     /// Whether it committed a write or a change of the schema. That may still have changed nothing.
@@ -93,8 +98,10 @@ fn overlap(a: &Range<Instant>, b: &Range<Instant>) -> bool {
 /// Whether Weir declined to run a statement, which then has no counterpart in PostgreSQL.
 pub fn is_refused(exchange: &Exchange) -> bool {
     match exchange.reply.code() {
-        Some("0A000" | "40001" | "57014" | "57P03") => true,
-        Some("2BP01" | "42P17") => changes_beneath_views(&exchange.sql),
+        Some("40001" | "57014" | "57P03") => true,
+        // PostgreSQL has errors with this code too, and those are compared.
+        Some("0A000") => exchange.reply.to_string().contains(" not supported"),
+        Some("2BP01" | "42P17") => exchange.sql.split(BATCH).any(changes_beneath_views),
         _ => false,
     }
 }
@@ -127,7 +134,7 @@ impl Record {
             tally.migrations += usize::from(transaction.is_committed && transaction.has(Kind::Ddl));
             for (at, statement) in transaction.statements.iter().enumerate() {
                 let Reply::Failed { code, message } = &statement.reply else { continue };
-                let is_unsupported = code == "0A000";
+                let is_unsupported = code == "0A000" && is_refused(statement);
                 let (counts, key) = match is_unsupported {
                     true => (&mut tally.refusals, message),
                     false => (&mut tally.errors, code),
@@ -144,9 +151,7 @@ impl Record {
                             && others.iter().any(|other| self.may_conflict(transaction, other))
                     }
                     "57014" => {
-                        let drops = |t: &&Transaction| {
-                            t.statements.iter().any(|s| s.sql.starts_with("DROP"))
-                        };
+                        let drops = |t: &&Transaction| t.texts().any(|sql| sql.starts_with("DROP"));
                         others.iter().any(drops)
                             || self.cancels.iter().any(|cancel| overlap(cancel, &time))
                     }

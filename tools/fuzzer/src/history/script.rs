@@ -18,6 +18,9 @@ pub const SESSIONS: [char; 5] = ['a', 'b', 'c', 'd', 'g'];
 /// The session whose role is `guest`. The others are superusers.
 pub const GUEST: usize = 4;
 
+/// What stands between the statements of a batch.
+pub const BATCH: &str = "; ";
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
     /// A statement. The rows of a `COPY` follow it in a comment, as CSV with `;` between lines.
@@ -55,7 +58,13 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// A batch, which is several statements in one message, counts as DDL if it has any.
     pub fn of(sql: &str) -> Kind {
+        let mut kinds = sql.split(BATCH).map(Kind::of_one);
+        kinds.clone().find(|&kind| kind == Kind::Ddl).or(kinds.next()).unwrap_or(Kind::Other)
+    }
+
+    fn of_one(sql: &str) -> Kind {
         match sql.split(' ').next().unwrap_or_default() {
             "BEGIN" => Kind::Begin,
             "COMMIT" => Kind::Commit,

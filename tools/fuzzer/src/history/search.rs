@@ -118,9 +118,12 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exc
     } else if is_commit && transaction.has(Kind::Ddl) {
         return true;
     }
-    // A column that was dropped or renamed is no reason to fail what has been written already.
+    // Only a column that was dropped, and not one that was renamed, can fail what has been written.
+    let is_cause = |other: &Transaction| {
+        !(is_commit && code == "42703") || other.statements.iter().any(|s| s.sql.contains(" DROP "))
+    };
     let time = transaction.life().start..statement.answered;
-    !(is_commit && code == "42703") && all.iter().any(|other| other.migrates_during(&time))
+    all.iter().any(|other| other.migrates_during(&time) && is_cause(other))
 }
 
 /// The kind of the failure, if PostgreSQL replies `theirs`.

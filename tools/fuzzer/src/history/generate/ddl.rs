@@ -193,7 +193,7 @@ impl<'a> Statements<'a> {
         let constraint = match self.dice.below(8) {
             0 if column.starts_with('i') => "UNIQUE".into(),
             1 if column.starts_with('i') => format!("CHECK ({column} > 0)"),
-            2 if column.starts_with('i') => format!("REFERENCES {}", self.referenced()?),
+            2 if column.starts_with('i') => format!("REFERENCES {}", self.referenced(1)?.1),
             _ => return Some(format!("ADD {}", self.definition(column))),
         };
         Some(format!(
@@ -304,16 +304,20 @@ impl<'a> Statements<'a> {
     }
 
     fn add_foreign_key(&self, table: &'a Relation) -> Option<String> {
-        let (name, column) =
+        let (name, first) =
             (self.new_name('c', 10)?, self.integer(table).filter(|name| *name != "id")?);
+        let second =
+            self.dice.any(table.columns("i")).filter(|it| it.name != first && it.name != "id");
+        let columns = [first].into_iter().chain(second.map(|it| it.name.as_str())).collect_vec();
+        let (width, referenced) = self.referenced(columns.len())?;
         Some(format!(
-            "ADD CONSTRAINT {name} FOREIGN KEY ({column}) REFERENCES {}",
-            self.referenced()?
+            "ADD CONSTRAINT {name} FOREIGN KEY ({}) REFERENCES {referenced}",
+            columns[..width].join(", ")
         ))
     }
 
-    /// What follows `REFERENCES`.
-    fn referenced(&self) -> Option<String> {
+    /// The number of columns of some key, up to `max_width`, and what follows `REFERENCES` for it.
+    fn referenced(&self, max_width: usize) -> Option<(usize, String)> {
         let (dice, parent) = (self.dice, self.dice.any(self.catalog.relations("t"))?);
         let unique = self
             .catalog
@@ -322,19 +326,16 @@ impl<'a> Statements<'a> {
             .filter(|part| part.relation == parent.name && part.definition.contains("UNIQUE"));
         let keys = unique
             .map(|part| part.columns())
-            .filter(|key| key.len() == 1 && key[0].starts_with('i'));
-        let key = dice.any(keys).filter(|_| dice.one_in(2)).map_or("id".into(), |key| key.concat());
+            .filter(|key| key.len() <= max_width && key.iter().all(|it| it.starts_with('i')));
+        let key = dice.any(keys).filter(|_| dice.one_in(2)).unwrap_or_else(|| vec!["id".into()]);
         // If one key cascades from a row and another forbids its deletion, the outcome depends on
         // which acts first. So all the keys that refer to one table have the same actions.
         let mut actions = self.habits.actions.borrow_mut();
         let actions = actions.entry(parent.name.clone()).or_insert_with(|| {
             format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS))
         });
-        Some(format!(
-            "{} ({key}) {actions}{}",
-            parent.name,
-            self.maybe(8, " DEFERRABLE INITIALLY DEFERRED")
-        ))
+        let timing = self.maybe(8, " DEFERRABLE INITIALLY DEFERRED");
+        Some((key.len(), format!("{} ({}) {actions}{timing}", parent.name, key.join(", "))))
     }
 
     pub fn create_index(&self) -> Option<String> {

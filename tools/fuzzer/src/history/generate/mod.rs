@@ -235,7 +235,9 @@ impl Generator<'_> {
                 return self.begin(session, [0, 0, 1], dice.within(1..=2));
             }
             if dice.one_in(2) {
-                let sql = self.statements(&self.catalog).any(mix, session == GUEST);
+                let statements = self.statements(&self.catalog);
+                let batch = dice.one_in(5).then(|| statements.batch(mix, session == GUEST));
+                let sql = batch.flatten().unwrap_or_else(|| statements.any(mix, session == GUEST));
                 return self.send(session, sql);
             }
             let without =

@@ -74,6 +74,28 @@ impl<'a> Statements<'a> {
                 ))
             }),
             ("copy", 3, Self::copy),
+            ("delete by a query", 1, |s| {
+                let (from, table) = (s.relation("tvm")?, s.table()?);
+                let query =
+                    format!("SELECT {} FROM {}{}", s.integer(from)?, from.name, s.filter(from, ""));
+                Some(format!("DELETE FROM {} WHERE {} IN ({query})", table.name, s.integer(table)?))
+            }),
+            ("move a row", 1, |s| {
+                let (from, to) = (s.table()?, s.table()?);
+                let (source, target) =
+                    (s.integer(from)?, s.integer(to).filter(|name| *name != "id")?);
+                let delete = format!(
+                    "DELETE FROM {} WHERE id = {} RETURNING {source} AS x",
+                    from.name,
+                    s.id()
+                );
+                let insert = format!(
+                    "INSERT INTO {} (id, {target}) SELECT {}, x FROM gone",
+                    to.name,
+                    s.new_id()
+                );
+                Some(format!("WITH gone AS ({delete}) {insert}"))
+            }),
         ])
     }
 

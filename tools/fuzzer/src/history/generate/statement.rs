@@ -8,6 +8,7 @@ use itertools::Itertools;
 use crate::dice::Dice;
 use crate::history::catalog::{Catalog, Column, Relation, is_of};
 use crate::history::connection::Reply;
+use crate::history::script::BATCH;
 
 /// How many relations and columns stay in focus.
 const FOCUS: usize = 2;
@@ -75,6 +76,16 @@ impl<'a> Statements<'a> {
         };
         sql.or_else(|| self.create_table().filter(|_| !is_guest))
             .unwrap_or_else(|| "SELECT 1".into())
+    }
+
+    /// A few statements that return no rows, as one implicit transaction.
+    pub fn batch(&self, [_, writes, changes]: [usize; 3], is_guest: bool) -> Option<String> {
+        let draws = (0..self.dice.within(2..=3)).map(|_| self.any([0, writes, changes], is_guest));
+        let is_silent = |sql: &String| {
+            !["COPY", "SELECT", "CREATE INDEX IF"].iter().any(|start| sql.starts_with(start))
+                && !sql.contains(" RETURNING ")
+        };
+        Some(draws.filter(is_silent).join(BATCH)).filter(|batch| !batch.is_empty())
     }
 
     fn weighted(&self, weights: &[usize]) -> Option<usize> {
