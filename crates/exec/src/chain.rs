@@ -1,7 +1,7 @@
 //! Several writes, and perhaps a query, that are one statement.
 //!
 //! All read the tables as they were before the first. A row that one has changed is passed over by
-//! the rest, and foreign keys are checked once all are done. Unless that succeeds, all are undone.
+//! the rest, and foreign keys act and are checked once all are done. Unless that succeeds, all are undone.
 
 use std::ops::{Deref, DerefMut};
 
@@ -48,7 +48,8 @@ impl Chain<'_> {
     }
 
     /// Keeps its writes, unless they leave a foreign key broken that is not deferred.
-    pub async fn end(mut self) -> Result<()> {
+    pub async fn end(mut self, context: &Context<'_>) -> Result<()> {
+        self.transaction.act_after_chain(context).await?;
         self.transaction.before_chain = None;
         // Redone one after another, its writes would see each other.
         self.transaction.scope.shared.reads.lock().forget_revisions();
@@ -61,6 +62,7 @@ impl Chain<'_> {
 impl Drop for Chain<'_> {
     fn drop(&mut self) {
         self.transaction.before_chain = None;
+        self.transaction.broken_in_chain.clear();
         if let Some(start) = &self.start {
             self.transaction.roll_back(start);
         }

@@ -48,6 +48,7 @@ pub struct Transaction {
     pub(crate) modes: Option<Modes>,
     /// During a [chain](crate::Chain), what its statements read.
     pub(crate) before_chain: Option<Scope>,
+    pub(crate) broken_in_chain: crate::write::Broken,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
 }
@@ -72,6 +73,7 @@ impl Transaction {
             undo: Vec::new(),
             modes: None,
             before_chain: None,
+            broken_in_chain: Default::default(),
             suspects: Suspects::default(),
             lease,
         }

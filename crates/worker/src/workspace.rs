@@ -192,7 +192,7 @@ async fn run_chain(
             outcome = written;
         }
     }
-    chain.end().await.map(|()| outcome)
+    chain.end(context).await.map(|()| outcome)
 }
 
 struct StoreAt {

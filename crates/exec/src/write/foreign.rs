@@ -18,7 +18,7 @@ use crate::violation;
 const MAX_ROUNDS: usize = 100_000;
 
 /// A foreign key, with both of its ends.
-struct Reference {
+pub(crate) struct Reference {
     child: Arc<Table>,
     key: ForeignKey,
     parent: Arc<Table>,
@@ -28,12 +28,25 @@ struct Reference {
 /// Keys that rows of a parent have given up: each with its old row, and its new one if it has one.
 type Lost = HashMap<Key, (Row, Option<Row>)>;
 
+/// Foreign keys that have lost referents, and have yet to act on the rows that referred to them.
+pub(crate) type Broken = VecDeque<(Reference, Lost)>;
+
 impl Writer<'_> {
     /// Checks the references that stored `edits` make, and acts on those that they break.
     pub async fn settle(&mut self, table: &Arc<Table>, edits: &[Edit]) -> Result<()> {
-        let (mut broken, mut unresolved) = (VecDeque::new(), Vec::new());
         self.check_referents(table, edits)?;
-        broken.extend(self.broken_by(table, edits));
+        let broken = self.broken_by(table, edits);
+        if self.transaction.before_chain.is_some() {
+            // The actions wait for the chain's end, so that they also reach the rows of its later writes.
+            self.transaction.broken_in_chain.extend(broken);
+            return Ok(());
+        }
+        self.act(broken.into()).await
+    }
+
+    /// Takes the actions of the `broken` keys, and then of those that these break.
+    pub async fn act(&mut self, mut broken: Broken) -> Result<()> {
+        let mut unresolved = Vec::new();
         for _ in 0..MAX_ROUNDS {
             let Some((reference, lost)) = broken.pop_front() else {
                 return self.check_unreferenced(unresolved).await;

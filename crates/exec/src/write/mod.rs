@@ -13,6 +13,7 @@ use weir_plan::{
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
 use self::amend::Candidate;
+pub(crate) use self::foreign::Broken;
 use self::writer::{Edit, Writer};
 use crate::overlay::fit;
 use crate::planner::Planner;
@@ -111,6 +112,15 @@ impl Transaction {
         let old = |row: &Row| if row.len() == width { row.clone() } else { row[..width].into() };
         writer.apply(&table, rows.iter().map(old).map(Edit::delete).collect()).await?;
         writer.conclude(rows, delete.returning.as_ref()).await
+    }
+
+    /// Takes the actions of foreign keys that a chain has put off.
+    pub(crate) async fn act_after_chain(&mut self, context: &Context<'_>) -> Result<()> {
+        let broken = std::mem::take(&mut self.broken_in_chain);
+        let mut writer = Writer::new(self, context);
+        writer.act(broken).await?;
+        writer.keep(Written::default());
+        Ok(())
     }
 
     /// Deletes every row of some tables, to which no other table refers.

@@ -92,7 +92,12 @@ impl Editor {
         refuse(in_key, "dropping a column of the primary key")?;
         let views = views_on_column(&self.catalog, table.id, number);
         let mut dependents = self.dependents_of_parts(table.id, Some(number));
-        dependents.retain(|dependent| *dependent != Dependent::Default(table.id, number));
+        // The column's own default and foreign keys go with it anyway, even if they refer to it too.
+        let own_keys = table.foreign_keys.iter().filter(|key| key.columns.contains(&number));
+        let mut own =
+            Vec::from_iter(own_keys.map(|key| Dependent::ForeignKey(table.id, key.name.clone())));
+        own.push(Dependent::Default(table.id, number));
+        dependents.retain(|dependent| !own.contains(dependent));
         dependents.extend(views.iter().map(|view| Dependent::View(view.id)));
         let what = format!("column {} of table {}", table.columns[number].name, table.name);
         self.cascade(&what, dependents, behavior)?;
