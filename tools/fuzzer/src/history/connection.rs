@@ -23,6 +23,8 @@ pub enum Reply {
 }
 
 impl Reply {
+    pub const DONE: Reply = Reply::Done { columns: Vec::new(), rows: Vec::new(), count: 0 };
+
     pub fn code(&self) -> Option<&str> {
         match self {
             Reply::Done { .. } => None,

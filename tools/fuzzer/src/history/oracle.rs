@@ -181,6 +181,9 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
         && !sql.contains(BATCH);
     // PostgreSQL converts constants before it looks at privileges or for the index of `ON CONFLICT`.
     let has_two_faults = matches!(ours, "42501" | "42P10") && theirs.starts_with("22");
+    // Either may be the first to notice that the name of a faulty definition is taken.
+    let has_two_faults = has_two_faults
+        || matches!((ours, theirs), ("42P07" | "42710", "42703") | ("42703", "42P07" | "42710"));
     ours == theirs
         || has_two_faults
         || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))

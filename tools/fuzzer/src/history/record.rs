@@ -65,6 +65,11 @@ impl Transaction<'_> {
             && overlap(&(self.last().sent..self.last().answered), time)
     }
 
+    pub fn drops_a_column(&self) -> bool {
+        let is_column = |word: &str| word.starts_with(char::is_lowercase);
+        self.texts().filter_map(|sql| sql.split_once(" DROP ")).any(|(_, rest)| is_column(rest))
+    }
+
     /// The `ROLLBACK TO` that undoes the statement `at`. A block has one savepoint at a time.
     pub fn undoing(&self, at: usize) -> Option<usize> {
         let is_about_savepoint = |s: &Exchange| {

@@ -6,7 +6,7 @@
 //! in the order of their replies, and that is nearly always right. Going back means emptying
 //! PostgreSQL and running the earlier writers again, so it is rationed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
 
@@ -54,6 +54,8 @@ struct Search<'a> {
     mismatches: BTreeMap<usize, Mismatch>,
     /// The latest item that was ever the first without a place.
     furthest: usize,
+    /// The writers that used an old schema, and whose rows the migration to the new one had missed.
+    cyclic: BTreeSet<usize>,
 }
 
 /// Adds a failure to `tally` if there is no such order. It goes on past a read whose failure is `ignored`.
@@ -80,6 +82,7 @@ pub fn explain(
         restarts: 0,
         mismatches,
         furthest: 0,
+        cyclic: BTreeSet::new(),
     };
     if search.extend(&[], placed)? {
         let ends = search.applied.iter().map(|&writer| transactions[writer].life().end);
@@ -118,12 +121,8 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exc
     } else if is_commit && transaction.has(Kind::Ddl) {
         return true;
     }
-    // Only a column that was dropped, and not one that was renamed, can fail what has been written.
-    let is_cause = |other: &Transaction| {
-        !(is_commit && code == "42703") || other.statements.iter().any(|s| s.sql.contains(" DROP "))
-    };
     let time = transaction.life().start..statement.answered;
-    all.iter().any(|other| other.migrates_during(&time) && is_cause(other))
+    all.iter().any(|other| other.migrates_during(&time))
 }
 
 /// The kind of the failure, if PostgreSQL replies `theirs`.
@@ -212,12 +211,32 @@ impl Search<'_> {
             if let Some(mismatch) = mismatch {
                 if writer == self.items[item].transaction {
                     self.remember(item, mismatch);
+                } else {
+                    let kind = self.transactions[writer].statements[mismatch.at].kind();
+                    let has_rows = self.transactions[writer].has(Kind::Write);
+                    if (kind == Kind::Read || has_rows) && self.needs_old_schema(item) {
+                        self.cyclic.insert(item);
+                    }
                 }
                 return Ok(false);
             }
             self.applied.push(writer);
         }
         Ok(true)
+    }
+
+    /// Whether a writer may have failed to fit at the end of the order only because of a migration.
+    fn needs_old_schema(&self, item: usize) -> bool {
+        let Some(Mismatch { at, theirs }) = self.mismatches.get(&item) else { return true };
+        let ours = &self.transactions[self.items[item].transaction].statements[*at];
+        let names_a_view =
+            ours.sql.split(' ').any(|word| word.len() == 2 && catalog::is_of(word, "vm"));
+        match (&ours.reply, theirs) {
+            (Reply::Done { columns, .. }, Reply::Done { columns: new, .. }) => {
+                columns != new || names_a_view
+            }
+            _ => true,
+        }
     }
 
     fn remember(&mut self, item: usize, mismatch: Mismatch) {
@@ -268,13 +287,18 @@ impl Search<'_> {
     fn repeat_error(&mut self, index: usize, at: usize) -> Result<Option<Mismatch>> {
         let (all, transaction) = (self.transactions, &self.transactions[index]);
         let (statements, ours) = (transaction.statements, &transaction.statements[at]);
+        let time = transaction.life().start..ours.answered;
+        if ours.kind() == Kind::Commit && ours.reply.code() == Some("42703") {
+            // A value was written to a column that is gone. One that was only renamed is no excuse.
+            let is_excused = all.iter().any(|it| it.migrates_during(&time) && it.drops_a_column());
+            return Ok((!is_excused).then_some(Mismatch { at, theirs: Reply::DONE }));
+        }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
         let has_failed = |other: usize| other < at && statements[other].reply.code().is_some();
         let mut error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;
         if error.as_ref().is_some_and(|it| is_left_to_commit(&statements[it.at], &it.theirs)) {
             return Ok(None);
         }
-        let time = transaction.life().start..ours.answered;
         for (other, migration) in all.iter().enumerate() {
             if error.is_none() && migration.migrates_during(&time) && !self.applied.contains(&other)
             {
@@ -283,8 +307,7 @@ impl Search<'_> {
                 error = self.oracle.run(migration, statements.len(), has_failed, succeeds)?;
             }
         }
-        let done = Reply::Done { columns: Vec::new(), rows: Vec::new(), count: 0 };
-        let theirs = error.map_or(done, |error| error.theirs);
+        let theirs = error.map_or(Reply::DONE, |error| error.theirs);
         let is_same =
             ours.reply.code().zip(theirs.code()).is_some_and(|(a, b)| same_error("", a, b));
         Ok((!is_same).then_some(Mismatch { at, theirs }))
@@ -297,6 +320,13 @@ impl Search<'_> {
             *tally.undecided.entry("the search gave up".into()).or_default() += 1;
             return;
         };
+        let last_writer =
+            self.items[..=self.furthest].iter().rposition(|it| it.role == Role::Writer);
+        if last_writer.is_some_and(|item| self.cyclic.contains(&item)) {
+            let why = "a transaction was carried over a migration that had read its rows";
+            *tally.undecided.entry(why.into()).or_default() += 1;
+            return;
+        }
         let ours = &transaction.statements[*at];
         if let Reply::Failed { code, message } = theirs
             && matches!(code.as_str(), "0A000" | "55006")

@@ -203,6 +203,7 @@ impl Generator<'_> {
                     succeeded && (kind == Kind::Ddl || (kind == Kind::Commit && block.has_ddl));
             } else if succeeded
                 && state.running.is_none()
+                && block.has_ddl
                 && matches!(kind, Kind::Ddl | Kind::RollbackTo)
             {
                 block.catalog = self.player.catalog(Some(session))?;
