@@ -1,8 +1,9 @@
-//! A sample of `make fuzz`: random views, keys and writes, compared with PostgreSQL.
+//! A sample of `make fuzz`: random views, and random histories, compared with PostgreSQL.
 
 use std::ops::Range;
 use std::path::Path;
 
+use weir_fuzzer::history::{self, Tester};
 use weir_fuzzer::{Pair, Tally, play};
 
 fn agrees(view_memory: &str, seeds: Range<u64>) {
@@ -23,4 +24,29 @@ fn random_views_agree_with_postgres_while_their_keys_are_held() {
 #[test]
 fn random_views_agree_with_postgres_while_their_keys_are_evicted() {
     agrees("16KiB", 8..16);
+}
+
+/// Races can change what a seed plays, so a failure here may not recur. The script that it prints will.
+fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
+    let mut tally = history::Tally::default();
+    seeds.for_each(|seed| tally.add(tester.play(seed).unwrap()));
+    println!("{tally}");
+    assert!(
+        tally.failures.is_empty(),
+        "{}",
+        tally.failures.iter().map(|it| format!("{it}\n")).collect::<String>()
+    );
+    assert!(tally.undecided.values().sum::<usize>() <= 1, "{tally}");
+    assert!(tally.while_pending > 0 && tally.migrations > 5 * tally.histories, "{tally}");
+}
+
+#[test]
+fn random_histories_agree_with_postgres_while_keys_are_held() {
+    keeps_its_promises("16MiB", 0..6);
+}
+
+#[test]
+fn random_histories_agree_with_postgres_while_keys_are_evicted() {
+    keeps_its_promises("4KiB", 6..12);
 }

@@ -28,10 +28,13 @@ impl Auditor {
     /// The catalog and the tables are read in one block, and the views outside it, as clients read them.
     pub fn audit(&mut self, session: &mut Session) -> Result<()> {
         self.ask(session, "BEGIN")?;
-        for sql in catalog::COMPARED {
+        for sql in &catalog::COMPARED[1..] {
             self.ask(session, sql)?;
         }
-        let catalog = Catalog::read(|sql| Ok(session.ask(sql)?.reply.rows().to_vec()))?;
+        let catalog = Catalog::read(|sql| match sql == catalog::COMPARED[0] {
+            true => Ok(self.ask(session, sql)?.reply.rows().to_vec()),
+            false => Ok(session.ask(sql)?.reply.rows().to_vec()),
+        })?;
         for table in catalog.relations("t") {
             self.relation(session, &catalog, table)?;
         }
@@ -63,8 +66,12 @@ impl Auditor {
             let quote = if "inq".contains(letter) { "" } else { "'" };
             values.insert(column, both.map(|v| format!("{quote}{v}{quote}")).collect_vec());
         }
-        // The catalog leaves out the indexes that Weir makes for itself, so every column is tried.
-        for (column, values) in values.iter().filter(|(_, values)| !values.is_empty()) {
+        // The catalog leaves out the indexes that Weir makes for itself, so a table has every column tried.
+        let keys = catalog.keys(of);
+        let is_tried = |column: &String| is_table || keys.iter().any(|key| key[0] == *column);
+        for (column, values) in
+            values.iter().filter(|(column, values)| is_tried(column) && !values.is_empty())
+        {
             let lookup = format!("{all} WHERE {column} IN ({})", values.join(", "));
             if !is_opaque(column) {
                 self.ask(session, &lookup)?;
@@ -82,7 +89,7 @@ impl Auditor {
                 )?;
             }
         }
-        for key in catalog.keys(of) {
+        for key in keys.iter().unique() {
             let [first, second, ..] = &key[..] else { continue };
             let Some((firsts, seconds)) = values.get(first).zip(values.get(second)) else {
                 continue;

@@ -50,6 +50,8 @@ pub struct Tester {
     view_memory: String,
     /// Failures whose kind contains one of these are left out, so that a known bug hides no others.
     pub ignored: Vec<String>,
+    /// One in so many of the steps that could change something is followed by an audit. At first it is 1.
+    pub audit_odds: usize,
     /// `None` after a history that may have left it unusable.
     cluster: Option<Cluster>,
     oracle: Oracle,
@@ -63,6 +65,7 @@ impl Tester {
             weir,
             view_memory,
             ignored: Vec::new(),
+            audit_odds: 1,
             cluster: None,
             oracle: Oracle::start()?,
         })
@@ -70,7 +73,8 @@ impl Tester {
 
     /// Plays and judges the history of `seed`. An error means that the test itself could not run.
     pub fn play(&mut self, seed: u64) -> Result<Tally> {
-        let mut tally = self.judge(|player| generate::history(player, seed))?;
+        let audit_odds = self.audit_odds;
+        let mut tally = self.judge(|player| generate::history(player, seed, audit_odds))?;
         tally.failures.iter_mut().for_each(|failure| failure.seed = Some(seed));
         Ok(tally)
     }

@@ -44,7 +44,7 @@ BEGIN
             END;
         END LOOP;
         IF missing = (SELECT count(*) FROM jsonb_object_keys(queries)) THEN
-            RAISE dependent_objects_still_exist USING MESSAGE = 'the change would break ' || queries;
+            RAISE dependent_objects_still_exist USING MESSAGE = 'the change would break ' || queries::text;
         END IF;
     END LOOP;
     EXECUTE coalesce(grants, '');

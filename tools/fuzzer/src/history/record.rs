@@ -65,6 +65,10 @@ impl Transaction<'_> {
             && overlap(&(self.last().sent..self.last().answered), time)
     }
 
+    pub fn drops_a_table(&self) -> bool {
+        self.texts().any(|sql| sql.starts_with("DROP TABLE"))
+    }
+
     pub fn drops_a_column(&self) -> bool {
         let is_column = |word: &str| word.starts_with(char::is_lowercase);
         self.texts().filter_map(|sql| sql.split_once(" DROP ")).any(|(_, rest)| is_column(rest))

@@ -293,6 +293,12 @@ impl Search<'_> {
             let is_excused = all.iter().any(|it| it.migrates_during(&time) && it.drops_a_column());
             return Ok((!is_excused).then_some(Mismatch { at, theirs: Reply::DONE }));
         }
+        if ours.reply.code() == Some("42P01")
+            && all.iter().any(|it| it.migrates_during(&time) && it.drops_a_table())
+        {
+            // PostgreSQL would find a new table of the same name.
+            return Ok(None);
+        }
         let succeeds = |_: &Exchange, theirs: &Reply| theirs.code().is_none();
         let has_failed = |other: usize| other < at && statements[other].reply.code().is_some();
         let mut error = self.oracle.run(transaction, at + 1, has_failed, succeeds)?;

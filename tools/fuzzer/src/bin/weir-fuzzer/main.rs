@@ -3,6 +3,7 @@
 mod histories;
 mod views;
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -44,6 +45,9 @@ struct Flags {
     /// Leave out the failures of histories whose kind contains this text, such as `40001`.
     #[arg(long)]
     ignore: Vec<String>,
+    /// Audit after only one in so many steps. That is faster, and leaves more keys cold.
+    #[arg(long, default_value = "1")]
+    audit_odds: NonZeroUsize,
     /// The binary to test.
     #[arg(long, default_value = "target/release/weir")]
     weir: PathBuf,

@@ -43,6 +43,7 @@ impl<'a> Statements<'a> {
             }),
             ("drop constraint", 4, |s| {
                 let part = s.dice.any(s.catalog.parts("c"))?;
+                s.focus.borrow_mut().look_into(s.dice, &part.definition);
                 s.focus.borrow_mut().look_at(&part.relation);
                 Some(format!(
                     "ALTER TABLE {} DROP CONSTRAINT {}{}",
@@ -245,6 +246,7 @@ impl<'a> Statements<'a> {
             Self::add_unique,
             Self::add_foreign_key,
             Self::add_foreign_key,
+            Self::change_not_null,
         ];
         self.alter(self.dice.pick(&kinds))
     }
@@ -334,7 +336,12 @@ impl<'a> Statements<'a> {
         let actions = actions.entry(parent.name.clone()).or_insert_with(|| {
             format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS))
         });
-        let timing = self.maybe(8, " DEFERRABLE INITIALLY DEFERRED");
+        // PostgreSQL checks the outcome of `SET DEFAULT` at once even for a deferred key, and Weir does not.
+        let timing = if actions.contains("DEFAULT") {
+            ""
+        } else {
+            self.maybe(6, " DEFERRABLE INITIALLY DEFERRED")
+        };
         Some((key.len(), format!("{} ({}) {actions}{timing}", parent.name, key.join(", "))))
     }
 

@@ -16,7 +16,7 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use self::statement::{Focus, Habits, Statements};
-use super::catalog::{Catalog, is_of};
+use super::catalog::Catalog;
 use super::player::Player;
 use super::script::{GUEST, Kind, SESSIONS, Step};
 use super::session::Status;
@@ -37,6 +37,7 @@ struct Profile {
     large_rows: Option<usize>,
     holds: bool,
     races: bool,
+    audit_odds: usize,
     /// After how many of four reads in a block another session changes what it saw.
     contention: usize,
     /// The odds of a read, a write and a change of the schema.
@@ -75,7 +76,8 @@ struct Generator<'a> {
     last: usize,
 }
 
-pub fn history(player: &mut Player, seed: u64) -> Result<()> {
+/// One in `audit_odds` of the steps that could change something is followed by an audit.
+pub fn history(player: &mut Player, seed: u64, audit_odds: usize) -> Result<()> {
     let dice = &Dice::new(seed);
     let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
     sessions.extend(dice.one_in(4).then_some(GUEST));
@@ -85,6 +87,8 @@ pub fn history(player: &mut Player, seed: u64) -> Result<()> {
         large_rows,
         holds: !dice.one_in(3),
         races: dice.one_in(4),
+        // Reading all of a huge table takes long.
+        audit_odds: if large_rows == Some(HUGE_ROWS) { audit_odds.max(8) } else { audit_odds },
         contention: dice.pick(&[0, 1, 1, 3]),
         mix: dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1], [5, 3, 1]]),
     };
@@ -131,7 +135,7 @@ impl Generator<'_> {
         for session in self.profile.sessions.clone().into_iter().filter(|_| !dice.one_in(3)) {
             self.send(session, "SET weir.copy = 'staged'".into())?;
         }
-        self.audit()
+        self.player.play(Step::Audit { worker: 0 })
     }
 
     fn prepare(&mut self, draw: impl Fn(&Statements) -> Option<String>) -> Result<()> {
@@ -140,10 +144,6 @@ impl Generator<'_> {
             self.notice_replies()?;
         }
         Ok(())
-    }
-
-    fn audit(&mut self) -> Result<()> {
-        self.player.play(Step::Audit { worker: self.dice.below(3) })
     }
 
     fn turn(&mut self) -> Result<()> {
@@ -164,11 +164,14 @@ impl Generator<'_> {
             self.last = if stays { self.last } else { dice.pick(&free) };
             self.act(self.last)?;
         }
-        let has_changed =
-            self.notice_replies()? || was_running != self.player.is_anything_running();
-        // Reading all of a huge table takes long.
-        if has_changed && (self.profile.large_rows != Some(HUGE_ROWS) || dice.one_in(8)) {
-            self.audit()?;
+        let is_running = self.player.is_anything_running();
+        let has_changed = self.notice_replies()? || was_running != is_running;
+        let has_begun_to_wait = self.player.is_held && is_running && !was_running;
+        // The die is thrown whatever the odds, so that they change nothing else in a seed's history.
+        let is_chosen = dice.below(1 << 16) % self.profile.audit_odds == 0;
+        let worker = dice.below(3);
+        if has_begun_to_wait || (has_changed && is_chosen) {
+            self.player.play(Step::Audit { worker })?;
             self.notice_replies()?;
         }
         Ok(())
@@ -233,7 +236,7 @@ impl Generator<'_> {
             if self.look_at_pending() {
                 mix = [2, 8, 1];
             } else if self.player.is_held && session != GUEST && dice.one_in(3) {
-                return self.begin(session, [0, 0, 1], dice.within(1..=2));
+                return self.migrate(session);
             }
             if dice.one_in(2) {
                 let statements = self.statements(&self.catalog);
@@ -244,7 +247,15 @@ impl Generator<'_> {
             let without =
                 [[mix[0], mix[1], 0], [mix[0], mix[1], 0], [1, 1, 1], [mix[0], 0, mix[2]]];
             let mix = if dice.one_in(3) { mix } else { dice.pick(&without) };
-            return self.begin(session, mix, dice.within(1..=5));
+            self.begin(session, mix, dice.within(1..=5))?;
+        }
+        self.go_on(session)
+    }
+
+    /// Sends the next statement of a block.
+    fn go_on(&mut self, session: usize) -> Result<()> {
+        if self.player.sessions[session].running.is_some() {
+            return Ok(());
         }
         self.look_at_pending();
         let mut block = std::mem::take(&mut self.blocks[session]);
@@ -258,17 +269,38 @@ impl Generator<'_> {
         self.blocks[session] = block;
         let is_read = Kind::of(&sql) == Kind::Read;
         self.send(session, sql)?;
-        if is_read && dice.below(4) < self.profile.contention {
+        if is_read && self.dice.below(4) < self.profile.contention {
             self.contend_with(session)?;
         }
         Ok(())
+    }
+
+    /// Starts a change of the schema that is likely to stay pending.
+    fn migrate(&mut self, session: usize) -> Result<()> {
+        let (dice, statements) = (self.dice, self.statements(&self.catalog));
+        let (constraint, key) = (statements.add_constraint(), statements.new_name('c', 10));
+        match (constraint.zip(key), dice.below(3)) {
+            // Alone, a constraint is not checked against the old rows until its new index is filled.
+            (Some((sql, key)), 0) => {
+                self.send(session, format!("{sql}, ADD CONSTRAINT {key} UNIQUE (id)"))
+            }
+            (Some((sql, _)), 1) => {
+                self.begin(session, [0, 0, 1], 0)?;
+                self.blocks[session].next = Some(sql);
+                self.go_on(session)
+            }
+            _ => {
+                self.begin(session, dice.pick(&[[0, 0, 1], [1, 0, 2]]), dice.within(1..=3))?;
+                self.go_on(session)
+            }
+        }
     }
 
     fn begin(&mut self, session: usize, mix: [usize; 3], statements_left: usize) -> Result<()> {
         self.send(session, "BEGIN".into())?;
         let catalog = self.catalog.clone();
         self.blocks[session] = Block { catalog, mix, statements_left, ..Block::default() };
-        if self.player.sessions[session].running.is_some() { Ok(()) } else { self.act(session) }
+        Ok(())
     }
 
     /// If a migration is held pending, says so, and brings what one of its statements names into focus.
@@ -281,12 +313,7 @@ impl Generator<'_> {
         });
         let changes = statements.filter(|sql| self.player.is_held && Kind::of(sql) == Kind::Ddl);
         let Some(sql) = self.dice.any(changes) else { return false };
-        let names = sql.split(|c: char| !c.is_alphanumeric());
-        for name in
-            self.dice.shuffled(names.filter(|name| name.len() == 2 && is_of(name, "tvmins")))
-        {
-            self.focus.borrow_mut().look_at(name);
-        }
+        self.focus.borrow_mut().look_into(self.dice, sql);
         true
     }
 
@@ -301,7 +328,16 @@ impl Generator<'_> {
         };
         let rival = self.dice.any(self.profile.sessions.iter().filter(is_free)).copied();
         match rival.zip(self.statements(&self.catalog).change_recent_row()) {
-            Some((rival, sql)) => self.send(rival, sql),
+            Some((rival, sql)) => {
+                // What the block has seen matters only if it goes on to write.
+                let block = &self.blocks[reader];
+                let write = self
+                    .statements(&block.catalog)
+                    .insert_anywhere()
+                    .filter(|_| !block.has_written);
+                self.blocks[reader].next = write.filter(|_| self.dice.one_in(2));
+                self.send(rival, sql)
+            }
             None => Ok(()),
         }
     }
@@ -340,7 +376,8 @@ impl Generator<'_> {
         if let Some(undo) = statements.undo(&sql).filter(|_| dice.one_in(2)) {
             // Taking something away and putting it back must not hide what was written in between.
             block.planned.push(undo);
-            block.planned.extend(statements.write().filter(|sql| !sql.starts_with("COPY")));
+            block.planned.extend(statements.write_one_row());
+            block.statements_left = block.statements_left.min(1);
         }
         if sql.starts_with("COPY") && !block.has_written && !block.has_ddl {
             // It may be staged, and then the block can only end.

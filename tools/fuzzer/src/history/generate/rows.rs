@@ -99,6 +99,19 @@ impl<'a> Statements<'a> {
         ])
     }
 
+    pub fn insert_anywhere(&self) -> Option<String> {
+        Some(self.insert(self.dice.any(self.catalog.relations("t"))?))
+    }
+
+    /// A write to the table that was used last.
+    pub fn write_one_row(&self) -> Option<String> {
+        let table = self.last_relation().filter(|relation| relation.name.starts_with('t'))?;
+        match self.dice.one_in(2) {
+            true => self.update_one(table, &self.id()),
+            false => Some(self.insert(table)),
+        }
+    }
+
     /// A write to the rows of some table whose ids were in the last reply.
     pub fn change_recent_row(&self) -> Option<String> {
         let ids = self.focus.borrow().values.iter().unique().join(", ");

@@ -45,6 +45,13 @@ impl Focus {
         names.truncate(FOCUS);
     }
 
+    /// Brings the relations and columns that `sql` names into focus.
+    pub fn look_into(&mut self, dice: &Dice, sql: &str) {
+        let names = sql.split(|c: char| !c.is_alphanumeric());
+        let names = names.filter(|name| name.len() == 2 && is_of(name, "tvmins") && *name != "id");
+        dice.shuffled(names).into_iter().for_each(|name| self.look_at(name));
+    }
+
     pub fn notice(&mut self, dice: &Dice, reply: &Reply) {
         // The rows come in any order, and the seed must choose the same one.
         if let (Reply::Done { columns, .. }, Some(row)) =
@@ -142,6 +149,14 @@ impl<'a> Statements<'a> {
         if options.len() > 1 && of.name.starts_with('t') && !self.dice.one_in(8) {
             options.retain(|column| column.name != "id");
         }
+        // A column that an index or a constraint is about has more to go wrong.
+        let parts = self.catalog.parts.iter().filter(|part| part.relation == of.name);
+        let part = self.dice.any(parts).filter(|_| self.dice.one_in(4));
+        let is_used =
+            |column: &&Column| part.is_some_and(|it| it.definition.contains(&column.name));
+        if options.iter().any(is_used) {
+            options.retain(is_used);
+        }
         self.prefer(options, |column| &column.name)
     }
 
@@ -182,6 +197,12 @@ impl<'a> Statements<'a> {
         let dice = self.dice;
         if column.name == "id" {
             self.id()
+        } else if self.focus.borrow().columns.first() == Some(&column.name) && dice.one_in(3) {
+            // The column in focus gets more of the values that constraints rule out.
+            let large = if column.ty == "bigint" { "5000000000" } else { "999" };
+            let is_text = column.name.starts_with('s');
+            let numbers = ["NULL", "0", "-1", "4", large, large];
+            dice.pick(if is_text { &["NULL", "'x'", "'-1'"][..] } else { &numbers }).into()
         } else if dice.one_in(if column.not_null { 30 } else { 6 }) {
             "NULL".into()
         } else if column.ty == "bigint" && dice.one_in(4) {
