@@ -13,7 +13,7 @@ use weir_plan::{Catalog, Found, Lookup, Query, Read, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Position, Result, Row, SequenceId, TableId, Value};
+use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId, Value};
 
 use crate::Worker;
 use crate::outcome::{Outcome, Rows, Tag};
@@ -60,6 +60,18 @@ impl Workspace {
 
     pub(crate) fn step(&self) -> &Arc<Step> {
         &self.snapshot.step
+    }
+
+    /// Fails if a table of `known` that the transaction has used has been dropped since. To the log that
+    /// is a conflict like any other, but running the transaction again would not help.
+    pub(crate) fn check_tables_remain(&self, known: &Catalog) -> Result<()> {
+        let latest = self.worker().stream().head().state.catalog.clone();
+        let tables = self.transaction.tables().into_iter();
+        let mut dropped = tables.filter(|&table| latest.table(table).is_none());
+        let Some(table) = dropped.find_map(|table| known.table(table)) else { return Ok(()) };
+        let message = format!("relation \"{}\" does not exist", table.name);
+        Err(Error::new(SqlState::UNDEFINED_TABLE, message)
+            .with_detail("It was dropped while this transaction was open."))
     }
 
     /// Computes a query from the tables.

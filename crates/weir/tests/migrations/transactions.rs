@@ -112,6 +112,17 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
 }
 
 #[test]
+fn a_write_that_fails_in_a_table_that_is_gone_is_told_so() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")?;
+    writer.batch_execute("BEGIN; SELECT FROM t")?;
+    admin.batch_execute("DROP TABLE t")?;
+    assert_eq!(codes(&mut writer, "INSERT INTO t VALUES (1)"), "42P01");
+    Ok(())
+}
+
+#[test]
 fn a_constraint_that_a_transaction_adds_fails_its_statement() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;

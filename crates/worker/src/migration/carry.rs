@@ -17,7 +17,7 @@ use weir_cluster::{MigrationId, Submission};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Constraint};
-use weir_types::{Error, Position, Result, SqlState};
+use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
 use super::concurrent_change;
@@ -108,14 +108,7 @@ impl Committing {
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
         }
-        let latest = worker.stream().head().state.catalog.clone();
-        let tables = self.transaction().tables().into_iter();
-        let mut dropped = tables.filter(|&table| latest.table(table).is_none());
-        if let Some(table) = dropped.find_map(|table| self.known.table(table)) {
-            let message = format!("relation \"{}\" does not exist", table.name);
-            return Err(Error::new(SqlState::UNDEFINED_TABLE, message)
-                .with_detail("It was dropped while this transaction was open."));
-        }
+        self.workspace.check_tables_remain(&self.known)?;
         refusal.map_or(Ok(()), Err)?;
         self.workspace.move_to(step.clone(), catalog);
         Ok(())

@@ -361,7 +361,10 @@ impl Session {
             Err(error) if depends_on_rows(&error) => {
                 let validation = self.data().workspace.validation();
                 let refusal = self.worker.submit(validation).await.err();
-                Err(self.refused(refusal.ok_or(error)?).await)
+                let conflict = self.refused(refusal.ok_or(error)?).await;
+                let workspace = &self.data().workspace;
+                workspace.check_tables_remain(&workspace.step().state.catalog)?;
+                Err(conflict)
             }
             result => result.map_err(expired),
         }
