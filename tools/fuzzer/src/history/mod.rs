@@ -8,15 +8,21 @@
 //! computes each view from its query, so equal replies mean that Weir's hold and are right too.
 //!
 //! A transaction that changes something takes its place in the order while its `COMMIT` runs. Any
-//! other may take one at any moment of its life. These are allowed, and counted in the [`Tally`]:
+//! other may take one at any moment of its life. These are allowed, and the [`Tally`] counts each error:
 //!
 //! - A refusal: `0A000`, `57P03`, or `2BP01` for a change beneath a view that PostgreSQL could not make.
 //! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
 //! - A transaction that was open during a migration may come before it in the order, though it
 //!   committed later. It may also fail with the error that the two together give in PostgreSQL.
-//! - A new constraint may fail at `COMMIT`, and not at its statement.
+//! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
+//!   deferred foreign key at its statement, and not at `COMMIT`.
 //! - If a statement can fail for several rows or constraints, any error of classes 21 to 23 will do.
+//!   So will either error of a few statements with two faults: see `oracle::same_error`.
+//!
+//! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
+//! statements, or if a transaction needed an old schema and the migration to the new one had read
+//! its table. Weir commits both of those, though no serial order has them.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

@@ -184,6 +184,9 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
     // Either may be the first to notice that the name of a faulty definition is taken.
     let has_two_faults = has_two_faults
         || matches!((ours, theirs), ("42P07" | "42710", "42703") | ("42703", "42P07" | "42710"));
+    // Weir makes all the changes of one statement before it looks at rows.
+    let has_two_faults = has_two_faults
+        || (sql.starts_with("ALTER") && sql.contains(", A") && ours.starts_with("42"));
     ours == theirs
         || has_two_faults
         || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))

@@ -279,7 +279,7 @@ impl Generator<'_> {
     fn migrate(&mut self, session: usize) -> Result<()> {
         let (dice, statements) = (self.dice, self.statements(&self.catalog));
         let (constraint, key) = (statements.add_constraint(), statements.new_name('c', 10));
-        match (constraint.zip(key), dice.below(3)) {
+        match (constraint.zip(key).filter(|(sql, key)| !sql.contains(key)), dice.below(3)) {
             // Alone, a constraint is not checked against the old rows until its new index is filled.
             (Some((sql, key)), 0) => {
                 self.send(session, format!("{sql}, ADD CONSTRAINT {key} UNIQUE (id)"))
