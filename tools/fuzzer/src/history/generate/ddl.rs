@@ -26,21 +26,7 @@ impl<'a> Statements<'a> {
             ("check", 4, |s| s.alter(Self::add_check)),
             ("unique", 3, |s| s.alter(Self::add_unique)),
             ("foreign key", 4, |s| s.alter(Self::add_foreign_key)),
-            ("two actions", 1, |s| {
-                let actions = [
-                    Self::add_column,
-                    Self::change_default,
-                    Self::change_not_null,
-                    Self::add_check,
-                ];
-                let (table, actions) = (s.table()?, s.dice.shuffled(actions));
-                Some(format!(
-                    "ALTER TABLE {} {}, {}",
-                    table.name,
-                    actions[0](s, table)?,
-                    actions[1](s, table)?
-                ))
-            }),
+            ("two actions", 1, Self::two_actions),
             ("drop constraint", 4, |s| {
                 let part = s.dice.any(s.catalog.parts("c"))?;
                 s.focus.borrow_mut().look_into(s.dice, &part.definition);
@@ -83,16 +69,7 @@ impl<'a> Statements<'a> {
                     s.maybe(2, " CASCADE")
                 ))
             }),
-            ("rename relation", 1, |s| {
-                let index = s.dice.any(s.catalog.parts("x")).filter(|_| s.dice.one_in(4));
-                let name = index.map(|index| index.name.as_str()).or_else(|| s.droppable())?;
-                let new = s.new_name(name.chars().next()?, 5)?;
-                let mut actions = s.habits.actions.borrow_mut();
-                if let Some(kept) = actions.get(name).cloned() {
-                    actions.insert(new.clone(), kept);
-                }
-                Some(format!("ALTER {} {name} RENAME TO {new}", kind_of(name)))
-            }),
+            ("rename relation", 1, Self::rename_relation),
             ("sequence", 1, |s| Some(format!("CREATE SEQUENCE {}", s.new_name('z', 2)?))),
             ("comment", 1, |s| {
                 Some(format!("COMMENT ON TABLE {} IS '{}'", s.table()?.name, s.id()))
@@ -121,6 +98,29 @@ impl<'a> Statements<'a> {
             ["DROP", "TABLE", name, ..] if name != "IF" => Some(self.table_named(name)),
             _ => None,
         }
+    }
+
+    fn two_actions(&self) -> Option<String> {
+        let actions =
+            [Self::add_column, Self::change_default, Self::change_not_null, Self::add_check];
+        let (table, actions) = (self.table()?, self.dice.shuffled(actions));
+        Some(format!(
+            "ALTER TABLE {} {}, {}",
+            table.name,
+            actions[0](self, table)?,
+            actions[1](self, table)?
+        ))
+    }
+
+    fn rename_relation(&self) -> Option<String> {
+        let index = self.dice.any(self.catalog.parts("x")).filter(|_| self.dice.one_in(4));
+        let name = index.map(|index| index.name.as_str()).or_else(|| self.droppable())?;
+        let new = self.new_name(name.chars().next()?, 5)?;
+        let mut actions = self.habits.actions.borrow_mut();
+        if let Some(kept) = actions.get(name).cloned() {
+            actions.insert(new.clone(), kept);
+        }
+        Some(format!("ALTER {} {name} RENAME TO {new}", kind_of(name)))
     }
 
     fn droppable(&self) -> Option<&'a str> {
