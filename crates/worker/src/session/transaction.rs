@@ -379,7 +379,8 @@ impl Session {
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
         let staging = migrations.stage(request, (draft, &mut data.workspace.transaction), now);
-        let notices = guard.run(staging).await.map_err(expired)?;
+        let staged = guard.run(staging).await;
+        let notices = self.confirm(staged).await?;
         self.notices.extend(notices);
         Ok(())
     }
