@@ -40,7 +40,7 @@ impl Worker {
         let block = self.block(sequence);
         let mut block = block.lock().await;
         // A worker that is cut off may not have heard of a `setval` that has returned.
-        let head = self.reach(self.stream().announced().await?).await?;
+        let head = self.announced().await?;
         if block.restarts < head.state.restarts(sequence) {
             block.unused = 0..0;
         }

@@ -289,6 +289,11 @@ impl Worker {
         self.reach(self.stream().latest().await?).await
     }
 
+    /// A step that covers every schema change and `setval` that had returned before the call.
+    pub(crate) async fn announced(&self) -> Result<Arc<Step>> {
+        self.reach(self.stream().announced().await?).await
+    }
+
     /// A position that is fresh enough for a read that was sent before the call.
     pub(crate) async fn await_proof(&self, max_staleness: Duration) -> Result<Position> {
         tokio::select! {

@@ -277,6 +277,11 @@ impl Stream {
         }
     }
 
+    /// Whether the head is known to cover all that has been [`announced`](Self::announced).
+    pub fn has_all_news(&self) -> bool {
+        self.required(SPREAD).is_some()
+    }
+
     /// Sets what this worker tells the leader about its store, from now on.
     pub fn report(&self, progress: Progress) {
         self.0.news.lock().own.progress = progress;

@@ -146,6 +146,42 @@ fn a_worker_that_cannot_prove_freshness_refuses() {
 }
 
 #[test]
+fn a_worker_that_was_paused_writes_by_no_old_view_and_no_old_grant() {
+    let (cluster, mut a, mut b) = counters();
+    a.must("CREATE VIEW edition AS SELECT 1 n; CREATE ROLE web LOGIN; CREATE ROLE boss LOGIN SUPERUSER");
+    a.must("GRANT INSERT ON counters TO web");
+    let [mut web, mut pipelined, mut boss] = ["web", "web", "boss"].map(|role| {
+        let mut client = Client::open(cluster.workers[1].sql());
+        client.exchange(&[startup(3 << 16, &format!("user\0{role}\0\0"))], 1);
+        client
+    });
+    pipelined.exchange(&[parse("add", "INSERT INTO counters VALUES ($1, 0)"), sync()], 1);
+    cluster.workers[1].pause().unwrap();
+    a.must(
+        "CREATE OR REPLACE VIEW edition AS SELECT 2 n;
+         REVOKE INSERT ON counters FROM web; ALTER ROLE boss NOSUPERUSER",
+    );
+    b.send(&[query("INSERT INTO counters SELECT 4, n FROM edition")]);
+    web.send(&[query("INSERT INTO counters VALUES (5, 0)")]);
+    pipelined.send(&[call("add", &["6"]), sync(), call("add", &["7"]), sync()]);
+    boss.send(&[query("ALTER SYSTEM SET weir.max_staleness = '1h'")]);
+    cluster.workers[1].resume().unwrap();
+    assert_eq!(b.receive(1), "INSERT 0 1; ready I");
+    assert_eq!([web.receive(1), boss.receive(1)], ["ERROR 42501; ready I"; 2]);
+    assert_eq!(pipelined.receive(2).matches("ERROR 42501").count(), 2);
+    assert_eq!(b.ask("SELECT * FROM counters WHERE id > 3"), "(4, 2); SELECT 1; ready I");
+}
+
+#[test]
+fn a_constraint_is_not_refused_for_a_row_that_was_deleted_before_it_was_sent() {
+    let (_cluster, mut a, mut b) = counters();
+    a.step(run("SELECT n FROM counters WHERE id = 1"));
+    b.must("DELETE FROM counters WHERE id = 3");
+    let reply = a.exchange(&[run("ALTER TABLE counters ADD CHECK (id < 3)"), sync()], 1);
+    assert!(reply.ends_with("ALTER TABLE; ready I"), "{reply}");
+}
+
+#[test]
 fn a_stock_driver_gets_distinct_serials_and_a_large_result() {
     let cluster = crate::cluster();
     let mut driver = cluster.workers[0].connect().unwrap();

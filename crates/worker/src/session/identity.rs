@@ -50,6 +50,15 @@ impl Session {
         }
     }
 
+    /// Waits until this worker has every schema change that has completed. A statement that takes no
+    /// snapshot needs this, since the log checks neither its grants nor the views that it reads.
+    pub(super) async fn await_news(&mut self) -> Result<()> {
+        if !self.worker.stream().has_all_news() {
+            Box::pin(self.guard.run(self.worker.announced())).await?;
+        }
+        Ok(())
+    }
+
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
     pub(super) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
         binding.needs.check(self.role, &self.worker.stream().head().state.catalog)

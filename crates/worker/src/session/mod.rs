@@ -214,6 +214,7 @@ impl Session {
             }
         }
         if binding.needs.is_administrative() {
+            self.await_news().await?;
             self.check_still_allowed(&binding)?;
         }
         Ok(match &binding.statement {

@@ -52,6 +52,7 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         self.batching.apart = self.batching.apart.saturating_sub(1);
+        self.await_news().await?;
         let mut turn = self.room.turn_to_write();
         let saved = self.last_values.save();
         loop {
@@ -100,6 +101,10 @@ impl Session {
         &mut self,
         writes: Vec<(Arc<Prepared>, Input)>,
     ) -> Vec<Result<Outcome>> {
+        // Alone, the first of them will wait for the news.
+        if !self.worker.stream().has_all_news() {
+            return Vec::new();
+        }
         self.start_clock();
         let saved = self.last_values.save();
         let job = |(statement, input): (Arc<Prepared>, Input)| {
