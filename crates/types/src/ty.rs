@@ -174,13 +174,13 @@ impl Type {
     }
 
     /// The type that the text of a `regtype` names. Of all that SQL allows there, only plain names are read.
-    pub(crate) fn spelled(text: &str) -> crate::Result<Self> {
+    pub fn spelled(text: &str) -> crate::Result<Self> {
         let name = text.trim_ascii().to_ascii_lowercase();
         let (element, brackets) = name.split_at(name.strip_suffix("[]").unwrap_or(&name).len());
         let element = match element {
             "int" => "int4",
-            "char" => "bpchar",
-            "decimal" => "numeric",
+            "char" | "nchar" => "bpchar",
+            "decimal" | "dec" => "numeric",
             "float" => "float8",
             "\"char\"" if !text.contains(element) => "",
             other => other,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_sql::{Isolation, unknown_setting};
-use weir_types::datetime::Zone;
+use weir_types::datetime::{MINUTE, Zone};
 use weir_types::{Budget, Error, Lease, Result, SqlState, Type, Value};
 
 /// How many settings of its own, and of what size, an application may keep in a session.
@@ -157,7 +157,13 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             Err(Error::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message))
         }
         Domain::Text => Ok(value.to_owned()),
-        Domain::Zone => Ok(Zone::of_session(value).map_err(|_| invalid())?.name().to_owned()),
+        Domain::Zone => match Zone::of_session(value) {
+            // PostgreSQL takes an offset with seconds for a sign of leap seconds.
+            Ok(zone) if value.contains(':') && zone.offset(0) % MINUTE != 0 => Err(invalid()),
+            Ok(zone) => Ok(zone.name().to_owned()),
+            Err(error) if error.code == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
+            Err(_) => Err(invalid()),
+        },
         Domain::Bool => {
             let value = Value::parse_text(&Type::Bool, value).map_err(|_| invalid())?;
             Ok(on_off(value.is_true()).to_owned())

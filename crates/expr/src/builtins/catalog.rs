@@ -12,9 +12,10 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("name parts(text) -> text[]", name_parts),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| vec![x.clone(), n.into()].into()).collect::<Vec<Value>>())),
     strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
-    strict("type named(text) -> regtype", |a| ok(Type::from_name(a.text(0)).map(|ty| ty.oid()))),
+    strict("type named(text) -> regtype", type_named),
     lenient("type name(oid, int4) -> text", |a| ok(a.maybe_int(0).map(|oid| type_name(oid, a.maybe_int(1))).transpose()?)),
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
+    strict("size name(numeric) -> text", pretty_numeric_size),
 ];
 
 /// The identifiers in a qualified name, unquoted or folded.
@@ -32,6 +33,23 @@ fn name_parts(a: Args) -> Result<Value> {
     }
     parts.push(Value::from(part));
     ok(parts)
+}
+
+/// `to_regtype`. Drivers ask it about types that may not exist, and expect NULL for those.
+fn type_named(a: Args) -> Result<Value> {
+    let name = a.text(0);
+    let is_one_word = name.starts_with(|c: char| c == '"' || c.is_ascii_alphabetic())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || matches!(c, '_' | '.' | '"'));
+    match Type::spelled(name) {
+        Ok(ty) => ok(ty.oid()),
+        Err(_) if is_one_word => ok(Type::from_name(&name.replace('"', "")).map(|ty| ty.oid())),
+        Err(refusal) => Err(refusal),
+    }
+}
+
+fn pretty_numeric_size(a: Args) -> Result<Value> {
+    let bytes = a.numeric(0).to_i64().filter(|_| a.numeric(0).scale() == 0);
+    ok(pretty_size(bytes.ok_or_else(|| Error::unsupported("a size that is not a bigint"))?))
 }
 
 /// `format_type`.

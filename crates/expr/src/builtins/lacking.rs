@@ -30,7 +30,6 @@ pub(super) static TABLE: &[Builtin] = &[
     refused("to_char(interval, text) -> text"),
     // The C library's last digit is often not the nearest, and Rust has its own function.
     refused("cbrt(float8) -> float8"),
-    refused("size name(numeric) -> text"),
     refused("trunc(foreign) -> foreign"),
     refused("?|(foreign, foreign) -> bool"),
     refused("&&(foreign, foreign) -> bool"),

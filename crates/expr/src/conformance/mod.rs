@@ -417,6 +417,25 @@ fn aggregates_agree() {
     assert_eq!(always_refused, [""; 0]);
 }
 
+#[test]
+fn aggregates_resolve_to_the_same_types() {
+    let types = [types(), vec![Type::Unknown]].concat();
+    compare(|cases| {
+        for (signature, _) in crate::resolve::AGGREGATES.iter() {
+            for ty in &types {
+                let second = cases.pick(&[ty, &Type::Unknown]);
+                let nulls = [ty, second].map(|ty| Operand::new(ty, Value::Null));
+                let (name, operands) =
+                    (signature.name, &nulls[..if signature.takes(1) { 1 } else { 2 }]);
+                cases.add(name, format!("{} where false", syntax(name, operands)), |resolver| {
+                    let (aggregate, result) = resolver.aggregate(name, typed(operands))?;
+                    Ok((Expr::Literal(aggregate.accumulator().finish(&aggregate)?), result))
+                });
+            }
+        }
+    });
+}
+
 /// PostgreSQL is not asked, since it takes seconds over some of these.
 #[test]
 fn the_largest_numerics_do_not_panic() {

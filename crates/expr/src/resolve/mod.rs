@@ -407,15 +407,30 @@ impl Resolver {
     /// A call of an aggregate function, and its type. `count(*)` has no arguments.
     pub fn aggregate(&mut self, name: &str, args: Vec<Typed>) -> Result<(Aggregate, Type)> {
         let types = types_of(&args);
+        match (name, &types[..]) {
+            ("array_agg", [Type::Unknown]) => return Err(Miss::Several.of_function(name, &types)),
+            ("string_agg", [Type::Bytea, _] | [_, Type::Bytea]) => {
+                return Err(Error::unsupported("string_agg of bytea"));
+            }
+            (_, [Type::Void | Type::Int2Vector, ..]) if name != "count" => {
+                return Err(Error::unsupported(format_args!("{name} of {}", types[0])));
+            }
+            _ => {}
+        }
         let named = AGGREGATES.iter().filter(|(signature, _)| signature.name == name);
         let chosen =
             overload::choose(named.map(|(signature, function)| (signature, function)), &types);
         let (signature, function) = chosen.map_err(|miss| miss.of_function(name, &types))?;
         let (args, ty) = self.arguments(signature, args)?;
         let ty = match (function, ty) {
-            (AggregateFunction::Min | AggregateFunction::Max, Type::Varchar(_) | Type::Name) => {
-                Type::Text
-            }
+            (
+                AggregateFunction::Min | AggregateFunction::Max,
+                Type::Varchar(_) | Type::Name | Type::Char,
+            ) => Type::Text,
+            (
+                AggregateFunction::Min | AggregateFunction::Max,
+                Type::RegType | Type::RegClass | Type::RegNamespace,
+            ) => Type::Oid,
             (
                 AggregateFunction::Min | AggregateFunction::Max,
                 Type::Bool | Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb,

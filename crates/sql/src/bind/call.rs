@@ -221,6 +221,15 @@ impl Binder<'_> {
         let types: Vec<Type> = args.iter().map(|(_, ty)| ty.base()).collect();
         let moment = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
         let (kind, takes, yields) = match (name, types.as_slice()) {
+            ("generate_series" | "unnest", [_, ..])
+                if types.iter().all(|ty| *ty == Type::Unknown) =>
+            {
+                bail!(
+                    AMBIGUOUS_FUNCTION,
+                    "function {name}({}) is not unique",
+                    vec!["unknown"; types.len()].join(", ")
+                )
+            }
             ("generate_series", [a, b, _]) if moment(a) || moment(b) => {
                 let zoned =
                     [a, b].contains(&&Type::TimestampTz) || ![a, b].contains(&&Type::Timestamp);

@@ -48,6 +48,13 @@ pub(super) fn search<K: Into<Value>, A: Into<Value>>(
     internal("entry for(T, T[], T[])", [key, Expr::literal(keys), Expr::literal(answers)])
 }
 
+/// A function that has an answer for one key, and refuses the rest.
+fn only(function: &str, key: Expr, (known, answer): (i32, &str)) -> Expr {
+    let refusal = Expr::Fail(Error::unsupported(format!("{function} of other than {known}")));
+    let answer = Expr::Coalesce(vec![search(key.clone(), [(known, answer)]), refusal]);
+    Expr::when(key.is_null(), Expr::NULL, answer)
+}
+
 /// One key for an object and a number within it, in the form that [`part_of`] computes.
 fn part(oid: u32, number: i64) -> i64 {
     i64::from(oid) << 32 | number
@@ -102,7 +109,9 @@ impl Binder<'_> {
             ("pg_get_indexdef", 1 | 3) => (&[Oid, Int4, Bool], Text),
             ("pg_get_expr", 2 | 3) => (&[Text, Oid, Bool], Text),
             ("pg_get_serial_sequence", 2) => (&[Text, Text], Text),
-            ("pg_size_pretty", 1) => (&[Int8], Text),
+            ("pg_size_pretty", 1) => {
+                return self.resolver.function("size name", args.to_vec()).map(Some);
+            }
             ("pg_get_userbyid", 1) => (&[Oid], Name),
             ("pg_encoding_to_char", 1) => (&[Int4], Name),
             ("to_regclass", 1) => (&[Text], Type::RegClass),
@@ -187,9 +196,8 @@ impl Binder<'_> {
                 let table = self.oid_named(first, &Type::RegClass);
                 search(Expr::Array(vec![table, args[1].clone()]), owned)
             }
-            "pg_size_pretty" => internal("size name(int8)", args),
-            "pg_get_userbyid" => search(first, [(10, "weir")]),
-            "pg_encoding_to_char" => search(first, [(6, "UTF8")]),
+            "pg_get_userbyid" => only(name, first, (10, "weir")),
+            "pg_encoding_to_char" => only(name, first, (6, "UTF8")),
             "to_regclass" => self.oid_named(first, &Type::RegClass),
             "to_regtype" => internal("type named(text)", args),
             "pg_table_is_visible" => {

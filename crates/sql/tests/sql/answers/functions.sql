@@ -10,3 +10,6 @@ SELECT to_char(5, 'FM9.'), scale(10.0 ^ -2147483647), 1e23::float8, to_char(0.1:
 SELECT count(DISTINCT '1'::json);
 SELECT generate_series(date '2020-01-01', '2020-01-02', interval '1 day');
 SELECT 2 = ANY ('1 2'::int2vector::int2[]), cardinality('1 2'::int2vector), '1 2'::int2vector::int2[] @> '{2}', unnest('1 2'::int2vector::int2[]);
+SELECT to_regtype('int'), to_regtype('INTEGER'), to_regtype('char'), to_regtype('"char"'), to_regtype('"int4"'), to_regtype('no_such'), pg_size_pretty(123456::numeric);
+SELECT generate_series('1', '2');
+SELECT unnest('{1}');
