@@ -31,7 +31,10 @@ pub(super) fn parse(ty: &Type, text: &str) -> Result<Vec<Value>> {
         )
     };
     let trimmed = text.trim_matches(is_space);
-    if trimmed.starts_with('[') && trimmed.contains('=') {
+    let is_bound = |c| matches!(c, '0'..='9' | ':' | '-' | '+');
+    if trimmed.strip_prefix('[').is_some_and(|rest| {
+        rest.starts_with(is_bound) && rest.trim_start_matches(is_bound).starts_with(']')
+    }) {
         return Err(dimensions_unsupported());
     }
     let inside =

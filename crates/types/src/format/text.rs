@@ -50,7 +50,7 @@ impl Value {
             }
             Type::Interval => Self::Interval(text.parse()?),
             Type::Json => JsonText::new(text).map(|_| text.into())?,
-            Type::Jsonb => text.parse::<Json>()?.into(),
+            Type::Jsonb => parse_jsonb(text)?.into(),
             Type::Array(element) => array::parse(element, text)?.into(),
             Type::Int2Vector => {
                 crate::check_size(text.len() * size_of::<Value>())?;
@@ -224,6 +224,20 @@ fn unambiguous<F: Float + FromStr + LowerExp>(float: F, shortest: &str) -> Strin
     let longer = (1..17).map(|digits| format!("{float:.digits$e}"));
     let mut candidates = [shortest.to_owned()].into_iter().chain(longer);
     candidates.find(is_inside).expect("seventeen digits are enough")
+}
+
+fn parse_jsonb(text: &str) -> Result<Json> {
+    text.parse().map_err(|error: Error| {
+        // Which of two faults PostgreSQL reports depends on how far ahead its parser has looked.
+        let has_bad_value =
+            error.code == SqlState::NUMERIC_VALUE_OUT_OF_RANGE || text.contains("\\u0000");
+        match JsonText::new(text) {
+            Err(_) if has_bad_value => {
+                Error::unsupported("malformed JSON with a value that jsonb cannot hold")
+            }
+            _ => error,
+        }
+    })
 }
 
 fn parse_bool(text: &str) -> Option<bool> {
