@@ -48,6 +48,8 @@ struct Profile {
 #[derive(Clone, Default)]
 struct Block {
     catalog: Catalog,
+    /// The catalog at its savepoint.
+    saved_catalog: Catalog,
     mix: [usize; 3],
     statements_left: usize,
     /// The statement that is to come next.
@@ -204,12 +206,15 @@ impl Generator<'_> {
                 has_ended |= !matches!(kind, Kind::Read | Kind::Other);
                 has_migrated |=
                     succeeded && (kind == Kind::Ddl || (kind == Kind::Commit && block.has_ddl));
-            } else if succeeded
-                && state.running.is_none()
-                && block.has_ddl
-                && matches!(kind, Kind::Ddl | Kind::RollbackTo)
-            {
-                block.catalog = self.player.catalog(Some(session))?;
+            } else if succeeded {
+                match kind {
+                    Kind::Ddl if state.running.is_none() => {
+                        block.catalog = self.player.catalog(Some(session))?
+                    }
+                    Kind::Savepoint => block.saved_catalog = block.catalog.clone(),
+                    Kind::RollbackTo => block.catalog = block.saved_catalog.clone(),
+                    _ => {}
+                }
             }
         }
         if has_migrated {
