@@ -112,6 +112,17 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
 }
 
 #[test]
+fn two_transactions_cannot_give_one_name_to_two_constraints() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    first.batch_execute("CREATE TABLE t (id int PRIMARY KEY, x int)")?;
+    first.batch_execute("BEGIN; ALTER TABLE t ADD CONSTRAINT rule UNIQUE (x)")?;
+    second.batch_execute("ALTER TABLE t ADD CONSTRAINT rule CHECK (x > 0)")?;
+    assert_eq!(codes(&mut first, "COMMIT"), "40001");
+    Ok(())
+}
+
+#[test]
 fn a_write_that_fails_in_a_table_that_is_gone_is_told_so() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

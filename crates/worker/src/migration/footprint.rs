@@ -26,6 +26,8 @@ pub(super) struct Footprint {
 enum Claim {
     Object(ObjectId),
     Name(String),
+    /// The name of a table's constraint. Checks and foreign keys are not objects, and keys are.
+    ConstraintName(TableId, String),
     Role(RoleId),
     RoleName(String),
     /// A new index. Waiting for a twin of it is quicker than building both.
@@ -95,12 +97,22 @@ impl Footprint {
         match object {
             Object::Table(table) => self.table(table, base),
             Object::View(view) => self.view(view, base),
-            Object::Index(index) => drop(self.needs.insert(ObjectId::Table(index.table))),
+            Object::Index(index) => {
+                self.needs.insert(ObjectId::Table(index.table));
+                self.claims.extend(
+                    index
+                        .constraint
+                        .then(|| Claim::ConstraintName(index.table, index.name.clone())),
+                );
+            }
             Object::Sequence(_) => {}
         }
     }
 
     fn table(&mut self, table: &Table, base: &Catalog) {
+        let checks = table.checks.iter().map(|check| &check.name);
+        let names = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
+        self.claims.extend(names.map(|name| Claim::ConstraintName(table.id, name.clone())));
         for key in &table.foreign_keys {
             let own =
                 base.indexes_of(table.id).iter().filter(|index| index.leads_with(&key.columns));
