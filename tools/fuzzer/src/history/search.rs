@@ -214,7 +214,10 @@ impl Search<'_> {
                 } else {
                     let kind = self.transactions[writer].statements[mismatch.at].kind();
                     let has_rows = self.transactions[writer].has(Kind::Write);
-                    if (kind == Kind::Read || has_rows) && self.needs_old_schema(item) {
+                    // DDL is bound by ids, so it also outlasts a new name for what it altered.
+                    let is_renamed = matches!(mismatch.theirs.code(), Some("42P01" | "42703"));
+                    if (kind == Kind::Read || has_rows || is_renamed) && self.needs_old_schema(item)
+                    {
                         self.cyclic.insert(item);
                     }
                 }
