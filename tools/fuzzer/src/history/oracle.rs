@@ -57,7 +57,6 @@ impl Oracle {
 
     /// A text that changes with any row or definition.
     pub fn digest(&mut self) -> Result<String> {
-        self.client.must("RESET SESSION AUTHORIZATION")?;
         Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
     }
 
@@ -105,6 +104,10 @@ impl Oracle {
             } else if !accepts(ours, &theirs) {
                 return Ok(Some(Mismatch { at, theirs }));
             }
+        }
+        if transaction.is_guest() {
+            // Another transaction may be run after it. This fails, harmlessly, if the block has failed.
+            self.client.execute("RESET SESSION AUTHORIZATION")?;
         }
         Ok(None)
     }

@@ -81,7 +81,10 @@ impl<'a> Statements<'a> {
                 Some(format!("DELETE FROM {} WHERE {} IN ({query})", table.name, s.integer(table)?))
             }),
             ("move a row", 1, |s| {
-                let (from, to) = (s.table()?, s.table()?);
+                // With a chain of cascades, it matters whether the new row is checked before or after them.
+                let keys =
+                    s.catalog.parts.iter().filter(|part| part.definition.contains("REFERENCES"));
+                let (from, to) = (s.table().filter(|_| keys.count() < 2)?, s.table()?);
                 let (source, target) =
                     (s.integer(from)?, s.integer(to).filter(|name| *name != "id")?);
                 let delete = format!(
