@@ -47,5 +47,8 @@ Overloads that we lack are declared in a table, as refused, because leaving one 
 **What cannot be compared.** PostgreSQL's sum of floats, and its choice among equal values, depend on the order in which its plan
 meets the rows. The test gives aggregates only floats that add exactly, and no two equal values that print differently.
 
-**A wrong guess.** The test first took a minute, and the regular expressions were blamed. It was PostgreSQL, repeating the empty string two billion times.
+**Longer runs** found a long tail: 12 more in 300 seeds, and then 5 in 350 fresh ones, nearly all one error code for another on input that
+is wrong in two ways. With those fixed, 300 fresh seeds (2000 to 2299) had 10,891,923 cases: 10,273,932 agreed, 617,791 were refused,
+200 differed as documented, and none otherwise. That took four minutes. The suite runs seven seeds, in about eight seconds.
 
+**A wrong guess.** The test first took a minute, and the regular expressions were blamed. It was PostgreSQL, repeating the empty string two billion times.
