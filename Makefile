@@ -44,9 +44,18 @@ SIZES ?= 10 50 200 1000
 simulate-sizes: build
 	@for workers in $(SIZES); do target/release/simulate 1 --log warn,openraft=off --workers $$workers $(ARGS) || exit; done
 
-bench: build
+# The discussion site, which takes ARGS, and then the seven shapes, which take SHAPES_ARGS.
+bench: bench-site
+	@$(MAKE) --no-print-directory bench-shapes ARGS="$(SHAPES_ARGS)"
+
+.PHONY: bench-site bench-shapes
+bench-site: build
 	@scripts/prerequisites postgres redis
 	target/release/lanternpost bench --json target/bench.json $(ARGS)
+
+bench-shapes: build
+	@scripts/prerequisites postgres
+	target/release/lanternpost shapes --json target/shapes.json $(ARGS)
 
 # Ten minutes of random histories, and then 100,000 random views, compared with PostgreSQL.
 # For an hour of histories alone: make fuzz ARGS="histories --minutes 60 --clusters 16"

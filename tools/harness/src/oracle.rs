@@ -68,6 +68,11 @@ impl Postgres {
         self.ports.address(0)
     }
 
+    /// The id of its first process, whose children all the others are.
+    pub fn pid(&self) -> u32 {
+        self.server.id()
+    }
+
     /// A new connection.
     pub fn connect(&self) -> Result<postgres::Client> {
         connect(self.sql())

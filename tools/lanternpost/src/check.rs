@@ -225,13 +225,13 @@ fn integer(cell: Cell) -> Option<i64> {
     (1..19).contains(&digits.len()).then(|| digits.iter().try_fold(0, digit))?.map(|n| sign * n)
 }
 
-fn number(cell: Cell) -> Result<u64, Flaw> {
+pub(crate) fn number(cell: Cell) -> Result<u64, Flaw> {
     integer(cell).and_then(|number| number.try_into().ok()).ok_or_else(|| {
         Flaw::Wrong(format!("{:?} is no id or count", cell.map(String::from_utf8_lossy)))
     })
 }
 
-fn within(found: i64, bounds: Bounds, what: &str) -> Result<(), Flaw> {
+pub(crate) fn within(found: i64, bounds: Bounds, what: &str) -> Result<(), Flaw> {
     let inside = |(low, high)| (low..=high).contains(&found);
     if inside(bounds.fresh) {
         return Ok(());

@@ -23,9 +23,9 @@ use crate::scene::Surge;
 use crate::trial::Stage;
 use crate::wire::Protocol;
 
-const RETRY_DELAY: Duration = Duration::from_millis(5);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
 /// The finest timeout that polling offers. Waiting it out counts toward a request's latency.
-const TICK: Duration = Duration::from_millis(1);
+pub(crate) const TICK: Duration = Duration::from_millis(1);
 /// A surge has to reach the server to be shed there, so its connections take far more than others.
 const SURGE_DEPTH: usize = 256;
 
@@ -307,6 +307,6 @@ impl<'a> Driver<'a> {
 }
 
 /// Exponential gaps: requests come as those of many independent users would.
-fn gap(per_second: f64, rng: &mut SmallRng) -> Duration {
+pub(crate) fn gap(per_second: f64, rng: &mut SmallRng) -> Duration {
     Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / per_second)
 }

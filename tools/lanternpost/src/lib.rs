@@ -27,6 +27,7 @@ mod report;
 mod request;
 mod route;
 mod scene;
+pub mod shapes;
 mod site;
 mod tables;
 mod target;

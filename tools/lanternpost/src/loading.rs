@@ -101,7 +101,12 @@ impl Target {
         let load = |nth: u64| {
             let server = (nth * part.count + part.index) as usize;
             let mut batches = std::iter::from_fn(|| queue.lock().next());
-            let outcome = batches.try_for_each(|batch| self.insist(server, site, &batch, &note));
+            let outcome = batches.try_for_each(|batch| {
+                let name = site.tables().nth(batch.table).expect("a batch has a table");
+                self.insist(server, name, batch.rows, |client| {
+                    batch.copy(client, site, name, &note)
+                })
+            });
             outcome.inspect_err(|_| queue.lock().by_ref().for_each(drop))
         };
         std::thread::scope(|scope| {
@@ -110,17 +115,22 @@ impl Target {
         })
     }
 
-    /// Sends a batch to one server, and if that is in trouble to the next. A `COPY` is atomic, so
-    /// a duplicate means that an earlier attempt took effect.
-    fn insist(&self, server: usize, site: &Site, batch: &Batch, note: &impl Fn(u64)) -> Result<()> {
-        let name = site.tables().nth(batch.table).expect("a batch has a table");
+    /// Sends a `COPY` of about so many rows to one server, and if that is in trouble to the next.
+    /// It is atomic, so a duplicate means that an earlier attempt took effect.
+    pub(crate) fn insist(
+        &self,
+        server: usize,
+        name: &str,
+        rows: u64,
+        copy: impl Fn(&mut Client) -> Result<()>,
+    ) -> Result<()> {
         let mut outcome = Ok(());
         for attempt in 0..ATTEMPTS {
             let mut client = self.connect_from(server + attempt)?;
-            if self.system == System::Weir && batch.rows >= SMALL_ROWS {
+            if self.system == System::Weir && rows >= SMALL_ROWS {
                 client.batch_execute("SET weir.copy = 'staged'")?;
             }
-            outcome = batch.copy(&mut client, site, name, note);
+            outcome = copy(&mut client);
             match &outcome {
                 Err(error)
                     if attempt > 0 && sqlstate(error) == Some(&SqlState::UNIQUE_VIOLATION) =>

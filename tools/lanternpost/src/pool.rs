@@ -33,6 +33,8 @@ pub(crate) struct Pool<'a, T> {
     turn: usize,
     /// Whether a lost connection goes back to the same server, which has keys of its own.
     pub is_loyal: bool,
+    /// How long a server that owes an answer may say nothing.
+    pub silence_limit: Duration,
     /// The requests of connections that were lost, for the owner to take.
     pub orphans: Vec<T>,
 }
@@ -55,6 +57,7 @@ impl<'a, T> Pool<'a, T> {
             max_depth,
             turn: 0,
             is_loyal: protocol == Protocol::Redis,
+            silence_limit: SILENCE,
             orphans: vec![],
         }
     }
@@ -109,9 +112,9 @@ impl<'a, T> Pool<'a, T> {
     /// Sends what is queued, and replaces the connections that are of no use.
     pub(crate) fn flush(&mut self, registry: &Registry, now: Instant) {
         for index in 0..self.slots.len() {
-            let slot = &mut self.slots[index];
+            let (slot, limit) = (&mut self.slots[index], self.silence_limit);
             let outcome = match &mut slot.connection {
-                Some(open) if open.silent_since().is_some_and(|since| since + SILENCE < now) => {
+                Some(open) if open.silent_since().is_some_and(|since| since + limit < now) => {
                     Err(io::ErrorKind::TimedOut.into())
                 }
                 Some(open) => open.flush(),

@@ -39,6 +39,12 @@ impl Latencies {
     }
 }
 
+impl AddAssign<&Latencies> for Latencies {
+    fn add_assign(&mut self, other: &Latencies) {
+        self.0 += &other.0;
+    }
+}
+
 impl Default for Latencies {
     fn default() -> Latencies {
         Latencies(Histogram::new(2).expect("two digits is a valid precision"))
@@ -131,6 +137,15 @@ impl Flaws {
     }
 }
 
+impl AddAssign<&Flaws> for Flaws {
+    fn add_assign(&mut self, other: &Flaws) {
+        self.wrong += other.wrong;
+        self.stale += other.stale;
+        self.errors += other.errors;
+        other.examples.iter().for_each(|example| self.describe(example.clone()));
+    }
+}
+
 /// The counts and the first example, on one line, so that a verdict can be quoted alone.
 impl std::fmt::Display for Flaws {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -216,9 +231,6 @@ impl AddAssign<&Record> for Record {
         }
         self.audits += other.audits;
         self.warm_up += &other.warm_up;
-        self.flaws.wrong += other.flaws.wrong;
-        self.flaws.stale += other.flaws.stale;
-        self.flaws.errors += other.flaws.errors;
-        other.flaws.examples.iter().for_each(|example| self.flaws.describe(example.clone()));
+        self.flaws += &other.flaws;
     }
 }

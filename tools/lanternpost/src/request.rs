@@ -18,7 +18,7 @@ use crate::wire::{Cells, Connection, Refusal, Statement, decode};
 /// How long after it was due a request is given up.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// What the requests get that were pipelined behind a Parse that was refused.
-const NO_SUCH_STATEMENT: &str = "26000";
+pub(crate) const NO_SUCH_STATEMENT: &str = "26000";
 /// The share of a storm that goes to the keys that are being written most.
 const STORM_HOT_SHARE: f64 = 0.05;
 

@@ -262,6 +262,21 @@ pub(crate) fn comment_serial(comment: u64) -> u64 {
     comment >> STORY_BITS
 }
 
+/// A number from 0 up to 1, given a random one.
+pub(crate) fn uniform(chance: u64) -> f64 {
+    (chance >> 11) as f64 / (1u64 << 53) as f64
+}
+
+/// A rank from 1 to `count` by Zipf's law: rank k comes about 1/k times as often as the first.
+pub(crate) fn zipf(chance: u64, count: u64) -> u64 {
+    (((count + 1) as f64).powf(uniform(chance)) as u64).min(count)
+}
+
+/// A rank that is less skewed than by [`zipf`]: the first thousandth come a tenth of the time.
+pub(crate) fn skewed(chance: u64, count: u64) -> u64 {
+    1 + (count as f64 * uniform(chance).powi(3)) as u64
+}
+
 /// The finalizer of SplitMix64.
 pub(crate) fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);

@@ -186,7 +186,7 @@ impl<T> Connection<T> {
                     let (request, prepares) =
                         self.pending.pop_front().ok_or(ErrorKind::InvalidData)?;
                     let reply = &self.input[reply];
-                    if prepares && decode(reply, &mut Cells::new()).is_err() {
+                    if prepares && refusal(reply).is_some() {
                         self.prepared.clear();
                     }
                     answered(request, reply, self.silent_since);
@@ -238,14 +238,29 @@ pub(crate) fn decode<'a>(mut reply: &'a [u8], cells: &mut Cells<'a>) -> Result<(
             return Err(Refusal { code: "08P01".to_owned(), message: "garbled row".to_owned() });
         }
         if tag == b'E' {
-            let field = |tag| {
-                let text = body.split(|&byte| byte == 0).find_map(|f| f.strip_prefix(&[tag]));
-                String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
-            };
-            return Err(Refusal { code: field(b'C'), message: field(b'M') });
+            return Err(decode_error(body));
         }
     }
     Ok(())
+}
+
+/// The error in a reply, if it has one. Its rows are skipped.
+pub(crate) fn refusal(mut reply: &[u8]) -> Option<Refusal> {
+    loop {
+        let (tag, body) = message(reply)?;
+        if tag == b'E' {
+            return Some(decode_error(body));
+        }
+        reply = &reply[HEADER + body.len()..];
+    }
+}
+
+fn decode_error(body: &[u8]) -> Refusal {
+    let field = |tag| {
+        let text = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[tag]));
+        String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
+    };
+    Refusal { code: field(b'C'), message: field(b'M') }
 }
 
 fn decode_row<'a>(body: &'a [u8], cells: &mut Cells<'a>) -> Option<()> {

@@ -8,6 +8,7 @@ mod probe;
 mod rig;
 mod rows;
 mod run;
+mod shapes;
 mod storm;
 
 use std::path::Path;
@@ -29,6 +30,8 @@ enum Command {
     Demo(demo::Demo),
     /// Measures a local cluster and a local PostgreSQL on the same cores.
     Bench(bench::Bench),
+    /// Measures seven hard shapes of view, beside PostgreSQL denormalized by hand.
+    Shapes(shapes::Shapes),
     /// Measures what clients feel of each kind of fault, at 70% of the peak.
     Faults(faults::Faults),
     /// Offers a cold view more and more misses, at 70% of the peak.
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(demo) => demo.run(),
         Command::Bench(bench) => bench.run(),
+        Command::Shapes(shapes) => shapes.run(),
         Command::Faults(faults) => faults.run(),
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),

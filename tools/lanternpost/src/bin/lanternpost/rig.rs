@@ -19,7 +19,7 @@ const BUSY: f64 = 0.7;
 const SCENE_S: usize = 300;
 
 /// Commits stay durable, as Weir's are. All else is set for speed on data that fits in memory.
-const POSTGRES_SETTINGS: [&str; 7] = [
+pub const POSTGRES_SETTINGS: [&str; 7] = [
     "shared_buffers=2GB",
     "effective_cache_size=6GB",
     "work_mem=64MB",
@@ -30,10 +30,21 @@ const POSTGRES_SETTINGS: [&str; 7] = [
 ];
 
 /// The cores that this process was given.
-static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+pub static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
     let allowed = sched_getaffinity(None).expect("a process can ask for its own cores");
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 });
+
+/// Lists the first `count` cores, which are for the system. Moves this thread, and those that it
+/// starts, to at most `for_load` of the others.
+pub fn divide_cores(count: usize, for_load: usize) -> Result<String> {
+    let is_fair = (1..CORES.len()).contains(&count) && for_load > 0;
+    ensure!(is_fair, "the system and the load each need a core");
+    let mut ours = CpuSet::new();
+    CORES[count..].iter().take(for_load).for_each(|&core| ours.set(core));
+    sched_setaffinity(None, &ours)?;
+    Ok(CORES[..count].iter().map(usize::to_string).collect::<Vec<_>>().join(","))
+}
 
 #[derive(Clone, clap::Args)]
 pub struct Rig {
@@ -82,12 +93,7 @@ impl Rig {
 
     /// Moves this thread, and those that it starts, off the system's cores, and lists those.
     pub fn divide_cores(&self) -> Result<String> {
-        let count = self.core_count();
-        ensure!((1..CORES.len()).contains(&count), "the system and the load each need a core");
-        let mut ours = CpuSet::new();
-        CORES[count..].iter().for_each(|&core| ours.set(core));
-        sched_setaffinity(None, &ours)?;
-        Ok(CORES[..count].iter().map(usize::to_string).collect::<Vec<_>>().join(","))
+        divide_cores(self.core_count(), usize::MAX)
     }
 
     pub fn start_weir(&self) -> Result<Cluster> {
