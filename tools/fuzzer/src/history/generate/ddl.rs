@@ -247,6 +247,7 @@ impl<'a> Statements<'a> {
             Self::add_foreign_key,
             Self::add_foreign_key,
             Self::change_not_null,
+            Self::change_not_null,
         ];
         self.alter(self.dice.pick(&kinds))
     }

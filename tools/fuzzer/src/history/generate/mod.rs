@@ -84,15 +84,20 @@ pub fn history(player: &mut Player, seed: u64, audit_odds: usize) -> Result<()> 
     let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
     sessions.extend(dice.one_in(4).then_some(GUEST));
     let large_rows = dice.one_in(3).then(|| dice.pick(&[LARGE_ROWS, LARGE_ROWS, HUGE_ROWS]));
+    let is_about_reads = dice.one_in(if large_rows.is_some() { 3 } else { 8 });
     let profile = Profile {
         sessions,
         large_rows,
-        holds: !dice.one_in(3),
+        holds: !is_about_reads && !dice.one_in(6),
         races: dice.one_in(4),
         // Reading all of a huge table takes long.
         audit_odds: if large_rows == Some(HUGE_ROWS) { audit_odds.max(8) } else { audit_odds },
-        contention: dice.pick(&[0, 1, 1, 3]),
-        mix: dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1], [5, 3, 1]]),
+        contention: if is_about_reads { 3 } else { dice.below(2) },
+        mix: if is_about_reads {
+            [12, 2, 1]
+        } else {
+            dice.pick(&[[1, 3, 3], [1, 3, 3], [1, 2, 4], [2, 4, 1]])
+        },
     };
     let mut generator = Generator {
         player,
@@ -112,7 +117,14 @@ pub fn history(player: &mut Player, seed: u64, audit_odds: usize) -> Result<()> 
 impl Generator<'_> {
     fn statements<'a>(&'a self, catalog: &'a Catalog) -> Statements<'a> {
         let Generator { dice, habits, focus, .. } = self;
-        Statements { dice, catalog, habits, focus, is_large: self.profile.large_rows.is_some() }
+        Statements {
+            dice,
+            catalog,
+            habits,
+            focus,
+            is_large: self.profile.large_rows.is_some(),
+            is_pending: self.player.is_held && self.player.is_anything_running(),
+        }
     }
 
     fn set_up(&mut self) -> Result<()> {
@@ -125,10 +137,12 @@ impl Generator<'_> {
         for _ in 0..dice.within(0..=4) {
             self.prepare(|statements| statements.add_constraint())?;
         }
-        for _ in 0..dice.within(0..=2) {
+        // Large tables are there for what only a large key of an index or a view can show.
+        let extra = 2 * usize::from(self.profile.large_rows.is_some());
+        for _ in 0..dice.within(0..=2) + extra {
             self.prepare(|statements| statements.create_index())?;
         }
-        for _ in 0..dice.within(0..=4) {
+        for _ in 0..dice.within(0..=4) + extra {
             self.prepare(|statements| statements.create_view())?;
         }
         if self.profile.sessions.contains(&GUEST) {

@@ -70,6 +70,8 @@ pub struct Statements<'a> {
     pub habits: &'a Habits,
     pub focus: &'a RefCell<Focus>,
     pub is_large: bool,
+    /// Whether a migration is being held pending.
+    pub is_pending: bool,
 }
 
 impl<'a> Statements<'a> {
@@ -109,7 +111,9 @@ impl<'a> Statements<'a> {
             let mut factors = self.habits.factors.borrow_mut();
             usual * *factors.entry(name).or_insert_with(|| self.dice.pick(&[0, 0, 1, 1, 1, 5]))
         };
-        let weights = choices.iter().map(weight).collect_vec();
+        // Few statements meet a pending migration, so then the rare kinds get the same chance as the rest.
+        let is_even = self.is_pending && self.dice.one_in(2);
+        let weights = choices.iter().map(|it| if is_even { 1 } else { weight(it) }).collect_vec();
         let draw = |_| {
             let chosen = self.weighted(&weights).unwrap_or_else(|| self.dice.below(choices.len()));
             choices[chosen].2(self)
@@ -151,7 +155,7 @@ impl<'a> Statements<'a> {
         }
         // A column that an index or a constraint is about has more to go wrong.
         let parts = self.catalog.parts.iter().filter(|part| part.relation == of.name);
-        let part = self.dice.any(parts).filter(|_| self.dice.one_in(4));
+        let part = self.dice.any(parts).filter(|_| self.dice.one_in(3));
         let is_used =
             |column: &&Column| part.is_some_and(|it| it.definition.contains(&column.name));
         if options.iter().any(is_used) {
