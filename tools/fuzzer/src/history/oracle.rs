@@ -186,7 +186,10 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
     let has_two_faults = matches!(ours, "42501" | "42P10") && theirs.starts_with("22");
     // Either may be the first to notice that the name of a faulty definition is taken.
     let has_two_faults = has_two_faults
-        || matches!((ours, theirs), ("42P07" | "42710", "42703") | ("42703", "42P07" | "42710"));
+        || matches!(
+            (ours, theirs),
+            ("42P07" | "42710", "42703" | "42P01") | ("42703", "42P07" | "42710")
+        );
     // Weir makes all the changes of one statement before it looks at rows.
     let has_two_faults = has_two_faults
         || (sql.starts_with("ALTER") && sql.contains(", A") && ours.starts_with("42"));

@@ -116,9 +116,13 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
 fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exchange) -> bool {
     let Some(code) = statement.reply.code() else { return false };
     let is_commit = statement.kind() == Kind::Commit;
+    let is_copy = |other: &Exchange| other.sql.starts_with("COPY");
     if !transaction.is_block() || is_refused(statement) || code == "25P02" {
         return false;
-    } else if is_commit && transaction.has(Kind::Ddl) {
+    } else if is_commit
+        && (transaction.has(Kind::Ddl) || transaction.statements.iter().any(is_copy))
+    {
+        // New constraints and staged rows are checked against the rows as they are by then.
         return true;
     }
     let time = transaction.life().start..statement.answered;
