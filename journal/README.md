@@ -87,5 +87,6 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [checking-answers-under-load](checking-answers-under-load.md): the benchmark checks every answer as it runs.
 - [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
+- [testing-histories](testing-histories.md): random transactions and migrations against PostgreSQL, and which planted bugs that finds.
 - [generating-arguments](generating-arguments.md): every function against PostgreSQL on generated arguments, and the parsers that it replaced.
 - [garbling-the-inputs](garbling-the-inputs.md): fuzzing the protocols, SQL and the disks, and what that cannot find.

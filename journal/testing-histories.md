@@ -1,0 +1,84 @@
+# Testing histories
+
+**The problem.** A reading of the code found twelve ways to get a wrong answer or lose a write with no fault at all. Most were a
+schema change meeting a transaction, a load or another schema change. The fuzzer had compared 100,000 views without a difference, but it
+had one writer and never altered a table. The checker has many writers, but only knows the statements that its own model knows.
+
+## The design
+
+**PostgreSQL is the model.** A history is played on Weir alone and recorded. Afterwards a search looks for an order in which PostgreSQL,
+running one transaction at a time, gives the same replies. These options were argued, not measured:
+
+- *Run both databases in step.* PostgreSQL takes locks where Weir does not, so the two would block at different places.
+- *Replay each transaction as its `COMMIT` returns.* That is the search's first try. It is not enough: a reader belongs at its snapshot,
+  commits that waited for one migration are answered in any order, and a transaction that is carried over a migration belongs before it.
+  In one run 52 of 15,095 commits needed another place.
+- *A model of our own.* It would have to know constraints, cascades and views, and would share our misreadings.
+
+**The invariants are ordinary reads.** After each commit an audit reads the catalog, each table, each column by its values, the first rows
+of each index of two columns, and each view whole and by its keys. The search judges these like any other read. No code knows what an index should hold.
+
+**The generator has no model either.** It reads Weir's `pg_catalog`, and the first letter of a name gives its kind or type.
+
+**Migrations are held** by a backfill rate of one row a second. Any other change stays pending if it is made together with a new index.
+
+## Does it find bugs?
+
+Each of the twelve was planted again in the fixed code, one at a time, by a patch of a few lines that was not kept. Each run began at the same
+seed, with `--audit-odds 8`. The count is that of the first history to fail for that cause.
+
+| The bug | Histories | Seen as |
+|---|---|---|
+| Naming or dropping an index after a staged `COPY` empties it | 41 | a lookup finds no rows |
+| A constraint that is dropped and added again misses the writes in between | 30 | `ALTER` succeeds for `23503` |
+| `ADD COLUMN ... DEFAULT now()` takes a second time at the commit | 42 | rows that should share a time do not |
+| A transaction's reads are checked when its migration is declared, and not when it is published | 19 | it committed with a count that had changed |
+| Widening a column leaves its default and checks with the old type | 201 | `2.0` for `2`; seven histories later, `22003` |
+| `LIMIT 1` on a view is taken to rest on other rows than it showed | **Not found** in about 1,000 | |
+| A pending unique index is an arbiter of `ON CONFLICT` | 4 | a worker panics |
+| `TRUNCATE` follows a pending foreign key | 317 | the key is added to rows that should have broken it |
+| The store trusts a pending `NOT NULL` | 239 | `NULLS FIRST LIMIT 1` skips a NULL |
+| Replacing a view resolves the names of those above it again | 8 | swapped columns |
+| A transaction with DDL commits past a constraint that was pending | 115 | a batch succeeds for `23503` |
+| A pending check that raises an error fails a write | 26 | `COMMIT` gets `22012` |
+
+So it found eleven. It can judge a `LIMIT` without an order, but that bug needs a large key of a join, a write to the very row that was shown, and
+then a commit, and chance never lined those up.
+
+These are single runs, and they flatter it in three ways.
+
+- **The generator was tuned while the bugs were known.** Its first version found six of them in about 1,150 histories on the code that had
+  them all. Each change since is general, such as preferring the columns that constraints are about, but was made because of a miss. The
+  counts come from three versions. The foreign key, the `NOT NULL` and the transaction with DDL were each missed by earlier ones, in 350 histories or more.
+- **A planted bug is not the original.** The arbiter makes the new executor panic, which is easier to see than a lost row, though the lost row was
+  also found in the old code. The planted `TRUNCATE` follows the key even without `CASCADE`. The first planting of the transaction with DDL needed a
+  narrow race that the original did not, and was made again.
+- **A `40001` is excused too easily.** Any overlapping writer of the same table will do, or of any table once the history has a foreign key.
+
+## What it found that nobody knew
+
+| | |
+|---|---|
+| Two transactions could give one name to a key and a check of one table | Fixed |
+| A foreign key acted before the later writes of a `WITH` statement, which then failed its check | Fixed |
+| Checks ran in the order of their creation and not of their names, so one could not guard another from an error | Fixed |
+| A column could not be dropped if its own foreign key also referred to it | Fixed |
+| A write that failed in a table dropped since the snapshot got `40001` | Fixed |
+| A taken constraint name had the wrong code | Fixed |
+| A lone `COPY` fails if its columns are added to, renamed or widened while its rows arrive | Open when this was written |
+| An open transaction's insert gets `42P01` once the sequence of a column's default has been dropped | Open when this was written |
+| A constraint that a transaction adds, and drops again with its table, is not checked against rows committed meanwhile | Open when this was written. No rule is left broken |
+| A transaction is carried over a migration that had read its table, which no serial order allows | By design. Such a history is counted as undecided |
+
+The generator avoids four smaller differences, each with a comment where it does. PostgreSQL rejects a constant that is too large
+even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it
+lets the older act first. And it checks a row that a `WITH` statement inserts before the second level of a cascade.
+
+## Wrong guesses
+
+- That a short wait would do to tell a pending statement from a slow one. It cannot on a busy machine, so the verdict uses only the times
+  at which statements were sent and answered, and a wrong guess just makes another history.
+- That holding migrations would be enough. At first only 7% of statements ran beside a pending one, and few of those touched its table.
+- That the `postgres` crate would do. It loses its place in the protocol when a `COPY` is refused at its start.
+
+It makes no faults, uses only the simple protocol, and has no cursors, prepared statements, views of `now()` or primary keys of several columns.
