@@ -37,9 +37,10 @@ impl Stage<'_> {
         let (mut rng, mut client) = (SmallRng::seed_from_u64(load.age.as_secs()), None);
         while Instant::now() < self.end() && !self.is_interrupted() {
             std::thread::sleep(PAUSE);
-            let keyed = load.views.iter().filter_map(|view| Some((view, view.key?)));
-            let (view, domain) = keyed.choose(&mut rng).expect("the first view has a key");
-            let key = domain.draw(&load.site, self.age(Instant::now()), &mut rng);
+            let keyed = load.views.iter().filter(|view| view.is_keyed());
+            let view = keyed.choose(&mut rng).expect("the first view has a key");
+            let key = view.draw_key(&load.site, self.age(Instant::now()), &mut rng);
+            let key = key.expect("the view has a key");
             let Some(mut open) = client.take().or_else(|| load.target.connect().ok()) else {
                 break;
             };
@@ -95,9 +96,7 @@ impl Load {
             client.batch_execute(RECOMPUTATION_LIMIT)?;
         }
         let mut sample = vec![HOT_ID];
-        if let Some(domain) = view.key {
-            sample.extend((1..keys).map(|_| domain.draw(site, self.age, &mut rng)));
-        }
+        sample.extend((1..keys).filter_map(|_| view.draw_key(site, self.age, &mut rng)));
         for key in sample {
             let (sent, read) = (Instant::now(), view.read_of(key));
             let rows = view.rows(&mut client, &read)?;

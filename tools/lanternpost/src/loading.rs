@@ -28,6 +28,8 @@ const MIN_CONNECTIONS: u64 = 4;
 const SMALL_ROWS: u64 = 20_000;
 /// About how many rows each of the [`TABLES`] has for each account.
 const ROWS_PER_ACCOUNT: [f64; 7] = [0.005, 1.0, 3.0, 1.0, 5.0, 12.5, 2.5];
+/// The same on the hard site, where an account follows many more.
+const HARD_ROWS_PER_ACCOUNT: [f64; 7] = [0.005, 1.0, 23.0, 1.0, 5.0, 12.5, 2.5];
 const WRITE_BYTES: usize = 64 << 10;
 const ATTEMPTS: usize = 5;
 const PARTS_PATIENCE: Duration = Duration::from_secs(3600);
@@ -161,7 +163,8 @@ impl Target {
 
 /// The `COPY`s of the whole site, the largest first.
 fn batches(site: &Site, connections: u64) -> Vec<Batch> {
-    let basic = ROWS_PER_ACCOUNT.map(|each| (site.accounts, (each * site.accounts as f64) as u64));
+    let basic = if site.is_hard { HARD_ROWS_PER_ACCOUNT } else { ROWS_PER_ACCOUNT };
+    let basic = basic.map(|each| (site.accounts, (each * site.accounts as f64) as u64));
     let further = site.large_tables().iter().map(|table| table.initial_rows(site));
     let sizes: Vec<(u64, u64)> = basic.into_iter().chain(further.map(|n| (n, n))).collect();
     let most = (sizes.iter().map(|(_, rows)| rows).sum::<u64>() / connections).max(SMALL_ROWS);

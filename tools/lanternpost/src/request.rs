@@ -66,8 +66,8 @@ impl Stage<'_> {
         let views = self.weights.len() - usize::from(!self.migrated.load(Ordering::Relaxed));
         let pick = rng.random_range(0..self.weights[views - 1]);
         let view = self.weights.partition_point(|&sum| sum <= pick);
-        let draw = |domain: Domain| domain.draw(&self.load.site, self.age(due), rng);
-        Operation::Read { view, key: self.views[view].key.map_or(0, draw) }
+        let key = self.views[view].draw_key(&self.load.site, self.age(due), rng);
+        Operation::Read { view, key: key.unwrap_or(0) }
     }
 
     /// Mostly a key of the cold view that has not been read yet, until all have been.
@@ -97,7 +97,7 @@ impl Stage<'_> {
         match operation {
             Operation::Read { view: id, key } => {
                 let (view, mut digits) = (self.views[id], itoa::Buffer::new());
-                let key = view.key.map(|_| Some(digits.format(key)));
+                let key = view.is_keyed().then(|| Some(digits.format(key)));
                 connection.execute(Statement { id, sql: &view.read }, key.into_iter());
             }
             Operation::Write(event) => {

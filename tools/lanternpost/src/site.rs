@@ -4,6 +4,8 @@
 //! author and parent. So any machine can check any row of an answer without having stored it, or
 //! having seen it written.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 
 use crate::event::{Event, TABLES};
@@ -19,6 +21,8 @@ pub(crate) const SHUFFLE: u64 = 2_654_435_761;
 /// A comment's id is its serial followed by this many bits of its story's id.
 const STORY_BITS: u32 = 28;
 const FOLLOWS_PER_ACCOUNT: u64 = 3;
+/// On the hard site, how many followees an account draws. Some come twice.
+const HARD_FOLLOWS: RangeInclusive<u64> = 10..=1000;
 const WORDS: [&str; 16] = [
     "lantern", "harbour", "quiet", "compiler", "river", "paper", "signal", "garden", "winter",
     "theorem", "bridge", "copper", "notes", "kernel", "orchard", "tide",
@@ -48,6 +52,7 @@ pub struct Site {
     pub(crate) stories: u64,
     pub(crate) topics: u64,
     pub(crate) views: usize,
+    pub(crate) is_hard: bool,
     pub(crate) new_keys_per_s: f64,
 }
 
@@ -62,7 +67,15 @@ impl Site {
         ensure!((0.01..=20_000.0).contains(&scale), "the scale must be from 0.01 to 20000");
         let accounts = (scale * 10_000.0) as u64;
         let (stories, topics) = (accounts, accounts.div_ceil(200));
-        Ok(Site { seed, accounts, stories, topics, views: Site::SMALL, new_keys_per_s: 10.0 })
+        Ok(Site {
+            seed,
+            accounts,
+            stories,
+            topics,
+            views: Site::SMALL,
+            is_hard: false,
+            new_keys_per_s: 10.0,
+        })
     }
 
     /// The same site with so many views. With more than [`Site::SMALL`] it has all the tables and
@@ -71,6 +84,13 @@ impl Site {
         let (fewest, most) = (Site::SMALL, Site::LARGE);
         ensure!((fewest..=most).contains(&views), "a site has from {fewest} to {most} views");
         Ok(Site { views, ..self })
+    }
+
+    /// The large site, as hard as a real one. It has further views, which get a fifth of the reads.
+    /// And its data is heavy-tailed: low ids are the authors and topics with the most stories and
+    /// followers, and the hot story is by the first author, whom nearly everybody follows.
+    pub fn hard(self) -> Site {
+        Site { views: Site::LARGE, is_hard: true, ..self }
     }
 
     /// The same site, with so many keys entering the top of the ranking every second.
@@ -134,22 +154,42 @@ impl Site {
     }
 
     pub(crate) fn story_author(&self, story: u64) -> u64 {
-        self.draw(Draw::StoryAuthor, story) % self.accounts + 1
+        self.parent_of(story, Draw::StoryAuthor, self.accounts, skewed)
     }
 
     pub(crate) fn story_topic(&self, story: u64) -> u64 {
-        self.draw(Draw::StoryTopic, story) % self.topics + 1
+        self.parent_of(story, Draw::StoryTopic, self.topics, zipf)
+    }
+
+    /// A story's author or topic, one of `count`: any alike, or on the hard site by `spread`.
+    fn parent_of(&self, story: u64, draw: Draw, count: u64, spread: fn(u64, u64) -> u64) -> u64 {
+        match (self.is_hard, story) {
+            (false, _) => self.draw(draw, story) % count + 1,
+            (true, HOT_ID) => HOT_ID,
+            (true, _) => spread(self.draw(draw, story), count),
+        }
     }
 
     /// The accounts that `account` follows.
     pub(crate) fn followees(&self, account: u64) -> impl Iterator<Item = u64> {
-        let (first, accounts) = (self.draw(Draw::Followee, account) % self.accounts, self.accounts);
-        (0..FOLLOWS_PER_ACCOUNT).map(move |nth| (first + nth * SHUFFLE) % accounts + 1)
+        let (chance, Site { accounts, is_hard, .. }) = (self.draw(Draw::Followee, account), *self);
+        let count = if is_hard { pareto(chance, HARD_FOLLOWS) } else { FOLLOWS_PER_ACCOUNT };
+        let followee = move |nth: u64| {
+            if !is_hard {
+                return (chance % accounts + nth * SHUFFLE) % accounts + 1;
+            }
+            // Each draw is from its own slice of the distribution, so repeats come together.
+            let slice = u64::MAX / count;
+            zipf(nth * slice + mix(chance ^ nth) % slice, accounts)
+        };
+        let mut last = 0;
+        (0..count).map(followee).filter(move |&id| std::mem::replace(&mut last, id) != id)
     }
 
     pub(crate) fn initial_votes(&self, story: u64) -> u64 {
+        let hot = if self.is_hard { 1000.max(self.accounts / 4) } else { 1000 };
         let votes =
-            if story == HOT_ID { 1000 } else { self.long_tailed(Draw::VoteCount, story, 12.5) };
+            if story == HOT_ID { hot } else { self.long_tailed(Draw::VoteCount, story, 12.5) };
         votes.min(self.accounts / 2)
     }
 
@@ -263,7 +303,7 @@ pub(crate) fn comment_serial(comment: u64) -> u64 {
 }
 
 /// A number from 0 up to 1, given a random one.
-pub(crate) fn uniform(chance: u64) -> f64 {
+fn uniform(chance: u64) -> f64 {
     (chance >> 11) as f64 / (1u64 << 53) as f64
 }
 
@@ -277,10 +317,34 @@ pub(crate) fn skewed(chance: u64, count: u64) -> u64 {
     1 + (count as f64 * uniform(chance).powi(3)) as u64
 }
 
+/// A count by Pareto's law: most are near the least, and the mean is almost three times that.
+pub(crate) fn pareto(chance: u64, counts: RangeInclusive<u64>) -> u64 {
+    let count = *counts.start() as f64 * (1.0 - uniform(chance)).powf(-1.0 / 1.5);
+    (count as u64).min(*counts.end())
+}
+
 /// The finalizer of SplitMix64.
 pub(crate) fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ (x >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hard_site_has_long_lists_and_a_story_in_most_feeds() {
+        let site = Site::new(1, 1.0).unwrap().hard();
+        let feeds: Vec<Vec<u64>> = (1..=10_000).map(|id| site.followees(id).collect()).collect();
+        assert!(feeds.iter().all(|feed| feed.is_sorted_by(|a, b| a < b)), "one is followed twice");
+        let mean = feeds.iter().map(Vec::len).sum::<usize>() / feeds.len();
+        assert!((20..30).contains(&mean) && feeds.iter().any(|feed| feed.len() > 300), "{mean}");
+        let author = site.story_author(HOT_ID);
+        assert!(feeds.iter().filter(|feed| feed.contains(&author)).count() > 8000);
+        assert!((1..=10_000).filter(|&id| site.story_author(id) == author).count() > 300);
+        assert!((1..=10_000).filter(|&id| site.story_topic(id) == HOT_ID).count() > 1000);
+    }
 }

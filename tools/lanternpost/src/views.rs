@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `read:` | the statement that reads it; it selects plain columns, and may order by integer ones |
 //! | `key:` | what `$1` is: `story`, `account` or `topic`; left out for a whole view |
+//! | `keys:` | `largest`, if the keys with the most rows are read most, rather than those in the news |
 //! | `weight:` | its share of the reads, relative to the other views |
 //! | `rows:`, `check:` | what every answer must satisfy: see [`crate::check`] |
 //! | `index:` | an index that PostgreSQL needs for it, and that Weir makes by itself |
@@ -14,13 +15,16 @@
 //! `rarely`) and then any `ORDER BY` and `LIMIT`; it selects all columns. The key is known by its
 //! name, and a column's name means the same in every view, which gives the checks in [`MEANINGS`].
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use postgres::Client;
+use rand::Rng;
 use weir_harness::text_rows;
 
 use crate::check::Rules;
 use crate::keys::Domain;
-use crate::site::Site;
+use crate::site::{Site, zipf};
 
 const FILES: [&str; 14] = [
     include_str!("../sql/views/stories.sql"),
@@ -38,6 +42,11 @@ const FILES: [&str; 14] = [
     include_str!("../sql/large/money.sql"),
     include_str!("../sql/large/charts.sql"),
 ];
+
+/// The hard site's further views.
+const HARD: &str = include_str!("../sql/hard.sql");
+/// For each read of those, the other views get so many.
+const EASY_READS_PER_HARD: u32 = 4;
 
 /// A column, the column that identifies its subject, and the check that holds wherever both are.
 const MEANINGS: [(&str, &str, &str); 11] = [
@@ -72,7 +81,8 @@ pub struct View {
     query: &'static str,
     indexes: Vec<&'static str>,
     pub(crate) read: String,
-    pub(crate) key: Option<Domain>,
+    key: Option<Domain>,
+    favours_largest: bool,
     pub(crate) weight: u32,
     pub(crate) rules: Rules,
 }
@@ -80,7 +90,14 @@ pub struct View {
 impl View {
     /// The views that a site has from the start, each after those that it uses.
     pub fn of(site: &Site) -> Vec<View> {
-        FILES.into_iter().flat_map(parse_file).take(site.views).collect()
+        let mut views: Vec<_> = FILES.into_iter().flat_map(parse_file).take(site.views).collect();
+        if site.is_hard {
+            let hard: Vec<_> = parse_file(HARD).collect();
+            let (share, sum) = (total_weight(&views) / EASY_READS_PER_HARD, total_weight(&hard));
+            let scaled = |view: View| View { weight: view.weight * share / sum, ..view };
+            views.extend(hard.into_iter().map(scaled));
+        }
+        views
     }
 
     /// The view that a storm falls on.
@@ -124,6 +141,16 @@ impl View {
         self.key.is_some()
     }
 
+    /// A key to read it at, if it has any, when the load has been running for `age`.
+    pub(crate) fn draw_key(&self, site: &Site, age: Duration, rng: &mut impl Rng) -> Option<u64> {
+        let domain = self.key?;
+        Some(if self.favours_largest {
+            zipf(rng.random(), domain.count(site))
+        } else {
+            domain.draw(site, age, rng)
+        })
+    }
+
     /// Its read, with `key` written in.
     pub fn read_of(&self, key: u64) -> String {
         self.read.replace("$1", &key.to_string())
@@ -143,6 +170,10 @@ impl View {
         let inlined = format!(" FROM ({}) AS recomputed", self.query);
         self.read_of(key).replacen(&format!(" FROM {}", self.name), &inlined, 1)
     }
+}
+
+fn total_weight(views: &[View]) -> u32 {
+    views.iter().map(|view| view.weight).sum()
 }
 
 fn index_name(definition: &str) -> String {
@@ -188,7 +219,8 @@ fn parse(text: &'static str) -> Result<View> {
         (read, weight, key_column.map(Domain::of_column))
     };
     let rules = Rules::parse(&read, all("rows:").next(), checks.iter().map(String::as_str))?;
-    Ok(View { name, statement, query, indexes: all("index:").collect(), read, key, weight, rules })
+    let (indexes, favours_largest) = (all("index:").collect(), all("keys:").eq(["largest"]));
+    Ok(View { name, statement, query, indexes, read, key, favours_largest, weight, rules })
 }
 
 /// The names of a query's columns: the last word of each item of its first outermost select list.
@@ -219,5 +251,13 @@ mod tests {
         let queries: BTreeSet<_> =
             FILES.into_iter().flat_map(parse_file).map(|v| v.query).collect();
         assert_eq!(queries.len(), Site::LARGE);
+    }
+
+    #[test]
+    fn the_hard_views_get_a_fifth_of_the_reads() {
+        let views = View::of(&Site::new(1, 1.0).unwrap().hard());
+        let share =
+            f64::from(total_weight(&views[Site::LARGE..])) / f64::from(total_weight(&views));
+        assert!((0.199..=0.2).contains(&share), "{share}");
     }
 }

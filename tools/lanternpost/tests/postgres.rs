@@ -43,6 +43,19 @@ fn right_answers_pass_and_a_site_serves_one_run() {
 }
 
 #[test]
+fn right_answers_of_the_hard_site_pass() {
+    let postgres = Postgres::start().unwrap();
+    let (site, target) = (Site::new(7, 0.02).unwrap().hard(), Target::postgres(&postgres));
+    target.create_site(&site, Part::WHOLE, drop).unwrap();
+    let mut load = Load::new(site, Part::WHOLE, target).unwrap();
+    let trial = Trial { rate: Some(500.0), migrate: false, ..TRIAL };
+    let report = load.run(&trial, Hooks::default()).unwrap();
+    assert_eq!(report.record.flaws, Flaws::default());
+    assert!(report.total().answers > 0, "{report}");
+    load.verify(5).unwrap();
+}
+
+#[test]
 fn parts_that_know_nothing_of_each_other_raise_no_false_alarm() {
     let (_postgres, site, target) = loaded();
     let mut loads =

@@ -4,14 +4,14 @@
 //! follow Zipf's law. A row that is inserted under load follows from its id too.
 
 use std::io::{BufWriter, Write};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use postgres::Client;
 
 use super::Shape;
-use crate::site::{mix, skewed, uniform, zipf};
+use crate::site::{mix, pareto, skewed, zipf};
 use crate::target::Target;
 use crate::trial::join;
 use crate::views::System;
@@ -112,17 +112,17 @@ impl Videos {
 
     /// The videos that a viewer likes.
     pub(super) fn likes(&self, viewer: u64) -> Vec<u64> {
-        self.choices(Draw::Likes, viewer, 15..2000, |chance| self.popular_video(chance))
+        self.choices(Draw::Likes, viewer, 15..=2000, |chance| self.popular_video(chance))
     }
 
     /// The channels that a viewer subscribes to.
     pub(super) fn subscriptions(&self, viewer: u64) -> Vec<u64> {
-        self.choices(Draw::Subscriptions, viewer, 12..1000, |chance| zipf(chance, self.channels))
+        self.choices(Draw::Subscriptions, viewer, 12..=1000, |chance| zipf(chance, self.channels))
     }
 
     /// The topics that a viewer is interested in.
     pub(super) fn interests(&self, viewer: u64) -> Vec<u64> {
-        self.choices(Draw::Interests, viewer, 2..50, |chance| zipf(chance, TOPICS))
+        self.choices(Draw::Interests, viewer, 2..=50, |chance| zipf(chance, TOPICS))
     }
 
     /// Different ids, in order. How many are drawn follows Pareto's law, but a new viewer has one.
@@ -130,12 +130,11 @@ impl Videos {
         &self,
         draw: Draw,
         viewer: u64,
-        draws: Range<u64>,
+        draws: RangeInclusive<u64>,
         choose: impl Fn(u64) -> u64,
     ) -> Vec<u64> {
         let chance = self.draw(draw, viewer);
-        let pareto = (draws.start as f64 * (1.0 - uniform(chance)).powf(-1.0 / 1.5)) as u64;
-        let count = if viewer < FIRST_LIVE_ID { pareto.min(draws.end) } else { 1 };
+        let count = if viewer < FIRST_LIVE_ID { pareto(chance, draws) } else { 1 };
         let mut ids: Vec<_> = (0..count).map(|nth| choose(mix(chance ^ mix(nth)))).collect();
         ids.sort_unstable();
         ids.dedup();

@@ -59,6 +59,9 @@ struct Shape {
     /// How many views: 14 is the small site, and 300 the whole of the large one.
     #[arg(long, default_value_t = Site::SMALL)]
     views: usize,
+    /// With 300 views, leaves out the hard pages and the heavy tails. A smaller site never has them.
+    #[arg(long)]
+    easy: bool,
     /// How many keys enter the top of the ranking every second, and push the others down.
     #[arg(long, default_value_t = 10.0)]
     new_keys: f64,
@@ -69,7 +72,12 @@ struct Shape {
 
 impl Shape {
     fn site(&self) -> Result<Site> {
-        Site::new(self.seed, self.scale)?.with_new_keys_per_s(self.new_keys).with_views(self.views)
+        let site = Site::new(self.seed, self.scale)?.with_new_keys_per_s(self.new_keys);
+        if self.views == Site::LARGE && !self.easy {
+            Ok(site.hard())
+        } else {
+            site.with_views(self.views)
+        }
     }
 }
 
