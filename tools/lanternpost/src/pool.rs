@@ -105,6 +105,11 @@ impl<'a, T> Pool<'a, T> {
         self.slots.iter().filter_map(|slot| slot.connection.as_ref()?.depth()).sum()
     }
 
+    /// Whether every connection is open, and can take requests.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.slots.iter().all(|slot| slot.connection.as_ref().and_then(Connection::depth).is_some())
+    }
+
     pub(crate) fn capacity(&self) -> usize {
         self.slots.len() * self.max_depth
     }

@@ -27,8 +27,7 @@ use crate::wire::{Protocol, Statement, refusal};
 
 /// How long after the end of a round its requests are waited for.
 const DRAIN_LIMIT: Duration = Duration::from_secs(30);
-/// In open loop, the time for connections to open before the first request is due.
-const LEAD_TIME: Duration = Duration::from_millis(100);
+const CONNECT_LIMIT: Duration = Duration::from_secs(60);
 /// A thread keeps at most one answer in this time.
 const SAMPLE_GAP: Duration = Duration::from_millis(2);
 /// The most writes in flight on a connection. When all are full, a closed loop stops reading.
@@ -151,15 +150,17 @@ impl Session {
         let connections = round.readers.min(round.writers);
         ensure!((1..=connections).contains(&round.threads), "each thread needs its connections");
         self.rounds += 1;
-        let start = Instant::now() + if round.rate.is_some() { LEAD_TIME } else { Duration::ZERO };
-        let measured = start + round.warm_up..start + round.warm_up + round.measured;
         let (session, mut sum) = (&*self, Outcome::default());
+        // A saturated server is slow to accept connections, so all are open before the first read.
+        let drivers = (0..=round.threads).map(|nth| Driver::connect(session, shape, round, nth));
+        let drivers = drivers.collect::<Result<Vec<_>>>()?;
+        let start = Instant::now();
+        let measured = start + round.warm_up..start + round.warm_up + round.measured;
         let logs = thread::scope(|scope| {
-            let spawn = |nth| {
-                let driver = Driver::new(session, shape, round, nth, measured.clone());
-                scope.spawn(|| driver.run())
-            };
-            let drivers: Vec<_> = (0..=round.threads).map(spawn).collect();
+            let drivers = drivers.into_iter().zip(std::iter::repeat(measured.clone()));
+            let drivers =
+                drivers.map(|(driver, time)| scope.spawn(move || driver.run(start, time)));
+            let drivers: Vec<_> = drivers.collect();
             let [before, after] = [measured.start, measured.end].map(|time| {
                 thread::sleep(time.saturating_duration_since(Instant::now()));
                 (cpu_time(&session.processes, true), cpu_time(&[std::process::id()], false))
@@ -204,6 +205,9 @@ const WRITES: usize = 1;
 /// One thread of clients.
 struct Driver<'a> {
     session: &'a Session,
+    poll: Poll,
+    events: Events,
+    buffer: Vec<u8>,
     is_bystander: bool,
     statements: Vec<String>,
     /// For the reads and for the writes: the connections, and what waits to be sent again.
@@ -219,15 +223,14 @@ struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    /// The thread after the round's last is the bystander's.
-    fn new(
+    /// Opens a thread's connections. The thread after the round's last is the bystander's.
+    fn connect(
         session: &'a Session,
         shape: Shape,
         round: &Round,
         thread: usize,
-        measured: Range<Instant>,
-    ) -> Driver<'a> {
-        let (system, start) = (session.target.system, measured.start - round.warm_up);
+    ) -> Result<Driver<'a>> {
+        let (system, start) = (session.target.system, Instant::now());
         let is_bystander = thread == round.threads;
         let share = |all| all * thread / round.threads..all * (thread + 1) / round.threads;
         let pool = |homes: Range<usize>, first_token, depth| {
@@ -239,7 +242,7 @@ impl<'a> Driver<'a> {
         };
         let (pools, statements, schedule, writes_per_read) = if is_bystander {
             let pools = [pool(0..BYSTANDER_CONNECTIONS, 0, 1), pool(0..0, 0, 0)];
-            let schedule = Some((BYSTANDER_RATE, start + LEAD_TIME));
+            let schedule = Some((BYSTANDER_RATE, start));
             (pools, vec![bystander_read(system).to_owned()], schedule, 0.0)
         } else {
             let readers = pool(share(round.readers), 0, round.depth);
@@ -250,8 +253,11 @@ impl<'a> Driver<'a> {
         let seed = session.videos.seed ^ session.rounds << 32 ^ (thread as u64) << 16;
         let mut rng = SmallRng::seed_from_u64(seed);
         let (outcome, answers, writes, in_doubt) = Default::default();
-        Driver {
+        let mut driver = Driver {
             session,
+            poll: Poll::new()?,
+            events: Events::with_capacity(1024),
+            buffer: vec![0; 64 << 10],
             is_bystander,
             statements,
             pools,
@@ -261,19 +267,26 @@ impl<'a> Driver<'a> {
             // From a random fraction, or a slow round would have too few writes.
             writes_owed: rng.random(),
             rng,
-            log: Log { shape, measured, outcome, answers, writes, in_doubt },
+            log: Log { shape, measured: start..start, outcome, answers, writes, in_doubt },
+        };
+        while !driver.pools.iter().all(Pool::is_ready) {
+            ensure!(start.elapsed() < CONNECT_LIMIT, "the servers do not take all the connections");
+            driver.flush(Instant::now());
+            driver.receive(TICK)?;
         }
+        Ok(driver)
     }
 
     /// Runs until every request has been answered or given up.
-    fn run(mut self) -> Result<Log> {
-        let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1024));
-        let (mut buffer, end) = (vec![0; 64 << 10], self.log.measured.end);
+    fn run(mut self, start: Instant, measured: Range<Instant>) -> Result<Log> {
+        let end = measured.end;
+        self.log.measured = measured;
+        self.schedule = self.schedule.map(|(rate, _)| (rate, start));
         loop {
             let now = Instant::now();
             self.resend(now);
             self.send_new(now);
-            self.pools.iter_mut().for_each(|pool| pool.flush(poll.registry(), now));
+            self.flush(now);
             let is_idle = self.pools.iter().all(|pool| pool.in_flight() + pool.orphans.len() == 0)
                 && self.retries.iter().all(VecDeque::is_empty);
             let next_due = self.schedule.map(|(_, due)| due).filter(|&due| due < end);
@@ -286,20 +299,30 @@ impl<'a> Driver<'a> {
                 thread::sleep((due - now).min(TICK));
                 timeout = Duration::ZERO;
             }
-            match poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() == std::io::ErrorKind::Interrupted => continue,
-                polled => polled?,
-            }
-            for event in events.iter().filter(|event| event.is_readable()) {
-                for (pool, retries) in self.pools.iter_mut().zip(&mut self.retries) {
-                    pool.receive(event, &mut buffer, |request, reply, now| {
-                        if !self.log.answered(&request, reply, now) {
-                            retries.push_back((now + RETRY_DELAY, request));
-                        }
-                    });
-                }
+            self.receive(timeout)?;
+        }
+    }
+
+    fn flush(&mut self, now: Instant) {
+        self.pools.iter_mut().for_each(|pool| pool.flush(self.poll.registry(), now));
+    }
+
+    /// Waits for replies for at most `timeout`, and records them.
+    fn receive(&mut self, timeout: Duration) -> Result<()> {
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(()),
+            polled => polled?,
+        }
+        for event in self.events.iter().filter(|event| event.is_readable()) {
+            for (pool, retries) in self.pools.iter_mut().zip(&mut self.retries) {
+                pool.receive(event, &mut self.buffer, |request, reply, now| {
+                    if !self.log.answered(&request, reply, now) {
+                        retries.push_back((now + RETRY_DELAY, request));
+                    }
+                });
             }
         }
+        Ok(())
     }
 
     fn resend(&mut self, now: Instant) {
