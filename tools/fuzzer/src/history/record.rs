@@ -90,6 +90,12 @@ impl Transaction<'_> {
         words.filter(|word| word.len() == 2 && word.starts_with(['t', 'v', 'm'])).collect()
     }
 
+    /// Its session, and the first of its statements that could change anything.
+    pub fn summary(&self) -> String {
+        let first = self.texts().find(|sql| matches!(Kind::of(sql), Kind::Write | Kind::Ddl));
+        format!("{}: {:.70}", SESSIONS[self.session], first.unwrap_or_default())
+    }
+
     /// Its statements up to the one `at`, with Weir's replies.
     pub fn transcript(&self, at: usize) -> String {
         let Some(name) = SESSIONS.get(self.session) else {

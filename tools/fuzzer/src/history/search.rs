@@ -21,8 +21,9 @@ use super::script::Kind;
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
-/// How often PostgreSQL may be emptied for one history. A sound one seldom needs more than three.
-const MAX_RESTARTS: usize = 40;
+/// How often PostgreSQL may be emptied for one history. Most need it once or not at all, but a
+/// commit that takes effect long before its reply can take hundreds.
+const MAX_RESTARTS: usize = 400;
 
 struct Item {
     transaction: usize,
@@ -240,7 +241,8 @@ impl Search<'_> {
             ours.sql.split(' ').any(|word| word.len() == 2 && catalog::is_of(word, "vm"));
         match (&ours.reply, theirs) {
             (Reply::Done { columns, .. }, Reply::Done { columns: new, .. }) => {
-                columns != new || names_a_view
+                // A name that a subquery's table has lost may be found in the outer one.
+                columns != new || names_a_view || ours.sql.contains("(SELECT ")
             }
             _ => true,
         }
@@ -358,6 +360,13 @@ impl Search<'_> {
                 detail +=
                     &format!("\nOnly in {whose}: {}", extra_rows(a, b).iter().take(8).join("  "));
             }
+        }
+        // A race may not recur, and then this is all that there is to go by.
+        let mut commits =
+            self.transactions.iter().filter(|other| other.is_writer()).map(Transaction::summary);
+        detail += &format!("\nCommitted, in the order of the replies:\n  {}", commits.join("\n  "));
+        if self.restarts == MAX_RESTARTS {
+            detail += "\nThe search did not try every order.";
         }
         tally.failures.push(Failure::new(&kind_of(ours, theirs), detail));
     }
