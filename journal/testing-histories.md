@@ -47,7 +47,7 @@ then a commit, and chance never lined those up.
 
 These are single runs, and they flatter it in three ways.
 
-- **The generator was tuned while the bugs were known.** Its first version found six of them in about 1,150 histories on the code that had
+- **The generator was tuned while the bugs were known.** Its first version found six of them in about 650 histories on the code that had
   them all. Each change since is general, such as preferring the columns that constraints are about, but was made because of a miss. The
   counts come from three versions. The foreign key, the `NOT NULL` and the transaction with DDL were each missed by earlier ones, in 350 histories or more.
 - **A planted bug is not the original.** The arbiter makes the new executor panic, which is easier to see than a lost row, though the lost row was
@@ -74,11 +74,16 @@ The generator avoids four smaller differences, each with a comment where it does
 even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it
 lets the older act first. And it checks a row that a `WITH` statement inserts before the second level of a cascade.
 
+The last run, at `431b30c`, took three minutes on 14 clusters: 804 histories, 76,164 statements and 858,398 more in audits. None failed, and six were
+undecided. That is too short to meet the open bugs, each of which was seen once in several thousand histories.
+
 ## Wrong guesses
 
 - That a short wait would do to tell a pending statement from a slow one. It cannot on a busy machine, so the verdict uses only the times
   at which statements were sent and answered, and a wrong guess just makes another history.
 - That holding migrations would be enough. At first only 7% of statements ran beside a pending one, and few of those touched its table.
+- That forty restarts of the search would be plenty. A staged `COPY` can be visible long before its reply, and one sound history was reported
+  as a failure. The limit is now 400, and a report says when it was reached.
 - That the `postgres` crate would do. It loses its place in the protocol when a `COPY` is refused at its start.
 
 It makes no faults, uses only the simple protocol, and has no cursors, prepared statements, views of `now()` or primary keys of several columns.
