@@ -43,4 +43,5 @@ Four things were missed at first. Testing a predicate once, at the view's edge, 
 A constant that fails is not harmless: whether `body = 'y' AND id = 1 / 0` fails tells whether there is such a row. Running out of a row's room or fuel is an error like any other, so what moves is limited in size, and a filter with huge constants is refused before any row is read.
 And the executor joined two filters with `AND`, under which
 a row that makes the first NULL still meets the second. Keys lose nothing, since both the executor and a read of held keys take them from the filters above.
+A review then found that limit too weak: with large parameters, an array of five elements or one `= ANY` of documents was enough. Such tests now stay above the view.
 The cost is that `LIKE` or arithmetic on a view of a join is now tested after the join.

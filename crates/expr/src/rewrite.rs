@@ -16,6 +16,8 @@ const SMALL_CONSTANT_BYTES: usize = 256;
 
 /// The size of all the tests that may be tried on one hidden row.
 const MAX_LEAKPROOF_NODES: usize = 1024;
+/// How many documents one of those tests may compare it with.
+const SHORT_LIST: usize = 8;
 
 /// The operands of an expression, by whichever kind of reference it was given.
 macro_rules! operands {
@@ -221,11 +223,36 @@ impl Expr {
         let is_risky = |test: &mut Expr| {
             let mut nodes = 0;
             test.visit(&mut |_| nodes += 1);
-            let is_risky = nodes > allowed || test.can_fail();
+            let is_risky =
+                nodes > allowed || test.can_fail() || test.contains(&Self::may_pass_a_limit);
             allowed -= if is_risky { 0 } else { nodes };
             is_risky
         };
         tests.extract_if(.., is_risky).collect()
+    }
+
+    /// Whether this one node may build too much, or work for too long. Even a constant one tells of
+    /// a row if it does, since the row decides whether it is reached.
+    fn may_pass_a_limit(&self) -> bool {
+        let is_of_row = |expr: &Expr| {
+            !expr.contains(&|node| !matches!(node, Self::Column(_) | Self::Coalesce(_)))
+        };
+        let is_document = |value: &Value| matches!(value, Value::Json(_));
+        match self {
+            Self::Array(_) => true,
+            // The value is paid for once for each element. A parameter may turn out to be anything.
+            Self::Any(_, value, array) => match (value.as_literal(), array.as_literal()) {
+                (Some(value), None) => {
+                    value.fuel() > SMALL_CONSTANT_BYTES as u64 || !is_of_row(array)
+                }
+                (None, Some(list)) => {
+                    let list = list.as_array().unwrap_or_default();
+                    !is_of_row(value) || (list.len() > SHORT_LIST && list.iter().any(is_document))
+                }
+                _ => true,
+            },
+            _ => false,
+        }
     }
 
     /// Whether it is surely NULL when the columns that pass `null` are.

@@ -5,7 +5,7 @@ use futures::executor::block_on;
 use itertools::Itertools;
 use weir_expr::Context;
 use weir_sql::Statement;
-use weir_types::{ReaderId, SqlState, Value};
+use weir_types::{Json, ReaderId, SqlState, Value};
 
 use crate::database::{Database, bind};
 
@@ -315,5 +315,35 @@ fn a_costly_test_tells_nothing_of_a_hidden_row() {
     };
     for (element, count) in [("body", 2000), ("$1", 200)] {
         assert_eq!(outcome("m", element, count), outcome("z", element, count), "{element}");
+    }
+}
+
+/// A test of few nodes can pass those limits too, given large parameters.
+#[test]
+fn a_large_parameter_tells_nothing_of_a_hidden_row() {
+    let database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, body text, doc jsonb, shown bool);
+         INSERT INTO posts VALUES (1, 'a', '1', true), (2, 'x', to_jsonb(repeat('x', 9000)), NULL);
+         CREATE VIEW v AS SELECT id, body, doc FROM posts WHERE shown",
+    );
+    let (long, zero) = ("x".repeat(20_000_000), Value::from(Json::Number(0.into())));
+    let zeros = |count| Value::from(vec![zero.clone(); count]);
+    let document = Value::from(Json::String(long[..1_000_000].into()));
+    for (costly, params) in [
+        ("ARRAY[body, $1, $1, $1, $1] IS NULL", vec![Value::text(&long)]),
+        ("body IN ($1, $1, $1, $1)", vec![Value::text(&long)]),
+        ("$1::jsonb = ANY ($2)", vec![document, zeros(1000)]),
+        ("doc = ANY ($1)", vec![zeros(100_000)]),
+    ] {
+        let outcome = |guess: &str| {
+            let sql = format!("SELECT id FROM v WHERE body > '{guess}' AND {costly}");
+            let Statement::Query { query, .. } = bind(&sql, database.snapshot.catalog()).unwrap()
+            else {
+                unreachable!()
+            };
+            let rows = database.snapshot.begin().query(&query, &Context::new(&params, 0));
+            rows.and_then(|rows| block_on(rows.try_concat())).map_err(|error| error.code)
+        };
+        assert_eq!(outcome("m"), outcome("z"), "{costly}");
     }
 }
