@@ -87,6 +87,13 @@ fn what_cannot_runs_out_of_fuel() {
             "@>(jsonb, jsonb)",
             [json(numbers(200_000).collect()), json(numbers(200_000).rev().collect())],
         ),
+        call(
+            "#>(json, text[])",
+            [
+                text("[".repeat(120) + &"1,".repeat(500_000) + "1" + &"]".repeat(120)),
+                Expr::literal(vec![Value::from("-1"); 120]),
+            ],
+        ),
         many(call("exp(numeric)", [number("5999")])),
         many(call("^(numeric, numeric)", [number("9"), number("130000")])),
         many(call("md5(text)", [long()])),

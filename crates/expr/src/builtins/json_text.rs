@@ -4,7 +4,7 @@
 use weir_types::{Json, JsonText, Result, Value, check_size, fuel};
 
 use super::{Args, count, invalid, ok};
-use crate::function::{Builtin, lenient, strict};
+use crate::function::{Builtin, USUAL_RATE, lenient, strict};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
@@ -51,10 +51,7 @@ fn at_path(a: Args<'_>) -> Result<Option<JsonText<'_>>> {
     if a.array(1).iter().any(Value::is_null) {
         return Ok(None);
     }
-    // Each step goes over what is left of the text.
-    let steps = a.array(1).len().min(Json::MAX_DEPTH);
-    fuel::spend((steps * a.text(0).len()) as u64)?;
-    Ok(descend(document(a)?, a.array(1)))
+    descend(document(a)?, a.array(1))
 }
 
 fn text_at_path(a: Args) -> Result<Value> {
@@ -71,13 +68,16 @@ fn spelled<'a>(a: Args<'a>, part: JsonText<'a>) -> &'a str {
 }
 
 /// Where names repeat, several values may lie at the end of a path. The last counts.
-fn descend<'a>(json: JsonText<'a>, path: &[Value]) -> Option<JsonText<'a>> {
-    let Some((step, rest)) = path.split_first() else { return Some(json) };
-    let step = step.as_str()?;
+fn descend<'a>(json: JsonText<'a>, path: &[Value]) -> Result<Option<JsonText<'a>>> {
+    let Some((step, rest)) = path.split_first() else { return Ok(Some(json)) };
+    let Some(step) = step.as_str() else { return Ok(None) };
+    // Each step scans what is left of the text, twice if it counts from the end.
+    fuel::spend(2 * USUAL_RATE * json.as_str().len() as u64)?;
     if json.kind() == "array" {
-        return descend(element(json, super::json::index(step)?.into())?, rest);
+        let found = super::json::index(step).and_then(|index| element(json, index.into()));
+        return found.map_or(Ok(None), |found| descend(found, rest));
     }
-    named(json, step).filter_map(|value| descend(value, rest)).last()
+    named(json, step).try_fold(None, |last, value| Ok(descend(value, rest)?.or(last)))
 }
 
 fn array_length(a: Args) -> Result<Value> {
