@@ -158,14 +158,21 @@ impl Writer<'_> {
     async fn check_unreferenced(&mut self, unresolved: Vec<(Reference, Lost)>) -> Result<()> {
         for (reference, mut lost) in unresolved {
             if self.transaction.defers(&reference.key) {
-                for (values, (old, _)) in lost {
+                // What `SET DEFAULT` leaves behind is checked at once, as in PostgreSQL.
+                let ForeignKey { on_update, on_delete, .. } = reference.key;
+                let waits = |_: &Key, (_, new): &mut (Row, Option<Row>)| {
+                    new.as_ref().map_or(on_delete, |_| on_update) != ReferentialAction::SetDefault
+                };
+                for (values, (old, _)) in lost.extract_if(waits) {
                     self.transaction.suspect(
                         (reference.child.id, &reference.key),
                         values,
                         Some(old),
                     )?;
                 }
-                continue;
+                if lost.is_empty() {
+                    continue;
+                }
             }
             let scope = &self.transaction.scope;
             lost.retain(|key, _| {
