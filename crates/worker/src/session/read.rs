@@ -12,9 +12,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use weir_exec::RowStream;
-use weir_expr::Context;
+use weir_expr::{Context, Expr};
 use weir_log::Step;
-use weir_plan::Catalog;
+use weir_plan::{Catalog, Plan};
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Error, Position, Result, Row, SqlState, Value};
@@ -25,7 +25,7 @@ use crate::access::{KeyList, ViewRead};
 use crate::outcome::Rows;
 use crate::room::crowded;
 use crate::settings::Consistency;
-use crate::statement::{Binding, Prepared};
+use crate::statement::{Binding, Prepared, plan_of};
 use crate::workspace::{Purpose, Workspace};
 
 /// What is known about the log since the client's input last arrived.
@@ -161,6 +161,14 @@ impl Session {
         company: Company,
     ) -> Result<Rows> {
         let guard = self.guard.clone();
+        if self.is_read_only() {
+            let binding = statement.binding.lock();
+            if draws_from_a_sequence(&binding) {
+                self.check_writable("nextval()")?;
+            } else if locking && binding.reads_data {
+                self.check_writable("SELECT FOR UPDATE")?;
+            }
+        }
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
             let binding = self.current_binding(statement).await?;
@@ -301,6 +309,12 @@ impl Session {
         workspace.transaction.draw_for(&self.last_values);
         workspace
     }
+}
+
+fn draws_from_a_sequence(binding: &Binding) -> bool {
+    let operators = plan_of(&binding.statement).into_iter().flat_map(Plan::operators);
+    let mut exprs = operators.flat_map(Plan::exprs);
+    exprs.any(|expr| expr.contains(&|node| matches!(node, Expr::NextValue(_))))
 }
 
 /// `rows`, which are computed from tables, perhaps because a view failed with `detour`. One that is
