@@ -106,7 +106,12 @@ fn key(table: &Table, columns: &[usize], row: &Row) -> String {
 }
 
 fn values(table: &Table, columns: impl Iterator<Item = usize>, row: &Row) -> String {
-    let show = |column: usize| match row[column].to_text(&table.columns[column].ty) {
+    // Only the start of a value is shown, and its padding could take gigabytes.
+    let ty = |column: usize| match &table.columns[column].ty {
+        ty if row[column].padding(ty) > 1 << 16 => &weir_types::Type::Text,
+        ty => ty,
+    };
+    let show = |column: usize| match row[column].to_text(ty(column)) {
         _ if row[column].is_null() => "null".to_owned(),
         text if text.len() <= MAX_VALUE_BYTES => text,
         text => format!("{}...", &text[..text.floor_char_boundary(MAX_VALUE_BYTES)]),

@@ -120,7 +120,9 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
 impl Cast {
     pub(crate) fn apply(&self, value: Value) -> Result<Value> {
         let rate = if self.from.is_string() && self.to.is_string() { 1 } else { USUAL_RATE };
-        fuel::spend(CALL_FUEL + rate * value.fuel())?;
+        let padding = value.padding(&self.from);
+        check_size(padding)?;
+        fuel::spend(CALL_FUEL + rate * (value.fuel() + padding as u64))?;
         let result = match &self.zone {
             Some(zone) => convert_in(value, &self.from, &self.to, self.method, zone),
             None => convert(value, &self.from, &self.to, self.method),

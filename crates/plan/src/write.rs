@@ -3,11 +3,13 @@
 //! Every row here is whole: it has one value for each of the table's columns, already cast to the
 //! column's type, with NULL for a dropped one. Checking constraints is left to whoever runs the plan.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{IndexId, Key, TableId};
 
-use crate::{OutputColumn, Plan};
+use crate::{OutputColumn, Plan, Table};
 
 /// `INSERT`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,6 +85,8 @@ pub struct Returning {
 pub struct CopyIn {
     /// The table to add to.
     pub table: TableId,
+    /// That table as it was when the statement was bound. It may change while the lines arrive.
+    pub bound: Arc<Table>,
     /// The fields of each line that the client sends.
     pub fields: Vec<OutputColumn>,
     /// The whole row to add, computed from a line's fields and the defaults.

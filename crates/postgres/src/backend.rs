@@ -11,7 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Severity, Type, Value};
-use weir_worker::{Rows, Tag, TransactionStatus};
+use weir_worker::{ResultRow, Tag, TransactionStatus};
 
 use crate::frontend::{Format, Formats};
 
@@ -94,15 +94,13 @@ impl Output {
         });
     }
 
-    /// Sends the next of the rows that are at hand, and says whether there was one.
     pub(crate) fn row(
         &mut self,
-        rows: &mut Rows,
+        row: &ResultRow,
         columns: &[OutputColumn],
         formats: &Formats,
         zone: &Zone,
-    ) -> bool {
-        let Some(row) = rows.next_row() else { return false };
+    ) {
         self.frame(b'D', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (index, column) in columns.iter().enumerate() {
@@ -112,7 +110,6 @@ impl Output {
                 });
             }
         });
-        true
     }
 
     pub(crate) fn error(&mut self, error: &Error) {

@@ -276,18 +276,18 @@ impl Connection {
     /// Runs a statement that may have to wait.
     pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Outcome> {
         let mut lease = self.session.lease();
-        let input = match request.statement.copy_in() {
-            Some(copy) => {
-                let commits =
-                    company == Company::Alone && self.session.status() == TransactionStatus::Idle;
-                match Box::pin(self.copy_in(request.statement, &copy, &mut lease)).await? {
-                    Copied::Held(rows) => Input::Rows(rows.into()),
-                    Copied::Staged(load) => {
-                        return Box::pin(self.session.end_load(*load, commits)).await;
-                    }
+        let input = if request.statement.is_copy_in() {
+            let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
+            let commits =
+                company == Company::Alone && self.session.status() == TransactionStatus::Idle;
+            match Box::pin(self.copy_in(&copying, &mut lease)).await? {
+                Copied::Held(rows) => Input::Rows(copying, rows.into()),
+                Copied::Staged(load) => {
+                    return Box::pin(self.session.end_load(*load, commits)).await;
                 }
             }
-            None => Input::Params(request.params.into()),
+        } else {
+            Input::Params(request.params.into())
         };
         let outcome = loop {
             let implicit = self.session.in_implicit_transaction()
@@ -309,7 +309,7 @@ impl Connection {
                 result => break result?,
             }
         };
-        if matches!(input, Input::Rows(_)) && self.session.in_implicit_transaction() {
+        if matches!(input, Input::Rows(..)) && self.session.in_implicit_transaction() {
             self.transcript.keep_copied(input, lease);
         }
         self.send_notices();
@@ -366,7 +366,9 @@ impl Connection {
         let columns = request.statement.columns().expect("it has returned rows");
         let (mut count, mut delivery) = (0, Delivery::default());
         while Some(count) != max_rows {
-            if self.wire.output.row(rows, columns, request.formats, self.session.zone()) {
+            if let Some(row) = rows.next_row() {
+                delivery.admit(&row, columns, self.session.budget())?;
+                self.wire.output.row(&row, columns, request.formats, self.session.zone());
                 count += 1;
                 if self.wire.is_full() {
                     Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget()))

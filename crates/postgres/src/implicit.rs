@@ -18,7 +18,7 @@ use crate::backend::{Output, Signal};
 use crate::connection::{Connection, Request};
 use crate::extended::Params;
 use crate::frontend::Formats;
-use crate::wire::Wire;
+use crate::wire::{Delivery, Wire};
 
 /// A batch is not run again if remembering it takes over one part in this many of what statements have.
 const TRANSCRIPT_SHARE: usize = 4;
@@ -130,7 +130,7 @@ impl Transcript {
             || repetition == Repetition::Impossible
             || start < wire.sent()
             // Its rows were staged in the cluster, and are not here to be sent again.
-            || (lines.is_none() && statement.columns().is_none() && statement.copy_in().is_some())
+            || (lines.is_none() && statement.columns().is_none() && statement.is_copy_in())
             || !self.has_room(session);
         if self.incomplete {
             (self.steps, self.lease) = (Vec::new(), None);
@@ -228,12 +228,14 @@ impl Connection {
             Outcome::Done(tag) => reply.complete(tag),
             Outcome::Rows(mut rows) => {
                 let columns = statement.columns().expect("it has returned rows");
-                let mut count = 0;
+                let (mut count, mut delivery) = (0, Delivery::default());
                 while !rows.is_finished() {
                     if reply.0.len() > REPLY_BYTES {
                         let message = "could not repeat a batch whose results have grown";
                         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
-                    } else if reply.row(&mut rows, columns, formats, self.session.zone()) {
+                    } else if let Some(row) = rows.next_row() {
+                        delivery.admit(&row, columns, self.session.budget())?;
+                        reply.row(&row, columns, formats, self.session.zone());
                         count += 1;
                     } else {
                         self.session.fetch(&mut rows).await?;

@@ -85,7 +85,7 @@ impl Connection {
                 None => {}
             }
             let whole = !matches!(frontend::frame_length(&self.wire.input), Ok(None));
-            if whole || statement.copy_in().is_some() {
+            if whole || statement.is_copy_in() {
                 return Ok(Company::Batch);
             }
             // Whatever is that large is no Sync, and must not wait for room on this statement's time.

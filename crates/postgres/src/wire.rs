@@ -11,8 +11,9 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
+use weir_plan::OutputColumn;
 use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{Interrupt, Lease, Rows, Ticket, TransactionStatus, Turnstile};
+use weir_worker::{Interrupt, Lease, ResultRow, Rows, Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -35,6 +36,8 @@ const UNWATCHED: Duration = Duration::from_secs(1);
 const SLOW_READER: Duration = Duration::from_secs(2);
 /// Less than this is never a reason to drop a client.
 const SLOW_READER_BYTES: usize = 1 << 20;
+/// The most that is sent as one row.
+const MAX_ROW_BYTES: usize = 128 << 20;
 
 /// The sending of one result, which its client may be slow to take.
 #[derive(Default)]
@@ -42,6 +45,30 @@ pub(crate) struct Delivery {
     /// When to look next at what is held for it.
     due: Option<Instant>,
     lease: Option<Lease>,
+}
+
+impl Delivery {
+    /// Makes room to encode a row, which can take far more than it does to hold: its columns may share
+    /// one value, or be padded.
+    pub(crate) fn admit(
+        &mut self,
+        row: &ResultRow,
+        columns: &[OutputColumn],
+        budget: &Budget,
+    ) -> Result<()> {
+        let size =
+            |(index, column): (usize, &OutputColumn)| row.get(index).printed_size(&column.ty);
+        match columns.iter().enumerate().map(size).sum() {
+            ..=SLOW_READER_BYTES => Ok(()),
+            bytes @ ..=MAX_ROW_BYTES => {
+                self.lease.get_or_insert_with(|| budget.lease()).resize(bytes)
+            }
+            _ => {
+                let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);
+                Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+            }
+        }
+    }
 }
 
 pub(crate) struct Wire {

@@ -36,7 +36,7 @@ pub use interrupt::Interrupt;
 pub use memory::{Ticket, Turnstile};
 pub use migration::{Load, MigrationFacts};
 pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
-pub use session::{Company, Gathered, Input, Session, TransactionStatus};
+pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Definition, Survey, ViewFacts, WorkerFacts};
 pub use weir_exec::{Budget, Lease, SavedValues};

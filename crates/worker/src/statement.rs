@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, CopyIn, Delete, Insert, OutputColumn, Plan, Update};
+use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -122,6 +122,23 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    /// This `COPY`, to be run under a later `catalog`. Its rows are then treated like any older ones.
+    pub(crate) fn carried_over(&self, catalog: Arc<Catalog>, since: Position) -> Binding {
+        assert!(matches!(self.statement, Statement::CopyIn(_)), "other plans suit one catalog");
+        Binding {
+            catalog,
+            since,
+            zone: self.zone.clone(),
+            statement: self.statement.clone(),
+            params: Vec::new(),
+            needs: self.needs.clone(),
+            view_read: None,
+            lease: None,
+            inlined: OnceLock::new(),
+            ..*self
+        }
+    }
+
     /// The statement with its views replaced by their definitions, which most reads never need.
     pub(crate) fn over_tables(&self) -> Result<&Statement> {
         let inline = || {
@@ -217,11 +234,7 @@ impl Prepared {
     /// Takes a newer binding, provided that clients could not tell.
     pub(crate) fn rebind(&self, binding: Arc<Binding>) -> Result<Arc<Binding>> {
         let mut current = self.binding.lock();
-        let fields = |binding: &Binding| match &binding.statement {
-            Statement::CopyIn(copy) => Some(copy.fields.clone()),
-            statement => statement.columns().map(<[_]>::to_vec),
-        };
-        if fields(&binding) != fields(&current) {
+        if binding.statement.columns() != current.statement.columns() {
             return Err(Prepared::outdated());
         }
         *current = binding.clone();
@@ -258,12 +271,9 @@ impl Prepared {
         )
     }
 
-    /// What it needs from the client, if it is `COPY ... FROM STDIN`.
-    pub fn copy_in(&self) -> Option<CopyIn> {
-        match &self.binding.lock().statement {
-            Statement::CopyIn(copy) => Some(copy.clone()),
-            _ => None,
-        }
+    /// Whether it is `COPY ... FROM STDIN`.
+    pub fn is_copy_in(&self) -> bool {
+        matches!(self.binding.lock().statement, Statement::CopyIn(_))
     }
 
     /// The name of the statement that it runs, if it is an `EXECUTE`.

@@ -108,7 +108,7 @@ impl Workspace {
             (Statement::Chain { steps, main }, _) => {
                 Box::pin(run_chain(transaction, steps, *main, context)).await?
             }
-            (Statement::CopyIn(copy), Input::Rows(lines)) => {
+            (Statement::CopyIn(copy), Input::Rows(_, lines)) => {
                 transaction.copy(copy, lines, context).await?
             }
             (Statement::Truncate(tables), _) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
+    Column, ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
 };
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
@@ -21,6 +21,23 @@ use crate::recheck::check_dropped;
 use crate::run;
 use crate::scope::Scope;
 use crate::{Transaction, Written, violation};
+
+impl Writer<'_> {
+    /// The rows that `copy` makes of `lines`. Columns that `table` has gained since are filled in.
+    async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
+        // The default of a column that has been dropped may draw from a sequence that went with it.
+        let is_needless = |(expr, column): (&Expr, &Column)| column.dropped && expr.is_volatile();
+        let exprs = copy.row.iter().zip(&table.columns);
+        let exprs = exprs.map(|pair| if is_needless(pair) { Expr::NULL } else { pair.0.clone() });
+        let rows = self.compute(&Vec::from_iter(exprs), lines).await?;
+        check_dropped((&copy.bound, table), || rows.iter().map(|row| (None, row)))?;
+        // One that was still being added had only a place, which must hold what old rows read as.
+        let rows = rows.into_iter().filter_map(|row| Edit::new(&copy.bound, None, row).new);
+        let mut rows = Vec::from_iter(rows);
+        rows.iter_mut().for_each(|row| fit(row, &table.columns));
+        Ok(rows)
+    }
+}
 
 impl Transaction {
     /// Runs an `INSERT`.
@@ -56,7 +73,7 @@ impl Transaction {
     ) -> Result<Written> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
-        let rows = writer.compute(&copy.row, lines).await?;
+        let rows = writer.copied(copy, &table, lines).await?;
         let edits = rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
         let edits = writer.add(&table, edits).await?;
         writer.settle(&table, &edits).await?;
@@ -64,20 +81,16 @@ impl Transaction {
     }
 
     /// The rows that a `COPY` makes of these lines, checked against the constraints that concern a
-    /// row alone. Nothing is written. The statement knows its table as `bound`, which may be out of date.
+    /// row alone. Nothing is written.
     pub async fn rows_of_copy(
         &mut self,
-        (copy, bound): (&CopyIn, &Table),
+        copy: &CopyIn,
         lines: &[Row],
         context: &Context<'_>,
     ) -> Result<Vec<Row>> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(copy.table)?;
-        let rows = writer.compute(&copy.row, lines).await?;
-        check_dropped((bound, &table), || rows.iter().map(|row| (None, row)))?;
-        let rows = rows.into_iter().filter_map(|row| Edit::new(bound, None, row).new);
-        let mut rows = Vec::from_iter(rows);
-        rows.iter_mut().for_each(|row| fit(row, &table.columns));
+        let rows = writer.copied(copy, &table, lines).await?;
         let indexes = writer.transaction.scope.catalog.indexes_of(table.id);
         let check = |at: usize| {
             writer.check_row(&table, &rows[at])?;

@@ -5,9 +5,9 @@ mod decode;
 mod encode;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
-use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
+use weir_plan::{CopyEncoding, CopyFormat};
 use weir_types::{Error, Result, Row, SqlState};
-use weir_worker::{CopyOut, Lease, Load, Prepared, Tag};
+use weir_worker::{CopyOut, Copying, Lease, Load, Tag};
 
 use self::decode::Decoder;
 use self::encode::Encoder;
@@ -45,12 +45,8 @@ async fn stage(load: &mut Load, rows: &[Row]) -> Result<()> {
 
 impl Connection {
     /// Asks the client for rows, and takes all that it has.
-    pub(crate) async fn copy_in(
-        &mut self,
-        statement: &Prepared,
-        copy: &CopyIn,
-        lease: &mut Lease,
-    ) -> Result<Copied> {
+    pub(crate) async fn copy_in(&mut self, copying: &Copying, lease: &mut Lease) -> Result<Copied> {
+        let copy = copying.plan();
         let (format, count, formats) = formats(&copy.format, copy.fields.len());
         self.wire.output.message(CopyInResponse::new(format, count, formats));
         self.wire.flush().await?;
@@ -68,7 +64,7 @@ impl Connection {
                     decoder.push(data)?;
                     let gathered = decoder.gathered();
                     if load.is_none() && self.session.should_load(copy, gathered) {
-                        load = Some(Box::new(self.session.begin_load(statement).await?));
+                        load = Some(Box::new(self.session.begin_load(copying).await?));
                     }
                     let is_full = gathered.rows >= BATCH_ROWS || gathered.wire_bytes >= BATCH_BYTES;
                     if let Some(load) = load.as_mut().filter(|_| is_full) {
@@ -108,6 +104,7 @@ impl Connection {
         let (mut count, mut delivery) = (0, crate::wire::Delivery::default());
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
+                delivery.admit(&row, &columns, self.session.budget())?;
                 let values = (0..columns.len()).map(|index| row.get(index));
                 self.wire.output.frame(b'd', |body| encoder.row(values, body));
                 count += 1;

@@ -50,7 +50,7 @@ impl Binder<'_> {
             row[number] = column.rounded(Expr::Column(fields.len()));
             fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
         }
-        Ok(CopyIn { table: table.id, fields, row, format })
+        Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, format })
     }
 }
 

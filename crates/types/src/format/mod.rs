@@ -53,6 +53,20 @@ impl Value {
         }
     }
 
+    /// About how many bytes its text format takes. A long number counts for more, being slow to print.
+    pub fn printed_size(&self, ty: &Type) -> usize {
+        self.fuel() as usize + self.padding(ty)
+    }
+
+    /// The spaces that its formats may add: a `character(n)` is held without them.
+    pub fn padding(&self, ty: &Type) -> usize {
+        match (self, ty.element().unwrap_or(ty)) {
+            (Self::Text(_), Type::Bpchar(Some(length))) => *length as usize,
+            (Self::Array(all), Type::Bpchar(Some(length))) => all.len() * *length as usize,
+            _ => 0,
+        }
+    }
+
     /// An integer of type `ty`, from arithmetic that gave `None` if it overflowed.
     pub fn int(int: Option<i64>, ty: &Type) -> Result<Value> {
         // These are the oids of PostgreSQL's own types, which it would print by name.

@@ -136,7 +136,7 @@ impl Value {
             (Self::Numeric(number), _) => write!(out, "{number}"),
             (Self::Text(text), Type::Bpchar(Some(length))) => {
                 out.write_str(text)?;
-                (text.chars().count()..*length as usize).try_for_each(|_| out.write_char(' '))
+                out.write_str(&" ".repeat((*length as usize).saturating_sub(text.chars().count())))
             }
             (Self::Text(text), _) => out.write_str(text),
             (Self::Bytes(bytes), _) => write!(out, "\\x{}", hex::encode(bytes)),

@@ -353,3 +353,40 @@ fn a_staged_copy_cannot_write_to_a_column_that_was_dropped() -> Result<()> {
     assert_eq!(code(copy.finish()), "42703");
     Ok(())
 }
+
+#[test]
+fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut client, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    let cases = [
+        ("ADD c int DEFAULT 3", "ok", "1,2,null,3"),
+        ("ALTER a TYPE bigint", "ok", "1,2,null"),
+        ("RENAME a TO z", "ok", "1,2,null"),
+        ("DROP b", "ok", "1,2"),
+        ("DROP a", "42703", ""),
+        ("ADD CHECK (a > 2)", "23514", ""),
+        ("RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "ok", ""),
+    ];
+    for (mode, begin, end) in [("auto", "", ""), ("auto", "BEGIN", "COMMIT"), ("staged", "", "")] {
+        loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+        for (change, outcome, expected) in cases {
+            client.batch_execute(
+                "DROP TABLE IF EXISTS t, old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)",
+            )?;
+            loader.batch_execute(begin)?;
+            let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+            client.batch_execute(&format!("ALTER TABLE t {change}"))?;
+            writeln!(copy, "1\t2\t\\N")?;
+            assert_eq!(code(copy.finish()), outcome, "{mode} {begin} {change}");
+            loader.batch_execute(end)?;
+            assert_eq!(rows(&mut client, "SELECT * FROM t")?, expected, "{mode} {begin} {change}");
+        }
+        assert_eq!(rows(&mut client, "SELECT * FROM old")?, "1,2,null");
+        client.batch_execute("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n serial)")?;
+        let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
+        client.batch_execute("ALTER TABLE t DROP n")?;
+        writeln!(copy, "1")?;
+        assert_eq!(code(copy.finish()), "ok", "{mode}");
+    }
+    Ok(())
+}

@@ -206,3 +206,25 @@ fn an_insert_of_narrow_rows_holds_little_more_than_the_rows() {
     client.must("INSERT INTO big SELECT generate_series(1, 135000)");
     assert_within_memory(&cluster, "the insert");
 }
+
+#[test]
+fn what_is_small_to_hold_and_huge_to_print_is_refused() {
+    let (cluster, mut client) = start(1);
+    let padded = "string_to_array(repeat('a,', 30), ',')::char(10485760)[]";
+    let fractions = "('{' || repeat('1e-16000,', 1000) || '1}')::numeric[]";
+    let many = |column: &str| vec![column; 30].join(", ");
+    for statement in [
+        format!("SELECT {padded}"),
+        format!("SELECT {padded}::text IS NULL"),
+        format!("SELECT to_jsonb({padded}) IS NULL"),
+        format!("COPY (SELECT {padded}) TO STDOUT"),
+        format!("SELECT {}", many("'a'::char(10485760)")),
+        format!("SELECT {} FROM (SELECT {fractions} AS x OFFSET 0) one", many("x")),
+    ] {
+        assert!(client.ask(&statement).contains("54000"), "{statement}");
+        assert_within_memory(&cluster, &statement);
+    }
+    client.must("CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), a char(10485760)[])");
+    assert!(client.ask(&format!("INSERT INTO t VALUES (0, {padded})")).contains("23514"));
+    assert_within_memory(&cluster, "showing a failing row");
+}

@@ -42,8 +42,6 @@ pub struct Load {
     hold: Hold,
     observed: Observed,
     copy: CopyIn,
-    /// The table as `copy` knows it.
-    table: Table,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -123,18 +121,18 @@ async fn lease_flights(room: &Room) -> Result<(Lease, usize)> {
 }
 
 impl Load {
-    /// Begins a load into `table`, as `copy` knows it. It will commit only if `reads` are still as
+    /// Begins to stage the rows of `copy`. It will commit only if `reads` are still as
     /// they were at `snapshot`.
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, room): (Guard, Room),
-        (copy, table): (&CopyIn, &Table),
+        copy: &CopyIn,
         (reads, snapshot): (Vec<Read>, Position),
         now: i64,
     ) -> Result<Load> {
         let (flights, flight_bytes) = guard.run(lease_flights(&room)).await?;
         let mut observed = Observed { reads, snapshot };
-        let declaring = worker.migrations().declare_load(table, &mut observed);
+        let declaring = worker.migrations().declare_load(&copy.bound, &mut observed);
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
@@ -148,7 +146,6 @@ impl Load {
             room,
             hold,
             observed,
-            table: table.clone(),
             now,
         })
     }
@@ -177,10 +174,7 @@ impl Load {
             Workspace::within(self.room.clone(), &self.worker, head, Purpose::Writing);
         let mut turn = self.room.turn_to_write();
         loop {
-            match transaction
-                .rows_of_copy((&self.copy, &self.table), lines, &Context::at(self.now))
-                .await
-            {
+            match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
                 Err(error) => turn.wait_after(error).await?,
                 rows => return rows,
             }

@@ -1,15 +1,18 @@
-//! A `COPY` that is too large to be held in memory, and is staged at the shards instead.
+//! `COPY ... FROM STDIN`, which is bound when it begins, however long its rows then take to arrive.
 //!
-//! Its transaction must have written nothing before it, and can only end after it.
+//! One that is too large to be held in memory is staged at the shards instead. Its transaction must
+//! have written nothing before it, and can only end after it.
+
+use std::sync::Arc;
 
 use weir_plan::CopyIn;
 use weir_sql::Statement;
 use weir_types::Result;
 
-use super::Session;
+use super::{Input, Session};
 use crate::migration::Load;
 use crate::outcome::{Outcome, Tag};
-use crate::statement::Prepared;
+use crate::statement::{Binding, Prepared};
 
 /// Packed rows are about as long as the client's data, and must fit in one entry with their keys.
 const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
@@ -32,7 +35,51 @@ pub struct Gathered {
     pub wire_bytes: usize,
 }
 
+/// A `COPY` that has begun.
+#[derive(Clone)]
+pub struct Copying(Arc<Binding>);
+
+impl Copying {
+    /// What it needs from the client, and makes of that.
+    pub fn plan(&self) -> &CopyIn {
+        let Statement::CopyIn(copy) = &self.0.statement else { unreachable!("it is a COPY") };
+        copy
+    }
+}
+
 impl Session {
+    /// Begins a `COPY ... FROM STDIN`, by the latest schema or that of its transaction.
+    pub async fn begin_copy(&mut self, statement: &Prepared) -> Result<Copying> {
+        self.check_not_failed(&statement.source)?;
+        self.start_clock();
+        self.promote_batch()?;
+        let catalog = match self.pinned_catalog() {
+            Some(catalog) => catalog.clone(),
+            None => self.guard.run(self.worker.latest()).await?.state.catalog.clone(),
+        };
+        self.bind_source(&statement.source, &catalog).await.map(Copying)
+    }
+
+    /// The binding by which a write is to run now.
+    pub(super) async fn binding_of_write(
+        &mut self,
+        statement: &Prepared,
+        input: &Input,
+    ) -> Result<Arc<Binding>> {
+        let Input::Rows(begun, _) = input else { return self.current_binding(statement).await };
+        let catalog = self.catalog();
+        self.check_still_allowed(&begun.0)?;
+        if !self.has_changed_catalog() {
+            return Ok(Arc::new(begun.0.carried_over(catalog, self.worker.catalog_since())));
+        }
+        // A batch that is run again makes its tables and columns anew, under other ids.
+        let anew = Copying(self.bind_source(&statement.source, &catalog).await?);
+        if anew.plan().fields != begun.plan().fields {
+            return Err(Prepared::outdated());
+        }
+        Ok(anew.0)
+    }
+
     /// Whether a `COPY` should go on as a [`Load`], rather than through the log.
     pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
         let catalog = self.worker.stream().head().state.catalog.clone();
@@ -48,16 +95,13 @@ impl Session {
     }
 
     /// Begins to stage the rows of a `COPY`.
-    pub async fn begin_load(&mut self, statement: &Prepared) -> Result<Load> {
-        self.check_not_failed(&statement.source)?;
+    pub async fn begin_load(&mut self, copying: &Copying) -> Result<Load> {
         self.check_writable("COPY")?;
         self.start_clock();
         let observed = self.observed().await?;
-        let binding = self.current_binding(statement).await?;
-        let Statement::CopyIn(copy) = &binding.statement else { unreachable!("only COPY loads") };
-        let table = binding.catalog.table(copy.table).expect("the statement is bound");
+        self.check_still_allowed(&copying.0)?;
         let bounds = (self.guard.clone(), self.room.clone());
-        Load::begin(&self.worker, bounds, (copy, table), observed, self.now()).await
+        Load::begin(&self.worker, bounds, copying.plan(), observed, self.now()).await
     }
 
     /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.

@@ -31,7 +31,7 @@ use weir_views::Sampler;
 
 use self::ahead::ReadsAhead;
 use self::batch::ReadBatch;
-pub use self::load::Gathered;
+pub use self::load::{Copying, Gathered};
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
 use self::transaction::Transaction;
@@ -61,15 +61,15 @@ pub enum Company {
 pub enum Input {
     /// The values of its parameters.
     Params(Arc<[Value]>),
-    /// The lines of a `COPY ... FROM STDIN`.
-    Rows(Arc<[Row]>),
+    /// The lines of a `COPY ... FROM STDIN`, with what they were read for.
+    Rows(Copying, Arc<[Row]>),
 }
 
 impl Input {
     pub(crate) fn params(&self) -> &[Value] {
         match self {
             Input::Params(params) => params,
-            Input::Rows(_) => &[],
+            Input::Rows(..) => &[],
         }
     }
 }

@@ -218,7 +218,7 @@ impl Session {
     }
 
     /// Every binding that the session runs has come through here, or through [`Self::cached`].
-    async fn bind_source(
+    pub(super) async fn bind_source(
         &mut self,
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,

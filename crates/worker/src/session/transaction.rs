@@ -317,7 +317,7 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         self.ensure_snapshot().await?;
-        let binding = self.current_binding(statement).await?;
+        let binding = self.binding_of_write(statement, input).await?;
         let (guard, now) = (self.guard.clone(), self.now());
         let mut turn = self.room.turn_to_write();
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());

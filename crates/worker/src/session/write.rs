@@ -72,7 +72,7 @@ impl Session {
         saved: &SavedValues,
     ) -> Result<Outcome> {
         loop {
-            let binding = self.current_binding(statement).await?;
+            let binding = self.binding_of_write(statement, input).await?;
             let job = self.job(binding, input.clone(), saved);
             let verdict = self.worker.write(job, Recency::Stored(self.floor)).await;
             if let Verdict::Awaits(id) = verdict {
