@@ -12,6 +12,8 @@ use super::query::Rows;
 use crate::Statement;
 use crate::ast::{self, bail, cast, refuse};
 
+const MAX_NULL_BYTES: usize = 256;
+
 impl Binder<'_> {
     pub(super) fn copy(&mut self, copy: &CopyStmt) -> Result<Statement> {
         if copy.is_program || !copy.filename.is_empty() {
@@ -88,6 +90,8 @@ fn format(nodes: &[Node]) -> Result<CopyFormat> {
     };
     let delimiter = byte("delimiter", delimiter)?;
     let null = text("null")?.unwrap_or_else(|| null.to_owned());
+    // It is written for every NULL of a row, and nothing else counts that.
+    refuse(null.len() > MAX_NULL_BYTES, "so long a NULL string in COPY")?;
     let clashes = match encoding {
         CopyEncoding::Csv { quote, .. } => delimiter == quote,
         _ => matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9'),

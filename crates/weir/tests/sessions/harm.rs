@@ -224,6 +224,8 @@ fn what_is_small_to_hold_and_huge_to_print_is_refused() {
         assert!(client.ask(&statement).contains("54000"), "{statement}");
         assert_within_memory(&cluster, &statement);
     }
+    let nulls = format!("COPY (SELECT NULL) TO STDOUT (NULL '{}')", "x".repeat(1000));
+    assert!(client.ask(&nulls).contains("0A000"));
     client.must("CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0), a char(10485760)[])");
     assert!(client.ask(&format!("INSERT INTO t VALUES (0, {padded})")).contains("23514"));
     assert_within_memory(&cluster, "showing a failing row");
