@@ -45,6 +45,8 @@ pub(crate) struct Delivery {
     /// When to look next at what is held for it.
     due: Option<Instant>,
     lease: Option<Lease>,
+    /// For a large row, from before it is encoded until it has been sent.
+    row: Option<Lease>,
 }
 
 impl Delivery {
@@ -61,7 +63,7 @@ impl Delivery {
         match columns.iter().enumerate().map(size).sum() {
             ..=SLOW_READER_BYTES => Ok(()),
             bytes @ ..=MAX_ROW_BYTES => {
-                self.lease.get_or_insert_with(|| budget.lease()).resize(bytes)
+                self.row.get_or_insert_with(|| budget.lease()).resize(bytes)
             }
             _ => {
                 let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);
@@ -247,7 +249,7 @@ impl Wire {
         delivery: &mut Delivery,
         budget: &Budget,
     ) -> Result<()> {
-        let buffered = self.output.0.len();
+        let (buffered, mut row) = (self.output.0.len(), delivery.row.take());
         let refusal = {
             let mut flush = pin!(self.flush());
             loop {
@@ -255,6 +257,8 @@ impl Wire {
                 if let Ok(result) = timeout_at(due, &mut flush).await {
                     return result;
                 }
+                // From here on the row is counted with the rest of the buffer.
+                drop(row.take());
                 let bytes = (buffered + rows.uncounted_bytes()).saturating_sub(SLOW_READER_BYTES);
                 match delivery.lease.get_or_insert_with(|| budget.lease()).resize(bytes) {
                     Ok(()) => delivery.due = None,
