@@ -31,11 +31,16 @@ the run failed with "a worker does not answer". Searching a history of 6,000 ans
 
 - A longer timeout, or asking only some workers, would have made the check weaker.
 - Ten workers at a time for each group was tried first. At 200 workers on 12 cores the rate of answers still meant about 16 s for a pipeline.
-- Now the surveys in flight times the workers are at most 6,400. The queries, the timeout and the deadline are the same, and a worker's
-  wait for its turn counts against the deadline. The histories are searched once all answers are in.
+- Now the surveys in flight times the workers are at most 6,400. The queries, the timeout and the deadline are the same.
+  The histories are searched once all answers are in.
+- That alone made the check weaker on large clusters, which a review found. The deadline was looked at only after a try had failed, so a worker that was down
+  until long after it could pass, if its turn came later still. Now every worker is first sent a probe, without waiting for a turn: one small read of a keyed
+  view, of a whole view and of a table. It must have answered by the deadline, and the answers are checked with the rest.
+- One difference remains where surveys wait for turns. A worker that answers the probe in time, but could not have answered some other query until after
+  the deadline, passes if its turn comes later and its first try succeeds. Failing every late survey would instead fail a sound cluster for the checker's own queue.
 
 The system had a part in it too. A scan doubled its rounds from 2 shards to at most 128, so 1,024 nearly empty shards took 14 round trips, with 1.5 lookups in
 a message. While shards turn out tiny, rounds now grow eightfold, which makes four. Shards are a random sample of a table, so that risks little memory; keys are not, and
 keep the limit. While 100 workers settled, lookups per message rose from 1.9 to 2.7, in one sample of each. An upquery that scans still sends a message for each shard.
 
-With both changes, 100 workers passed on about six cores. **200 have not been run to the end.**
+With both changes, and before there was a probe, 100 workers passed on about six cores. **200 have not been run to the end.**

@@ -13,14 +13,14 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::ballast::{self, Ballast};
 use crate::client::{Client, Run};
 use crate::connection::Connect;
 use crate::history::History;
 use crate::migrations::migrate;
-use crate::model::{Query, Reply, Shape, Source, Statement};
+use crate::model::{Part, Query, Reply, Shape, Source, Statement};
 use crate::races::{self, Races};
 use crate::report::{Kind, Report, Violation};
 use crate::script::Script;
@@ -238,9 +238,11 @@ impl<C: Connect> Workload<C> {
         let mut clients = self.run.cluster.workers().into_iter().map(client).collect_vec();
         let mut histories = Vec::new();
         for mut history in group.kept.take().into_iter().take_while(|_| !self.has_failed()) {
-            // One deadline for all, so that a worker gains no time by being asked late.
+            // A survey's turn may come after the deadline. So that a worker gains no time to recover
+            // by that, each must first answer a probe, which is cheap enough to send to all at once.
             let deadline = Instant::now() + self.config.patience;
-            let survey = async |client| {
+            let survey = async |client: &mut Client<'_, C>| {
+                self.probe(client, history.round, deadline).await;
                 let _turn = turns.acquire().await;
                 self.survey(client, history.round, deadline).await;
             };
@@ -299,6 +301,27 @@ impl<C: Connect> Workload<C> {
         Err(Violation { kind: Kind::NoConvergence, detail: format!("{last:?} for {text}") })
     }
 
+    /// Demands that the worker have answered one small read of each kind by the `deadline`.
+    async fn probe(&self, client: &mut Client<'_, C>, round: i64, deadline: Instant) {
+        let queries = [
+            Query::all(Shape::Accounts, Source::Keyed),
+            Query::all(Shape::Accounts, Source::Whole),
+            // By primary key, so that no shard is scanned. No account has this id.
+            Query { shape: Shape::Accounts, source: Source::OneOff, part: Part::Ids(vec![-1]) },
+        ];
+        let statements = queries.map(Statement::Select);
+        let answered = async {
+            while !self.has_failed() && !client.pipeline(round, statements.to_vec()).await {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        if timeout_at(deadline, answered).await.is_err() {
+            let detail = format!("a worker does not answer a probe for round {round}");
+            self.run.violated(Kind::NoConvergence, detail);
+        }
+    }
+
+    /// Sends every query until all are answered. A try that fails after the `deadline` is the last.
     async fn survey(&self, client: &mut Client<'_, C>, round: i64, deadline: Instant) {
         while !self.has_failed() && !client.pipeline(round, self.every_query()).await {
             if Instant::now() > deadline {
@@ -418,3 +441,6 @@ impl<C: Connect> Workload<C> {
         queries.map(|(shape, source)| Statement::Select(Query::all(shape, source))).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;
