@@ -19,6 +19,8 @@ pub(crate) struct Stock {
     pub draws: BTreeMap<SequenceId, VecDeque<u64>>,
     /// How often each sequence that the transaction itself created has been drawn from.
     pub private: BTreeMap<SequenceId, u64>,
+    /// Sequences that were dropped after a statement that draws from them was bound.
+    dropped: BTreeMap<SequenceId, Arc<Sequence>>,
 }
 
 /// What one session has last drawn from each sequence. Clones share it, and no rollback undoes it.
@@ -63,12 +65,25 @@ impl Scope {
         Context { effects: Some(self), ..Context::default() }
     }
 
+    /// Lets a statement that was bound to an older catalog draw from its `sequences`, even those that
+    /// are gone by now. The log goes on counting the draws of a dropped sequence.
+    pub fn keep_sequences(&self, sequences: &[Arc<Sequence>]) {
+        let dropped = sequences.iter().filter(|old| self.catalog.sequence(old.id).is_none());
+        self.shared.stock.lock().dropped.extend(dropped.map(|old| (old.id, old.clone())));
+    }
+
+    /// Whether a sequence's draws come from the log, as they do unless the transaction created it.
+    fn is_shared(&self, id: SequenceId) -> bool {
+        self.shared.stored.sequence(id).is_some()
+            || self.shared.stock.lock().dropped.contains_key(&id)
+    }
+
     /// Makes sure that `exprs` can be evaluated for this many `rows`.
     pub async fn stock(&self, exprs: &[Expr], rows: usize) -> Result<()> {
         let mut wanted: BTreeMap<SequenceId, usize> = BTreeMap::new();
         for expr in exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))) {
             expr.visit(&mut |node| match node {
-                Expr::NextValue(id) if self.shared.stored.sequence(*id).is_some() => {
+                Expr::NextValue(id) if self.is_shared(*id) => {
                     *wanted.entry(*id).or_default() += rows;
                 }
                 _ => {}
@@ -95,11 +110,12 @@ impl Effects for Scope {
     }
 
     fn next_value(&self, id: SequenceId) -> Result<i64> {
-        let sequence = self.catalog.sequence(id).ok_or_else(|| {
+        let is_shared = self.is_shared(id);
+        let stock = &mut *self.shared.stock.lock();
+        let sequence = self.catalog.sequence(id).or(stock.dropped.get(&id)).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")
         })?;
-        let mut stock = self.shared.stock.lock();
-        let draw = if self.shared.stored.sequence(id).is_some() {
+        let draw = if is_shared {
             let draw = stock.draws.get_mut(&id).and_then(VecDeque::pop_front);
             draw.ok_or_else(|| Error::unsupported("nextval in this part of a statement"))?
         } else {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{IndexId, Key, TableId};
 
-use crate::{OutputColumn, Plan, Table};
+use crate::{OutputColumn, Plan, Sequence, Table};
 
 /// `INSERT`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +91,8 @@ pub struct CopyIn {
     pub fields: Vec<OutputColumn>,
     /// The whole row to add, computed from a line's fields and the defaults.
     pub row: Vec<Expr>,
+    /// The sequences that those defaults draw from. They too may be dropped while the lines arrive.
+    pub sequences: Vec<Arc<Sequence>>,
     /// How the lines are written.
     pub format: CopyFormat,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    Column, ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
+    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
 };
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
@@ -25,11 +25,8 @@ use crate::{Transaction, Written, violation};
 impl Writer<'_> {
     /// The rows that `copy` makes of `lines`. Columns that `table` has gained since are filled in.
     async fn copied(&mut self, copy: &CopyIn, table: &Table, lines: &[Row]) -> Result<Vec<Row>> {
-        // The default of a column that has been dropped may draw from a sequence that went with it.
-        let is_needless = |(expr, column): (&Expr, &Column)| column.dropped && expr.is_volatile();
-        let exprs = copy.row.iter().zip(&table.columns);
-        let exprs = exprs.map(|pair| if is_needless(pair) { Expr::NULL } else { pair.0.clone() });
-        let rows = self.compute(&Vec::from_iter(exprs), lines).await?;
+        self.transaction.scope.keep_sequences(&copy.sequences);
+        let rows = self.compute(&copy.row, lines).await?;
         check_dropped((&copy.bound, table), || rows.iter().map(|row| (None, row)))?;
         // One that was still being added had only a place, which must hold what old rows read as.
         let rows = rows.into_iter().filter_map(|row| Edit::new(&copy.bound, None, row).new);

@@ -52,7 +52,15 @@ impl Binder<'_> {
             row[number] = column.rounded(Expr::Column(fields.len()));
             fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
         }
-        Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, format })
+        let mut sequences = Vec::new();
+        for expr in &row {
+            expr.visit(&mut |node| {
+                if let Expr::NextValue(id) = node {
+                    sequences.extend(self.catalog.sequence(*id).cloned());
+                }
+            });
+        }
+        Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, sequences, format })
     }
 }
 

@@ -173,6 +173,34 @@ fn a_constraint_that_a_transaction_adds_fails_its_statement() -> Result<()> {
 }
 
 #[test]
+fn a_constraint_that_is_added_and_removed_again_must_still_have_held() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut writer) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (refers, orphan) = ("ADD FOREIGN KEY (x) REFERENCES p", "INSERT INTO c VALUES (2, 9)");
+    let (small, rolled_back) = ("ADD CONSTRAINT k CHECK (x < 5)", "ROLLBACK TO s; DELETE FROM o");
+    for (add, then, write, expected) in [
+        (refers, "DROP TABLE p CASCADE", orphan, "40001"),
+        (refers, "ALTER TABLE c DROP x", "DELETE FROM p", "40001"),
+        (small, "ALTER TABLE c DROP CONSTRAINT k", orphan, "40001"),
+        (small, "DROP TABLE c", orphan, "40001"),
+        (small, rolled_back, orphan, "40001"),
+        (small, rolled_back, "INSERT INTO p VALUES (2)", "ok"),
+        // One that stays is checked by the migration, and so lets others write.
+        (small, "ALTER TABLE c RENAME x TO y", "INSERT INTO c VALUES (2, 1)", "ok"),
+    ] {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS c, p, o; CREATE TABLE o (id int PRIMARY KEY);
+             CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY, x int);
+             INSERT INTO o VALUES (1); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1)",
+        )?;
+        admin.batch_execute(&format!("BEGIN; SAVEPOINT s; ALTER TABLE c {add}; {then}"))?;
+        writer.batch_execute(write)?;
+        assert_eq!(codes(&mut admin, "COMMIT"), expected, "{add}; {then}, and {write}");
+    }
+    Ok(())
+}
+
+#[test]
 fn what_commits_is_what_was_bound() -> Result<()> {
     let cluster = cluster()?;
     let (mut client, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
@@ -387,6 +415,35 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
         client.batch_execute("ALTER TABLE t DROP n")?;
         writeln!(copy, "1")?;
         assert_eq!(code(copy.finish()), "ok", "{mode}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_default_goes_on_drawing_from_a_sequence_that_is_dropped_meanwhile() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut writer) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    for (mode, begin) in ["auto", "staged"].into_iter().flat_map(|m| [(m, ""), (m, "BEGIN")]) {
+        for (change, expected) in [
+            ("DROP SEQUENCE s CASCADE", "1,1 2,2"),
+            ("ALTER TABLE t DROP n; DROP SEQUENCE s", "1 2"),
+        ] {
+            admin.batch_execute(
+                "DROP TABLE IF EXISTS t; CREATE SEQUENCE s;
+                 CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT nextval('s'));
+                 INSERT INTO t VALUES (1)",
+            )?;
+            writer.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+            if !begin.is_empty() {
+                writer.batch_execute("BEGIN; SELECT FROM t WHERE id = 0")?;
+            }
+            let mut copy = writer.copy_in("COPY t (id) FROM STDIN")?;
+            admin.batch_execute(change)?;
+            writeln!(copy, "2")?;
+            assert_eq!(code(copy.finish()), "ok", "{mode} {begin} {change}");
+            writer.batch_execute("COMMIT")?;
+            assert_eq!(rows(&mut admin, "SELECT * FROM t ORDER BY id")?, expected);
+        }
     }
     Ok(())
 }

@@ -43,6 +43,7 @@ pub use self::load::Load;
 pub(crate) use self::pace::Traffic;
 pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
+pub(crate) use self::staging::Provisional;
 use crate::interrupt::{Guard, canceled};
 use crate::room::Hall;
 

@@ -6,13 +6,31 @@
 use weir_cluster::Command;
 use weir_exec::Transaction;
 use weir_plan::{Constraint, Edit, Ids};
-use weir_types::{Notice, Result, SqlState};
+use weir_types::{Notice, Result, SqlState, TableId};
 
 use super::commit::{MAX_ATTEMPTS, harmless};
 use super::{Draft, Migrations, Request, concurrent_change};
 
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
 const SPARE_IDS: u32 = 64;
+
+/// The constraints that a transaction has added and left for its migration to check, each with the
+/// tables that it is about. No rollback removes one, since the client has been told that it held.
+#[derive(Default)]
+pub(crate) struct Provisional(Vec<(Constraint, Vec<TableId>)>);
+
+impl Provisional {
+    /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
+    /// back, so it is known to hold only on the snapshot, and its tables count as read.
+    pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) {
+        let kept = draft.map_or_else(Vec::new, |d| Constraint::added(d.base(), d.catalog()));
+        for (constraint, tables) in &self.0 {
+            if !kept.iter().any(|kept| kept.is_same_rule(constraint)) {
+                tables.iter().for_each(|&table| transaction.assume_read(table));
+            }
+        }
+    }
+}
 
 impl Migrations {
     /// Adds a statement to `draft`, and has `transaction` see the result. After a failure the
@@ -21,6 +39,7 @@ impl Migrations {
         &self,
         request: Request,
         (draft, transaction): (&mut Draft, &mut Transaction),
+        provisional: &mut Provisional,
         now: i64,
     ) -> Result<Vec<Notice>> {
         let before = draft.catalog().clone();
@@ -38,7 +57,7 @@ impl Migrations {
         transaction.set_catalog(draft.catalog().clone());
         for constraint in Constraint::added(&before, draft.catalog()) {
             if !constraint.holds_by_default(&before, draft.catalog()) {
-                impose(constraint, draft, transaction, now).await?;
+                impose(constraint, draft, transaction, provisional, now).await?;
             }
         }
         Ok(notices)
@@ -73,6 +92,7 @@ async fn impose(
     constraint: Constraint,
     draft: &mut Draft,
     transaction: &Transaction,
+    provisional: &mut Provisional,
     now: i64,
 ) -> Result<()> {
     let has_new_referent = matches!(&constraint, Constraint::ForeignKey(_, key)
@@ -80,11 +100,17 @@ async fn impose(
     let is_written = constraint.tables(draft.catalog()).any(|table| transaction.has_written(table));
     if !is_written && !has_new_referent {
         match transaction.blank().verify(&constraint, now).await {
-            // Finding duplicates without an index takes memory, which the migration does not need.
-            Err(error) if error.code == SqlState::OUT_OF_MEMORY => return Ok(()),
             // The error tells the client of a row, so the read that finds it must be on record.
-            Err(_) => {}
-            Ok(()) => return Ok(()),
+            Err(error) if error.code != SqlState::OUT_OF_MEMORY => {}
+            // Finding duplicates without an index takes memory, which the migration does not need.
+            Err(_) | Ok(()) => {
+                // Nobody else can write to a table that the transaction has made.
+                if draft.base().table(constraint.table()).is_some() {
+                    let tables = constraint.tables(draft.catalog()).collect();
+                    provisional.0.push((constraint, tables));
+                }
+                return Ok(());
+            }
         }
     }
     transaction.verify(&constraint, now).await?;

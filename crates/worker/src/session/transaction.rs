@@ -24,7 +24,7 @@ use super::cursor::Cursor;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::Retry;
-use crate::migration::{Committing, Draft, Load, Request};
+use crate::migration::{Committing, Draft, Load, Provisional, Request};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
 use crate::statement::{Prepared, Source};
@@ -61,6 +61,7 @@ struct Data {
     origin: weir_exec::Savepoint,
     /// Changes to the catalog, which take effect at the commit.
     draft: Option<Draft>,
+    provisional: Provisional,
     /// The queries that views answered, which are missing from the workspace's reads.
     view_reads: ViewReads,
     /// How many write statements have run, even to no effect.
@@ -99,6 +100,7 @@ impl Data {
             workspace,
             pinned: Instant::now(),
             draft: None,
+            provisional: Provisional::default(),
             view_reads: ViewReads::default(),
             writes: 0,
             load: None,
@@ -378,7 +380,12 @@ impl Session {
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
         let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
-        let staging = migrations.stage(request, (draft, &mut data.workspace.transaction), now);
+        let staging = migrations.stage(
+            request,
+            (draft, &mut data.workspace.transaction),
+            &mut data.provisional,
+            now,
+        );
         let staged = guard.run(staging).await;
         let notices = self.confirm(staged).await?;
         self.notices.extend(notices);
@@ -411,6 +418,7 @@ impl Session {
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
+        data.provisional.account(data.draft.as_ref(), &data.workspace.transaction);
         let position = if let Some(load) = data.load {
             load.commit(guard, data.workspace.observed()).await?
         } else {
