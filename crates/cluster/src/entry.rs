@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Amendment, Changes, Edit, Read};
-use weir_types::{Change, Error, IndexId, Position, SequenceId};
+use weir_plan::{Amendment, Changes, Derived, Edit, Read, Upkeep};
+use weir_types::{Change, Error, IndexId, Position, SequenceId, TableId};
 
 use crate::{Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Setting};
 
@@ -55,6 +55,8 @@ pub struct Submission {
     pub changes: Vec<Change>,
     /// The rows whose changes the leader may redo, if they are all that has changed.
     pub amendments: Vec<Amendment>,
+    /// What follows from its changes for the stored tables.
+    pub derived: Derived,
     /// What it asks for if it conflicts.
     pub precedence: Option<Precedence>,
 }
@@ -85,6 +87,7 @@ impl Submission {
             commands: vec![],
             changes: vec![],
             amendments: vec![],
+            derived: Derived::default(),
             precedence: None,
         }
     }
@@ -159,4 +162,6 @@ pub enum Command {
     Load(MigrationId, Loaded),
     /// Completes a bulk load. It comes with a `Declare` that renews the table's indexes.
     Absorb(Absorption),
+    /// Changes whether a stored table can be read.
+    KeepUp(TableId, Upkeep),
 }

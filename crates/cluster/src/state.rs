@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Catalog, Constraint, Edit};
+use weir_plan::{Catalog, Constraint, Edit, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
@@ -125,7 +125,10 @@ impl ClusterState {
             Command::Reserve { sequence, from, to } => {
                 expect(*from == self.drawn(*sequence) && from < to, "the sequence has moved on")
             }
-            Command::Restart { .. } | Command::Set(_) => Ok(()),
+            Command::KeepUp(table, Upkeep::Rebuild) => {
+                expect(self.can_build(*table), "a source is being indexed")
+            }
+            Command::Restart { .. } | Command::Set(_) | Command::KeepUp(..) => Ok(()),
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
                 expect(!loaded.closing || self.may_close(*id), "another load is being published")
@@ -163,6 +166,20 @@ impl ClusterState {
     /// Whether `index` is declared, and reads cannot rely on it yet.
     pub fn is_backfilling(&self, index: IndexId) -> bool {
         self.backfill(index).is_some_and(|backfill| !backfill.done)
+    }
+
+    /// The indexes that have all their rows, though their migrations have yet to publish them.
+    pub fn backfilled(&self) -> Vec<IndexId> {
+        let all = self.migrations.values().flat_map(|running| &running.backfills);
+        all.filter(|(_, backfill)| backfill.done).map(|(&index, _)| index).collect()
+    }
+
+    /// Whether the indexes that a stored table is built and kept by are complete. They are declared with it.
+    pub fn can_build(&self, table: TableId) -> bool {
+        let makes = |running: &&Arc<RunningMigration>| {
+            running.migration.undo.contains(&Edit::Remove(weir_plan::ObjectId::Table(table)))
+        };
+        self.migrations.values().filter(makes).all(|running| running.is_backfilled())
     }
 
     /// Moves to the state after `entry`.
@@ -222,6 +239,14 @@ impl ClusterState {
                 self.migrations.remove(id);
                 if !doubted.is_empty() {
                     Arc::make_mut(&mut self.placement).doubt(doubted);
+                }
+            }
+            Command::KeepUp(table, upkeep) => {
+                let mut catalog = Catalog::clone(&self.catalog);
+                catalog.keep_up(*table, *upkeep);
+                // Whoever has a plan tells by the address whether the catalog is still the same.
+                if catalog.version() != self.catalog.version() {
+                    self.catalog = Arc::new(catalog);
                 }
             }
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,

@@ -1,55 +1,143 @@
-//! Partially stateful dataflow: views that hold only the keys that are read, and keep those exact.
+//! The incremental operators: from a transaction's changes to those of the stored tables above them.
 //!
-//! An operator is a function from a key to a bag of rows, and keeps a *cell* of state for each key
-//! that is held. Three rules make the whole thing right:
+//! Changes flow from tables through [groups](groups) and [joins](join), in the order in which the stored
+//! tables were made, so each operator sees the final changes of all its sources. An operator's state is
+//! its own stored rows. It holds none itself, but asks for the few that a change touches.
 //!
-//! 1. **A cell holds the cells that it consulted,** empty ones included, and lets go of them only
-//!    when it goes itself. Only a reader's cell is ever evicted. So a change that meets a hole can
-//!    be dropped: nothing that is held depends on it.
-//! 2. **A cell equals its operator over what its inputs have delivered.** A fill is not special: it
-//!    is a delta from nothing, and takes the path of any other.
-//! 3. **What is missing is data.** An unanswered upquery travels down as a retractable count, beside
-//!    the rows and the failed expressions. A cell whose count is zero is complete, and equals its
-//!    query at the graph's position.
-//!
-//! A key that is not being changed needs no cells at all. It is *frozen*: only its answer is kept,
-//! until a change reaches something that it consulted. A small key starts so, from a [`Computation`].
-//!
-//! Only a leaf ever sees two positions, when it rolls a reply forward. The graph does no I/O, reads
-//! no clock and never waits.
+//! [`derive`] is a pure function of the changes and the answers to its questions. A gateway calls it
+//! with answers from its snapshot. If one of those has changed by the time that the transaction reaches
+//! the log, the leader calls it again with the newer answer, so writers of one hot count do not conflict.
 
-mod cell;
-mod compile;
-mod computation;
-mod delta;
-mod diagram;
-mod eviction;
-mod explain;
-mod frozen;
-mod fuse;
-mod graph;
-mod interest;
-mod map;
-mod network;
-mod operators;
-mod output;
-mod roots;
-mod routes;
-mod share;
-mod sieve;
-mod summary;
-mod tripwires;
-mod upquery;
+mod groups;
+mod join;
 
-pub use compile::{Compiled, compile};
-pub use computation::{AtHand, Computation, Progress};
-pub use delta::Delta;
-pub use diagram::{Diagrams, Vertex};
-pub use explain::explain;
-pub use graph::{Graph, Stats};
-pub use interest::Interest;
-pub use operators::Leaders;
-pub use output::{Answer, Holding, OutputId};
-pub use share::{share, shared_roots};
-pub use summary::{Links, Moment, Scan, Slicing, Summary};
-pub use upquery::{MAX_UPQUERIES_OUTSTANDING, Upquery, UpqueryId};
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table};
+use weir_types::{Change, Key, PackedRow, Row, TableId};
+
+pub use crate::groups::{accumulated, group_row, is_same_group};
+pub use crate::join::{MAX_REFERRERS, join_row};
+
+/// A transaction may change this many rows of a stored table for each row of its own, and [`SPARE_ROWS`] more.
+const ROWS_PER_CHANGE: usize = 16;
+const SPARE_ROWS: usize = 1024;
+/// The most that it may change in all. Beyond this, building them again is no dearer.
+const MAX_ROWS: usize = 100_000;
+
+const _: () = assert!(MAX_REFERRERS < SPARE_ROWS);
+
+/// Answers a question, or gives `None` if it cannot yet.
+pub type Facts<'a> = dyn FnMut(&Question) -> Option<Fact> + 'a;
+
+/// Why changes could not be derived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Some questions went unanswered. As many were asked as could be without their answers.
+    Unanswered,
+    /// This stored table cannot follow the changes, and must be suspended: one of its expressions fails,
+    /// or too many of its rows would change.
+    Unfit(TableId),
+}
+
+/// A row before and after, with a value for every column of its table.
+type Delta = (Option<Row>, Option<Row>);
+
+/// The changed rows of each table, by primary key.
+type Deltas = BTreeMap<TableId, BTreeMap<Key, Delta>>;
+
+/// The changes to stored tables that follow from `changes` and `corrections`, the latter included.
+/// Suspended tables are left alone, as are those to `skip`.
+pub fn derive(
+    catalog: &Catalog,
+    (changes, corrections): (&[Change], Option<&Corrections>),
+    skip: &[TableId],
+    facts: &mut Facts,
+) -> Result<Vec<Change>, Stop> {
+    let mut deltas = Deltas::new();
+    for change in changes.iter().filter(|change| !catalog.derived_from(change.table).is_empty()) {
+        let table = catalog.table(change.table).expect("a stored table's sources exist");
+        let delta = unpack(table, change);
+        let row = delta.0.as_ref().or(delta.1.as_ref()).expect("a change has a row");
+        let key = row.key(&catalog.primary_key(table).columns);
+        deltas.entry(table.id).or_default().insert(key, delta);
+    }
+    let above = |table: &TableId| catalog.derived_from(*table).iter().copied();
+    let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
+    due.extend(corrections.map(|corrections| corrections.table));
+    let own_rows = changes.len() + corrections.map_or(0, |corrections| corrections.rows.len());
+    let (mut derived, mut unanswered) = (Vec::new(), BTreeSet::new());
+
+    // A stored table is younger than its sources, so the order of ids is one in which changes flow.
+    while let Some(id) = due.pop_first() {
+        let Some(table) = catalog.table(id).filter(|_| catalog.is_maintained(id)) else { continue };
+        let derivation = table.derivation.as_deref().expect("it is a stored table");
+        if skip.contains(&id) {
+            continue;
+        }
+        // A source that is itself waiting, or lies above one that is, has changes that are not known yet.
+        if !unanswered.is_empty() && !catalog.beneath(id).is_disjoint(&unanswered) {
+            continue;
+        }
+        let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
+        let mut operator = Operator { catalog, table, deltas: &deltas, facts, is_waiting: false };
+        let outcome = match derivation {
+            Derivation::Groups(groups) => operator.groups(groups, corrections),
+            Derivation::Join(join) => operator.join(join, corrections),
+        };
+        if operator.is_waiting {
+            unanswered.insert(id);
+            continue;
+        }
+        let mut changed = outcome.ok_or(Stop::Unfit(id))?;
+        changed.retain(|_, (before, after)| before != after);
+        let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
+        let change = |(old, new): &Delta| Change { table: id, before: pack(old), after: pack(new) };
+        derived.extend(changed.values().map(change));
+        if changed.len() > ROWS_PER_CHANGE * own_rows + SPARE_ROWS || derived.len() > MAX_ROWS {
+            return Err(Stop::Unfit(id));
+        }
+        if !changed.is_empty() && !catalog.derived_from(id).is_empty() {
+            due.extend(above(&id));
+            deltas.insert(id, changed);
+        }
+    }
+    if unanswered.is_empty() { Ok(derived) } else { Err(Stop::Unanswered) }
+}
+
+/// One stored table, while its changes are derived. Its methods give `None` if it is unfit.
+struct Operator<'a, 'f> {
+    catalog: &'a Catalog,
+    table: &'a Table,
+    deltas: &'a Deltas,
+    facts: &'a mut Facts<'f>,
+    /// Whether a question has gone unanswered. It then goes on only to ask the others.
+    is_waiting: bool,
+}
+
+impl<'a> Operator<'a, '_> {
+    fn ask(&mut self, question: &Question) -> Option<Fact> {
+        let fact = (self.facts)(question);
+        self.is_waiting |= fact.is_none();
+        fact
+    }
+
+    /// The row of `table` with this primary key as it was before the transaction, if that is known.
+    fn old_row(&mut self, table: TableId, key: &Key) -> Option<Option<Row>> {
+        let Fact::Row(row) = self.ask(&Question::Row(table, key.clone()))? else {
+            unreachable!("a fact answers its question")
+        };
+        let table = self.catalog.table(table).expect("a stored table's sources exist");
+        Some(row.map(|row| table.unpack(row.as_bytes())))
+    }
+
+    /// The changed rows of a source.
+    fn changes_of(&self, source: TableId) -> impl Iterator<Item = (&'a Key, &'a Delta)> + use<'a> {
+        self.deltas.get(&source).into_iter().flatten()
+    }
+}
+
+fn unpack(table: &Table, change: &Change) -> Delta {
+    let unpack = |row: &Option<PackedRow>| Some(table.unpack(row.as_ref()?.as_bytes()));
+    (unpack(&change.before), unpack(&change.after))
+}

@@ -11,7 +11,7 @@ use weir_types::Result;
 
 use crate::overlay::RowId;
 use crate::scope::Scope;
-use crate::{Due, Savepoint, Transaction, Written, run};
+use crate::{Due, Savepoint, Transaction, Written};
 
 /// A transaction whose statements, until [`Chain::end`], count as one.
 pub struct Chain<'a> {
@@ -43,7 +43,9 @@ impl Transaction {
 impl Chain<'_> {
     /// All the rows of a query, which must be known before the writes can be kept.
     pub async fn collect(&mut self, query: &Query, context: &Context<'_>) -> Result<Written> {
-        let rows = run::collect(self.query(query, context)?, &mut self.transaction.lease).await?;
+        let planned = self.plan(query, None, context)?;
+        let rows = planned.evaluate().collect(&mut self.transaction.lease).await?;
+        let rows = Vec::from_iter(rows.iter().map(|row| row[..query.columns.len()].into()));
         Ok(Written { count: rows.len() as u64, rows })
     }
 

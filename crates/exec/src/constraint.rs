@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use weir_expr::{Aggregate, Comparison, Context, Expr};
 use weir_plan::{
     Constraint, ForeignKey, Index, JoinKey, JoinKind, Lookup, Plan, Selection, Table, Target,
 };
 use weir_types::{Key, Result, Row, ShardId, Value};
 
-use crate::planner::Planner;
-use crate::run::{self, pages};
 use crate::{Transaction, violation};
 
 impl Transaction {
@@ -60,14 +57,8 @@ impl Transaction {
     }
 
     pub(crate) async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
-        let (step, _constants) = Planner::new(&self.scope, &Context::at(now), None).root(&plan)?;
-        let mut batches = run::run(&step, &self.scope, None);
-        while let Some(mut rows) = batches.try_next().await? {
-            if let Some(row) = rows.pop() {
-                return Ok(Some(row));
-            }
-        }
-        Ok(None)
+        let planned = self.scope.plan(&plan, &[], &Context::at(now))?;
+        Ok(planned.evaluate().next_batch().await?.and_then(|mut rows| rows.pop()))
     }
 
     /// Equal keys are neighbours in one shard of the index, so no memory is needed to find them.
@@ -83,8 +74,8 @@ impl Transaction {
                 target: Target::Shard(shard),
                 selection: selection.clone(),
             };
-            let (mut answers, mut previous) = (pages(snapshot, vec![lookup], 1), None);
-            while let Some(found) = answers.try_next().await? {
+            let (mut answers, mut previous) = (self.scope.shared.pager(vec![lookup]), None);
+            while let Some(found) = answers.next().await? {
                 for row in found.rows {
                     let key = Some(Key::of(row.iter()));
                     if key == previous {

@@ -80,24 +80,37 @@ impl Scope {
 
     /// Makes sure that `exprs` can be evaluated for this many `rows`.
     pub async fn stock(&self, exprs: &[Expr], rows: usize) -> Result<()> {
-        let mut wanted: BTreeMap<SequenceId, usize> = BTreeMap::new();
-        for expr in exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))) {
-            expr.visit(&mut |node| match node {
-                Expr::NextValue(id) if self.is_shared(*id) => {
-                    *wanted.entry(*id).or_default() += rows;
-                }
-                _ => {}
-            });
-        }
-        for (id, count) in wanted {
-            let held = self.shared.stock.lock().draws.get(&id).map_or(0, VecDeque::len);
-            if count > held {
-                let draws = self.shared.snapshot.draw(id, count - held).await?;
-                self.shared.stock.lock().draws.entry(id).or_default().extend(draws);
-            }
+        for (id, each) in draws_of(exprs, self) {
+            self.stock_up(id, each * rows).await?;
         }
         Ok(())
     }
+
+    pub fn in_stock(&self, id: SequenceId) -> usize {
+        self.shared.stock.lock().draws.get(&id).map_or(0, VecDeque::len)
+    }
+
+    /// Makes sure that `count` draws are in stock.
+    pub async fn stock_up(&self, id: SequenceId, count: usize) -> Result<()> {
+        let held = self.in_stock(id);
+        if count > held {
+            let draws = self.shared.snapshot.draw(id, count - held).await?;
+            self.shared.stock.lock().draws.entry(id).or_default().extend(draws);
+        }
+        Ok(())
+    }
+}
+
+/// How often `exprs` may draw, for one row, from each sequence that is older than the transaction.
+pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope) -> BTreeMap<SequenceId, usize> {
+    let mut wanted = BTreeMap::new();
+    for expr in exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))) {
+        expr.visit(&mut |node| match node {
+            Expr::NextValue(id) if scope.is_shared(*id) => *wanted.entry(*id).or_default() += 1,
+            _ => {}
+        });
+    }
+    wanted
 }
 
 impl Effects for Scope {

@@ -1,4 +1,4 @@
-//! Runs plans once, over a snapshot: one-off queries, writes and transactions.
+//! Plans queries and runs them over a snapshot: reads of views, one-off queries, writes and transactions.
 //!
 //! A [`Transaction`] sees one [`Snapshot`] with its own writes laid over it, and records what it
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
@@ -6,30 +6,36 @@
 
 mod chain;
 mod constraint;
+mod cursor;
 mod deferral;
 mod effects;
+mod explain;
+mod limits;
 mod memory;
 mod overlay;
 mod planned;
 mod planner;
 mod reads;
 mod recheck;
-mod run;
 mod scope;
 mod slices;
 mod snapshot;
 mod step;
 mod transaction;
+mod upkeep;
 mod violation;
 mod write;
 
 pub use chain::Chain;
 pub use deferral::Due;
 pub use effects::{LastValues, SavedValues};
+pub use explain::{Explanation, Vertex, describe_index, describe_stored, diagram};
 pub use memory::MemorySnapshot;
-pub use planned::Planned;
+pub use planned::{Planned, Program};
+pub use planner::advise;
 pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};
+pub use upkeep::{Consequences, Pass};
 pub use violation::{duplicate, orphan};
 pub use weir_types::{Budget, Lease};

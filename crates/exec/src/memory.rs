@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use weir_plan::{Catalog, Found, Lookup, Target};
-use weir_types::{Change, Key, Result, Row, SequenceId, TableId};
+use weir_plan::{Catalog, Corrections, Lookup, Prefix, Range, RowOrder, Target, Upkeep};
+use weir_types::{
+    Change, IndexId, Key, PackedRow, Packer, Position, Result, Row, SequenceId, ShardId, TableId,
+};
 
 use crate::overlay::fit;
-use crate::{Budget, Page, Snapshot, Transaction};
+use crate::{Budget, Consequences, Page, Pass, Snapshot, Transaction};
 
 const SHARDS: u16 = 4;
 /// Small, so that tests meet the ends of pages.
@@ -75,30 +77,95 @@ impl MemorySnapshot {
         (take(&self.shared.requests), take(&self.shared.rows_read))
     }
 
-    /// The answer for at most `limit` rows, from `resume` on.
-    fn answer(&self, lookup: &Lookup, resume: &[u8], limit: usize) -> Page {
-        let index = self.catalog.index(lookup.index).expect("a lookup is in an index");
-        let table = self.catalog.table(index.table).expect("an index has a table");
-        let mut entries = BTreeMap::new();
-        let rows = self.rows.range((table.id, Key::EMPTY)..);
-        for ((_, primary), row) in rows.take_while(|((id, _), _)| *id == table.id) {
-            let mut row = row.clone();
-            fit(&mut row, &table.columns);
-            let mut key = row.key(&index.columns);
-            key.extend(primary);
-            let within = match &lookup.target {
-                Target::Key(prefix) => key.as_bytes().starts_with(prefix.as_bytes()),
-                Target::Shard(shard) => key.shard(SHARDS) == *shard,
-            };
-            if within && key.as_bytes() >= resume {
-                entries.insert(key, row);
+    /// The packed rows of an index, by their sort keys.
+    fn entries(&self, index: IndexId) -> impl Iterator<Item = (Key, PackedRow)> {
+        let index = self.catalog.index(index).expect("a read is of an index");
+        let (order, rows) =
+            (RowOrder::of(index, &self.catalog), self.rows.range((index.table, Key::EMPTY)..));
+        let rows =
+            rows.take_while(|((id, _), _)| *id == index.table).map(|(_, row)| PackedRow::pack(row));
+        BTreeMap::from_iter(rows.map(|row| (order.key(row.as_bytes()), row))).into_iter()
+    }
+
+    /// One page of the answer, from `resume` on.
+    fn page(&self, lookup: &Lookup, resume: &[u8]) -> Page {
+        let table =
+            self.catalog.index(lookup.index).and_then(|index| self.catalog.table(index.table));
+        let mut entries = self.entries(lookup.index).filter(|(key, _)| {
+            key.as_bytes() >= resume
+                && match &lookup.target {
+                    Target::Key(prefix) => key.as_bytes().starts_with(prefix.as_bytes()),
+                    other => key.shard(SHARDS) == other.shard(SHARDS),
+                }
+        });
+        let mut collector = lookup.selection.collector();
+        for (_, row) in entries.by_ref().take(PAGE_ROWS) {
+            self.shared.rows_read.fetch_add(1, Ordering::Relaxed);
+            collector.push(&table.expect("an index has a table").unpack(row.as_bytes()));
+        }
+        let resume = entries.next().map(|(key, _)| Bytes::copy_from_slice(key.as_bytes()));
+        Page { found: collector.finish(), resume }
+    }
+
+    fn prefix(&self, range: &Range) -> Prefix {
+        let (start, end) = range.span();
+        let mut rows = Vec::from_iter(
+            self.entries(range.index).filter(|(key, _)| (&start..&end).contains(&key)),
+        );
+        if range.reverse {
+            rows.reverse();
+        }
+        let (mut packer, count) = (Packer::default(), rows.len().min(range.rows).min(PAGE_ROWS));
+        rows[..count].iter().for_each(|(_, row)| packer.push(row.as_bytes()));
+        self.shared.rows_read.fetch_add(count, Ordering::Relaxed);
+        Prefix { rows: packer.finish(), is_complete: count == rows.len() }
+    }
+
+    /// Commits a transaction's `changes`, with what follows from them for the stored tables.
+    pub async fn commit(&mut self, transaction: &Transaction, changes: &[Change]) -> Result<()> {
+        let consequences = transaction.consequences(changes, None, &[]).await?;
+        self.apply(changes);
+        self.take_in(consequences);
+        Ok(())
+    }
+
+    fn take_in(&mut self, Consequences { mut derived, unfit, .. }: Consequences) {
+        derived.changes.retain(|change| self.catalog.table(change.table).is_some());
+        self.apply(&derived.changes);
+        unfit
+            .into_iter()
+            .for_each(|id| Arc::make_mut(&mut self.catalog).keep_up(id, Upkeep::Suspend));
+    }
+
+    /// Builds each stored table that is stale, or leaves it suspended if one of its expressions fails.
+    pub async fn build(&mut self) {
+        for table in self.catalog.stale().clone().into_keys() {
+            Arc::make_mut(&mut self.catalog).keep_up(table, Upkeep::Rebuild);
+            let began = self.catalog.version();
+            let upkeep =
+                self.correct(table).await.map_or(Upkeep::Suspend, |()| Upkeep::Built(began));
+            Arc::make_mut(&mut self.catalog).keep_up(table, upkeep);
+        }
+    }
+
+    async fn correct(&mut self, table: TableId) -> Result<()> {
+        for shard in (0..SHARDS).map(ShardId) {
+            let mut rest = Some(Pass::default());
+            while let Some(pass) = rest {
+                let rows;
+                (rows, rest) = self.begin().measure((table, shard), pass, &[]).await?;
+                let corrections = Corrections {
+                    table,
+                    shard,
+                    began: 0,
+                    builder: 0,
+                    measured_at: Position(0),
+                    rows,
+                };
+                self.take_in(self.begin().consequences(&[], Some(corrections), &[]).await?);
             }
         }
-        self.shared.rows_read.fetch_add(entries.len().min(limit), Ordering::Relaxed);
-        let mut collector = lookup.selection.collector();
-        entries.values().take(limit).for_each(|row| _ = collector.push(row));
-        let resume = entries.keys().nth(limit).map(|key| Bytes::copy_from_slice(key.as_bytes()));
-        Page { found: collector.finish(), resume }
+        Ok(())
     }
 }
 
@@ -108,17 +175,17 @@ impl Snapshot for MemorySnapshot {
         SHARDS
     }
 
-    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        Ok(lookups.iter().map(|lookup| self.answer(lookup, &[], usize::MAX).found).collect())
+        Ok(ranges.iter().map(|range| self.prefix(range)).collect())
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         self.shared.requests.fetch_add(1, Ordering::Relaxed);
-        let page = |(lookup, resume): (_, Option<_>)| {
-            self.answer(&lookup, resume.as_ref().map_or(&[], Bytes::as_ref), PAGE_ROWS)
-        };
-        Ok(lookups.into_iter().map(page).collect())
+        Ok(lookups
+            .iter()
+            .map(|(lookup, resume)| self.page(lookup, resume.as_deref().unwrap_or_default()))
+            .collect())
     }
 
     async fn system_rows(&self, table: TableId, catalog: &Catalog) -> Result<Vec<Row>> {

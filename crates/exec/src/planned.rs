@@ -1,55 +1,205 @@
-//! A query that is ready to run. Every run sees its transaction as it was when it was planned.
+//! Queries that are ready to run: a [`Program`] on any snapshot, and a [`Planned`] in one transaction.
 
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use futures::channel::mpsc;
-use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, stream};
-use weir_expr::SortKey;
-use weir_types::{Lease, Row};
+use futures::{FutureExt, SinkExt, StreamExt, stream};
+use sha2::{Digest, Sha256};
+use weir_expr::Context;
+use weir_plan::{Catalog, Plan, Query, is_system_table};
+use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
-use crate::scope::Scope;
-use crate::step::Step;
-use crate::{RowStream, run};
+use crate::cursor::Evaluation;
+use crate::planner::{Compiled, Planner, bound};
+use crate::scope::{Scope, Shared};
+use crate::{RowStream, Snapshot};
 
-/// A query with its parameters and its snapshot.
-pub struct Planned {
-    pub(crate) step: Step,
-    pub(crate) _constants: Lease,
-    pub(crate) scope: Scope,
-    pub(crate) order: Vec<SortKey>,
+/// A query of views, planned once for all values of its parameters. Its rows depend only on those and
+/// on the snapshot, so they can be cached.
+pub struct Program {
+    pub(crate) compiled: Arc<Compiled>,
+    catalog: Arc<Catalog>,
     /// How many of its columns are visible.
     pub(crate) width: usize,
+    fingerprint: [u8; 16],
+}
+
+impl Program {
+    /// Plans `query` for snapshots that have `catalog`, unless it reads no view, or its rows depend on more.
+    pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<Program> {
+        let is_repeatable = |plan: &Plan| {
+            !matches!(plan, Plan::Table { id, .. } if is_system_table(*id))
+                && !plan.exprs().iter().any(|expr| expr.is_volatile() || expr.uses_now())
+        };
+        let reads_view = query.plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
+        (reads_view && query.plan.operators().all(is_repeatable)).then_some(())?;
+        let compiled =
+            Planner::new(catalog, None).compile(query.plan.clone(), &query.order).ok()?;
+        let (width, mut hasher) = (query.columns.len(), Fingerprinter(Sha256::new()));
+        (&compiled, width).hash(&mut hasher);
+        let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
+        Some(Program { compiled: Arc::new(compiled), catalog: catalog.clone(), width, fingerprint })
+    }
+
+    /// The catalog that it was planned for.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// Appends bytes that are the same for two runs only if those give the same rows on one snapshot.
+    /// They name indexes and not views, so they outlast any change of the schema that leaves the plan alone.
+    pub fn name(&self, params: &[Value], out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.fingerprint);
+        PackedRow::append(&params[..self.compiled.params], out);
+    }
+
+    /// Whether one of its views reads the time.
+    pub fn reads_clock(&self) -> bool {
+        self.compiled.constants.iter().any(|constant| constant.is_of_view)
+    }
+
+    /// The tables of SQL that its rows come from.
+    pub fn tables(&self) -> BTreeSet<TableId> {
+        let read = self.compiled.step.all().filter_map(|step| Some(step.access()?.table));
+        let beneath = read.flat_map(|table| self.catalog.beneath(table));
+        beneath
+            .filter(|&id| self.catalog.table(id).is_some_and(|t| t.derivation.is_none()))
+            .collect()
+    }
+
+    /// Whether it sorts all the rows of something in order to keep the first few.
+    pub fn sorts_for_limit(&self) -> bool {
+        self.compiled.step.all().any(crate::explain::sorts_for_limit)
+    }
+
+    /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`.
+    pub async fn run(
+        &self,
+        snapshot: Arc<dyn Snapshot>,
+        (budget, max_bytes): (&Budget, usize),
+        context: &Context<'_>,
+    ) -> Result<Option<PackedRows>> {
+        let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
+        let (params, mut lease) = scope.arguments(&self.compiled, context)?;
+        let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
+        let (mut packer, mut packed) = (Packer::default(), Vec::new());
+        while let Some(rows) = evaluation.next_batch().await? {
+            let before = packer.size().1;
+            for row in rows {
+                packed.clear();
+                PackedRow::append(&row[..self.width], &mut packed);
+                packer.push(&packed);
+                if packer.size().1 > max_bytes {
+                    return Ok(None);
+                }
+            }
+            if packer.size().1 > crate::limits::UNCHARGED_BYTES {
+                lease.grow(packer.size().1 - before)?;
+            }
+        }
+        Ok(Some(packer.finish()))
+    }
+}
+
+struct Fingerprinter(Sha256);
+
+impl Hasher for Fingerprinter {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        unreachable!("the whole digest is taken")
+    }
+}
+
+/// A query with its parameters and its snapshot. Every run sees its transaction as it was at first.
+pub struct Planned {
+    compiled: Arc<Compiled>,
+    params: Row,
+    now: i64,
+    _constants: Lease,
+    scope: Scope,
+    /// How many of its columns are visible.
+    width: usize,
+}
+
+impl Scope {
+    /// The statement's parameters, and then the constants of its plan.
+    fn arguments(&self, compiled: &Compiled, context: &Context) -> Result<(Row, Lease)> {
+        let given = context.params[..compiled.params].iter().cloned();
+        if compiled.constants.is_empty() {
+            return Ok((given.collect(), self.shared.budget.lease()));
+        }
+        let constants = compiled.constants.iter().map(|constant| {
+            let value = constant.expr.eval(&[], context)?;
+            fuel::keep(value.heap_size()).map(|()| value)
+        });
+        self.shared.metered(|| fuel::for_row(|| given.map(Ok).chain(constants).collect()))
+    }
+
+    /// Plans `plan` for the parameters and the time of `context`. Its constants share the fuel of one
+    /// row. Those that there is none left for are computed with each row instead.
+    pub(crate) fn plan(
+        &self,
+        plan: &Plan,
+        order: &[weir_expr::SortKey],
+        context: &Context,
+    ) -> Result<Planned> {
+        let (bound, mut lease) =
+            self.shared.metered(|| Ok(fuel::for_row(|| bound(plan, context))))?;
+        let compiled = Planner::new(&self.catalog, Some(self)).compile(bound, order)?;
+        let mut planned = self.instance(Arc::new(compiled), plan.width(), context)?;
+        std::mem::swap(&mut planned._constants, &mut lease);
+        Ok(planned)
+    }
+
+    pub(crate) fn instance(
+        &self,
+        compiled: Arc<Compiled>,
+        width: usize,
+        context: &Context,
+    ) -> Result<Planned> {
+        let (params, _constants) = self.arguments(&compiled, context)?;
+        Ok(Planned { compiled, params, now: context.now, _constants, scope: self.clone(), width })
+    }
 }
 
 impl Planned {
+    pub(crate) fn with_width(self, width: usize) -> Arc<Planned> {
+        Arc::new(Planned { width, ..self })
+    }
+
+    /// Begins to compute its rows, with all their columns.
+    pub(crate) fn evaluate(&self) -> Evaluation<'_> {
+        Evaluation::new(&self.compiled.step, &self.scope, &self.params, self.now)
+    }
+
     /// Its rows, from the first.
     pub fn run(self: Arc<Self>) -> RowStream {
-        let width = self.width;
-        let visible = move |row: Row| if row.len() == width { row } else { row[..width].into() };
-        // The steps' streams borrow from the plan, so a future owns it and hands batches over.
+        // The cursors borrow from the plan, so a future owns it and hands batches over.
         let (mut sender, mut receiver) = mpsc::channel(0);
         let produce = async move {
-            let Planned { step, scope, order, .. } = &*self;
-            let mut batches = run::run(step, scope, None);
-            if !order.is_empty() {
-                batches = run::sorted(batches, order, scope);
-            }
-            while let Some(batch) = batches.next().await {
+            let (mut evaluation, width) = (self.evaluate(), self.width);
+            let visible =
+                move |row: Row| if row.len() == width { row } else { row[..width].into() };
+            while let Some(batch) = evaluation.next_batch().await.transpose() {
                 let failed = batch.is_err();
-                if !batch.as_ref().is_ok_and(Vec::is_empty) && sender.send(batch).await.is_err()
-                    || failed
-                {
+                let batch = batch.map(|rows| rows.into_iter().map(visible).collect());
+                if sender.send(batch).await.is_err() || failed {
                     break;
                 }
             }
         };
-        // It runs only when a batch is wanted. So each step's lease on its latest batch lasts for as
-        // long as the reader has that batch, and a cursor that is left open computes nothing more.
+        // It runs only when a batch is wanted. So each cursor's lease on its latest batch lasts for as
+        // long as the reader has that batch, and a portal that is left open computes nothing more.
         let mut produce = Box::pin(produce).fuse();
         let batches = stream::poll_fn(move |context| {
             let _ = produce.poll_unpin(context);
             receiver.poll_next_unpin(context)
         });
-        batches.map_ok(move |rows| rows.into_iter().map(visible).collect()).boxed()
+        batches.boxed()
     }
 }

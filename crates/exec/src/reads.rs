@@ -62,6 +62,16 @@ impl Reads {
         self.reads.insert(Read::Presence(index, key.clone()), 1);
     }
 
+    /// Forgets the reads of some tables.
+    pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
+        self.reads.retain(|read, _| match read {
+            Read::Table(table) | Read::Schema(table) => !tables.contains(table),
+            Read::Key(index, _) | Read::Presence(index, _) => {
+                catalog.index(*index).is_none_or(|index| !tables.contains(&index.table))
+            }
+        });
+    }
+
     pub fn list(&self) -> Vec<Read> {
         self.reads.keys().cloned().collect()
     }

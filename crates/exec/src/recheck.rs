@@ -10,17 +10,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
 use weir_types::{Error, Key, Result, Row, TableId, Value};
 
 use crate::overlay::{Version, fit};
-use crate::run::{pace, pages};
+use crate::slices::pace;
 use crate::{Transaction, violation};
-
-/// How many keys are looked up at first. More follow if their rows are few.
-const FIRST_KEYS: usize = 32;
 
 /// Whether some writes meet a constraint.
 pub enum Recheck {
@@ -226,8 +222,8 @@ impl Transaction {
             selection: Arc::clone(&selection),
         };
         let lookups = keys.keys().map(lookup).collect();
-        let mut answers = pages(&*scope.shared.snapshot, lookups, FIRST_KEYS);
-        while let Some(found) = answers.try_next().await? {
+        let mut answers = scope.shared.pager(lookups);
+        while let Some(found) = answers.next().await? {
             for mut row in found.rows {
                 fit(&mut row, &table.columns);
                 if !scope.overlay.hides(primary, &row) && sought(&row) {

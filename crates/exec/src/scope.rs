@@ -1,15 +1,19 @@
 //! What a statement sees. A clone keeps seeing it, whatever the transaction does next.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use weir_plan::{Catalog, Index, Table};
-use weir_types::{Error, Result, SqlState, TableId};
+use weir_plan::{Catalog, Found, Index, Lookup, Table};
+use weir_types::{Error, IndexId, Key, PackedRow, Result, SqlState, TableId};
 
 use crate::effects::{LastValues, Stock};
+use crate::limits::MAX_PAGES;
 use crate::overlay::Overlay;
 use crate::reads::Reads;
+use crate::step::Access;
 use crate::{Budget, Snapshot};
 
 /// What all the statements of a transaction have in common.
@@ -17,7 +21,11 @@ pub(crate) struct Shared {
     pub snapshot: Arc<dyn Snapshot>,
     /// The snapshot's catalog.
     pub stored: Arc<Catalog>,
+    /// The indexes that have all their rows, though they are not ready.
+    pub backfilled: Vec<IndexId>,
     pub budget: Budget,
+    /// Whether `reads` are wanted. They are not for an answer that is to be cached.
+    records_reads: bool,
     pub reads: Mutex<Reads>,
     pub stock: Mutex<Stock>,
     pub fuel_since_yield: AtomicU64,
@@ -32,7 +40,94 @@ pub(crate) struct Scope {
     pub last_values: LastValues,
 }
 
+impl Shared {
+    pub fn new(
+        snapshot: Arc<dyn Snapshot>,
+        stored: Arc<Catalog>,
+        budget: Budget,
+        records_reads: bool,
+    ) -> Shared {
+        let (reads, (backfilled, stock, fuel_since_yield)) =
+            (Reads::new(&budget).into(), Default::default());
+        Shared {
+            snapshot,
+            stored,
+            backfilled,
+            budget,
+            records_reads,
+            reads,
+            stock,
+            fuel_since_yield,
+        }
+    }
+
+    pub fn pager(&self, lookups: Vec<Lookup>) -> Pager<'_> {
+        Pager {
+            snapshot: &*self.snapshot,
+            unread: lookups.into_iter().map(|lookup| (lookup, None)).collect(),
+        }
+    }
+}
+
+/// Reads every page of some lookups, without the transaction's writes. A lookup's pages come in order.
+pub(crate) struct Pager<'a> {
+    snapshot: &'a dyn Snapshot,
+    unread: VecDeque<(Lookup, Option<Bytes>)>,
+}
+
+impl Pager<'_> {
+    /// The rows and the unmerged groups of the next few pages. Fails if an expression has for any row.
+    pub async fn next(&mut self) -> Result<Option<Found>> {
+        let round = Vec::from_iter(self.unread.drain(..MAX_PAGES.min(self.unread.len())));
+        if round.is_empty() {
+            return Ok(None);
+        }
+        let mut all = Found::default();
+        for (page, (lookup, _)) in self.snapshot.pages(round.clone()).await?.into_iter().zip(round)
+        {
+            if let Some((error, _)) = page.found.errors.into_iter().next() {
+                return Err(error);
+            }
+            all.rows.extend(page.found.rows);
+            all.groups.extend(page.found.groups);
+            if page.resume.is_some() {
+                self.unread.push_front((lookup, page.resume));
+            }
+        }
+        self.snapshot.pause().await.map(|()| Some(all))
+    }
+}
+
 impl Scope {
+    /// One that has written nothing.
+    pub fn new(shared: Shared) -> Scope {
+        let (catalog, (overlay, last_values)) = (shared.stored.clone(), Default::default());
+        Scope { shared: Arc::new(shared), catalog, overlay, last_values }
+    }
+
+    /// Takes note that `key` is about to be read, and says whether the snapshot has its table at all.
+    pub fn record_read(&self, access: &Access, key: &Key) -> bool {
+        if !self.shared.records_reads {
+            return true;
+        }
+        let Some(index) = self.shared.stored.index(access.index) else { return false };
+        match key.is_empty() {
+            true => self.shared.reads.lock().table(access.table),
+            false => self.shared.reads.lock().keys(index, std::slice::from_ref(key)),
+        }
+        true
+    }
+
+    /// Whether the snapshot's `row` has been replaced or deleted.
+    pub fn hides(&self, table: TableId, row: &[u8]) -> bool {
+        let table = self.catalog.table(table).expect("it was planned with this");
+        let value = |&c: &usize| {
+            PackedRow::value_of(row, c).unwrap_or_else(|| table.columns[c].missing.clone())
+        };
+        let key = Key::of(self.catalog.primary_key(table).columns.iter().map(value));
+        self.overlay.get(&(table.id, key)).is_some()
+    }
+
     pub fn table(&self, id: TableId) -> Result<&Arc<Table>> {
         let gone = || Error::new(SqlState::UNDEFINED_TABLE, "the table has been dropped");
         self.catalog.table(id).ok_or_else(gone)
@@ -52,6 +147,8 @@ impl Scope {
 
     /// Whether `index` is sure to find every row.
     pub fn is_complete(&self, index: &Index) -> bool {
-        self.shared.stored.index(index.id).map_or(!self.is_stored(index.table), |index| index.ready)
+        self.shared.stored.index(index.id).map_or(!self.is_stored(index.table), |index| {
+            index.ready || self.shared.backfilled.contains(&index.id)
+        })
     }
 }

@@ -7,9 +7,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_types::fuel::{self, Meter};
-use weir_types::{Lease, Result, Row};
+use weir_types::{Lease, Result};
 
-use crate::run::BATCH_ROWS;
+use crate::limits::BATCH_ROWS;
 use crate::scope::Shared;
 
 /// What handling a row costs, apart from its expressions. So a slice has at most a batch of rows.
@@ -55,29 +55,11 @@ impl Shared {
         }
         Ok(())
     }
+}
 
-    /// The rows that one slice of `work` makes, unless it has ended. Some of its steps may make none.
-    /// The lease covers what was computed, and must be kept until the next batch is asked for.
-    pub async fn batch(
-        &self,
-        work: &mut impl Iterator<Item = Result<Option<Row>>>,
-    ) -> Result<Option<(Vec<Row>, Lease)>> {
-        self.yield_if_due().await;
-        let (meter, mut rows, mut steps) = (Meter::start(), Vec::new(), 0);
-        let ((), mut lease) = self.metered(|| {
-            while steps < BATCH_ROWS as u64
-                && meter.spent() < fuel::SLICE
-                && let Some(row) = work.next()
-            {
-                rows.extend(row?);
-                steps += 1;
-            }
-            Ok(())
-        })?;
-        self.fuel_since_yield.fetch_add(steps * ROW_FUEL, Relaxed);
-        // Rows share values with their input, which has its own lease. A byte that is new cost fuel.
-        let bytes: usize = rows.iter().map(Row::heap_size).sum();
-        lease.resize(bytes.min(meter.spent() as usize))?;
-        Ok((steps > 0).then_some((rows, lease)))
+/// Lets other tasks run now and then, in a loop that has come to its row number `at`.
+pub(crate) async fn pace(at: usize) {
+    if at % BATCH_ROWS == BATCH_ROWS - 1 {
+        tokio::task::yield_now().await;
     }
 }

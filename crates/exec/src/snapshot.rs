@@ -2,21 +2,32 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_plan::{Catalog, Found, Lookup};
+use weir_plan::{Catalog, Found, Lookup, Prefix, Range};
 use weir_types::{Error, Result, Row, SequenceId, TableId};
 
-/// The database at one position, and the two sources of values that belong to no position.
+/// The database at one position, and the sources of values that belong to no position.
 #[async_trait]
 pub trait Snapshot: Send + Sync {
     /// How many shards each index has.
     fn shard_count(&self) -> u16;
 
-    /// The whole answer to each lookup, in order.
-    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>>;
+    /// The first rows of a range, if they can be had without waiting.
+    fn at_hand(&self, _range: &Range) -> Option<Prefix> {
+        None
+    }
+
+    /// The first rows of each range.
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>>;
 
     /// For each lookup, the answer for one bounded stretch of its rows in the index's order: the
     /// first, or the one that begins where an earlier page said.
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>>;
+
+    /// Lets other work run, between two slices of a query's.
+    async fn pause(&self) -> Result<()> {
+        tokio::task::yield_now().await;
+        Ok(())
+    }
 
     /// The rows of a system table, for a statement that sees `catalog`. Only a worker has any.
     async fn system_rows(&self, _table: TableId, _catalog: &Catalog) -> Result<Vec<Row>> {
@@ -24,7 +35,9 @@ pub trait Snapshot: Send + Sync {
     }
 
     /// `count` draws of a sequence, numbered from zero, that nobody else ever gets.
-    async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>>;
+    async fn draw(&self, _sequence: SequenceId, _count: usize) -> Result<Vec<u64>> {
+        Err(Error::unsupported("nextval in this place"))
+    }
 
     /// Sixty-four random bits.
     fn random(&self) -> u64;

@@ -1,119 +1,208 @@
-//! Physical plans: a [`Plan`](weir_plan::Plan) with its indexes and join methods chosen, and its
-//! parameters written in. One lives for a single execution.
+//! Physical plans: a [`Plan`](weir_plan::Plan) with its indexes, join orders and join methods chosen.
 //!
-//! A step runs under a *probe*: the batch of rows for which the nearest join above seeks partners.
-//! [`Binding`]s say which values are wanted, and a step may leave out rows that no one wants. But it
-//! decides by the bound columns alone, so a group or a partition is either whole or absent.
+//! A step does not depend on the values of parameters, so it can be run any number of times. The right
+//! side of a join may be run once for each left row. It then sees that row's values as more parameters.
 
-use std::sync::Arc;
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{JoinKind, Numbering, RowOrder, TableFunction};
+use weir_types::{IndexId, TableId};
 
-use tokio::sync::OnceCell;
-use weir_expr::{Aggregate, Expr};
-use weir_plan::{Cut, Index, JoinKind, Selection, Table, TableFunction};
-use weir_types::{Row, TableId, Value};
-
-use crate::run::Partners;
-
+#[derive(Clone, Debug, Hash)]
 pub(crate) enum Step {
-    Scan(Scan),
+    Scan(Box<Scan>),
+    Pushdown(Box<Pushdown>),
     /// The rows of a system table.
     System(TableId),
-    /// Rows that the caller supplied.
-    Given(Arc<[Row]>),
     /// Rows written out, one after another.
-    Values {
-        exprs: Vec<Expr>,
-        rows: usize,
-    },
+    Values(Vec<Vec<Expr>>),
+    /// The rows that pass each test. A test sees only rows that have passed those before it.
     Filter {
         input: Box<Step>,
-        predicate: Expr,
+        tests: Vec<Expr>,
     },
     Project {
         input: Box<Step>,
         exprs: Vec<Expr>,
     },
-    /// Exactly the rows that are wanted.
-    Restrict {
-        input: Box<Step>,
-        bindings: Vec<Binding>,
-    },
     Join(Box<Join>),
-    Aggregate {
+    Aggregate(Box<Grouping>),
+    Sort(Box<Sort>),
+    /// The first rows of each partition. Its input has each partition together, and in order.
+    Limit {
         input: Box<Step>,
-        group: Vec<usize>,
-        aggregates: Vec<Aggregate>,
+        limit: Box<Limit>,
     },
-    Top {
-        input: Box<Step>,
-        partition: Vec<usize>,
-        cut: Cut,
+    /// The rows of all the inputs, merged if they come in an `order`.
+    Union {
+        inputs: Vec<Step>,
+        order: Vec<SortKey>,
     },
-    /// Whichever rows come first.
-    Take {
-        input: Box<Step>,
-        offset: usize,
-        limit: usize,
-    },
-    Union(Vec<Step>),
     FlatMap {
         input: Box<Step>,
         function: TableFunction,
     },
 }
 
-/// Only rows with certain values in a column are wanted.
-#[derive(Clone)]
-pub(crate) struct Binding {
-    pub column: usize,
-    pub wanted: Wanted,
+/// The rows of an index that have certain values in its leading columns.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Access {
+    pub table: TableId,
+    pub index: IndexId,
+    /// The value of each leading column, and whether NULL matches NULL there. With none, all rows.
+    pub key: Vec<(Expr, bool)>,
 }
 
-/// The values that are wanted of a column. NULL matches NULL.
-#[derive(Clone)]
-pub(crate) enum Wanted {
-    Values(Arc<[Value]>),
-    /// Those in this column of the probe.
-    Probe(usize),
-}
-
-/// A read of one index.
+/// Reads an index in order, a few rows at a time, and from this worker's cache if it can.
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Scan {
-    pub table: Arc<Table>,
-    /// How many of the table's columns the plan knows of.
-    pub width: usize,
-    pub index: Arc<Index>,
-    /// The values of the index's leading columns. With none, every shard is read.
-    pub key: Vec<Wanted>,
-    /// What the store makes of the rows. It is `None` if the transaction has changed the table, and
-    /// so must see whole rows to lay its own over them.
-    pub selection: Option<Arc<Selection>>,
+    pub access: Access,
+    pub order: RowOrder,
+    pub reverse: bool,
+    /// What is known of the column after the key. It only saves reading rows that a filter would drop.
+    pub bounds: Option<Bounds>,
+    /// The columns to give, in ascending order.
+    pub columns: Vec<usize>,
+    /// How many rows to ask for at first.
+    pub first_rows: usize,
 }
 
-/// A join that streams one side, and finds partners on the other.
+/// A column is not NULL, and lies between these values. Each comes with whether the column may equal it.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Bounds {
+    pub least: Option<(Expr, bool)>,
+    pub most: Option<(Expr, bool)>,
+}
+
+/// Reads an index in no order, and has the store filter, project and reduce its rows.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Pushdown {
+    pub access: Access,
+    /// Over the table's row, as for [`Step::Filter`].
+    pub tests: Vec<Expr>,
+    pub project: Vec<Expr>,
+    /// Whether the step above keeps only the first rows in an order.
+    pub first: Option<Limit>,
+}
+
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Join {
     pub kind: JoinKind,
-    pub driver: Step,
-    pub other: Step,
+    pub left: Step,
+    pub right: Step,
+    pub right_width: usize,
     pub method: Method,
-    /// Whether the driver is the plan's right side.
-    pub swapped: bool,
-    /// If so, all of the left side. A failure on the right does not count if this has no row.
-    pub whole_left: Option<Step>,
-    pub driver_key: Vec<usize>,
-    pub other_key: Vec<usize>,
-    /// A row of the driver with NULL in one of these columns has no partner.
-    pub not_null: Vec<usize>,
-    pub residual: Option<Expr>,
-    pub other_width: usize,
+    /// What else must be true of `left ++ right`, as for [`Step::Filter`].
+    pub residual: Vec<Expr>,
 }
 
-/// How a join gets the rows of its other side.
+/// How a join finds the partners of its left rows.
+#[derive(Clone, Debug, Hash)]
 pub(crate) enum Method {
-    /// For each batch of the driver, with that batch as the probe.
-    Probe,
-    /// Once for each probe of the join itself.
-    Gather,
-    /// Once, because they depend on no probe.
-    Keep(OnceCell<Arc<Partners>>),
+    /// Runs the right side for each left row in turn, with these values of that row as parameters. The
+    /// left side's order is kept.
+    Probe(Vec<Expr>),
+    /// Likewise for all left rows at once, and merges the results, each of which is in this order.
+    Merge(Vec<Expr>, Vec<SortKey>),
+    /// Runs the right side once, and holds its rows by their keys. The left side's order is kept.
+    Hash(Vec<HashKey>),
+}
+
+/// A value of the left row that must equal one of the right row.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct HashKey {
+    pub left: Expr,
+    pub right: Expr,
+    pub null_safe: bool,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Grouping {
+    pub input: Step,
+    pub group: Vec<usize>,
+    pub aggregates: Vec<Aggregate>,
+    /// The group columns by which the input is ordered. Groups are given out whenever those change.
+    pub sorted_by: Vec<usize>,
+    /// Whether the input is a [`Pushdown`] that is to send partial groups.
+    pub is_partial: bool,
+}
+
+/// Sorts each partition. Ties break by the whole row.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Sort {
+    pub input: Step,
+    /// The partitions, the order, and which rows the step above will keep.
+    pub limit: Limit,
+    /// By how many keys of the order the input is sorted already. Only ties in those are held.
+    pub presorted: usize,
+}
+
+/// As [`Top`](weir_plan::Top), with only the partition's columns that can differ.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Limit {
+    pub partition: Vec<usize>,
+    pub order: Vec<SortKey>,
+    pub offset: Option<Expr>,
+    pub count: Option<Expr>,
+    pub with_ties: bool,
+    pub numbering: Option<Numbering>,
+}
+
+impl Step {
+    /// The rows of `self` that pass each of `tests` in turn.
+    pub fn filter(self, mut tests: Vec<Expr>) -> Step {
+        match self {
+            _ if tests.is_empty() => self,
+            Step::Filter { input, tests: mut earlier } => {
+                earlier.append(&mut tests);
+                Step::Filter { input, tests: earlier }
+            }
+            input => Step::Filter { input: Box::new(input), tests },
+        }
+    }
+
+    /// `exprs`, computed for each row of `self`, whose rows have `width` columns.
+    pub fn project(self, width: usize, exprs: Vec<Expr>) -> Step {
+        let are_columns = |exprs: &[Expr]| exprs.iter().all(|expr| expr.as_column().is_some());
+        match self {
+            _ if exprs.iter().map(Expr::as_column).eq((0..width).map(Some)) => self,
+            Step::Project { input, exprs: below } if are_columns(&below) => {
+                Step::Project { input, exprs: exprs.iter().map(|e| e.substitute(&below)).collect() }
+            }
+            input => Step::Project { input: Box::new(input), exprs },
+        }
+    }
+
+    /// Its inputs, left to right.
+    pub fn inputs(&self) -> Vec<&Step> {
+        match self {
+            Step::Scan(_) | Step::Pushdown(_) | Step::System(_) | Step::Values(_) => Vec::new(),
+            Step::Filter { input, .. }
+            | Step::Project { input, .. }
+            | Step::Limit { input, .. }
+            | Step::FlatMap { input, .. } => vec![input],
+            Step::Join(join) => vec![&join.left, &join.right],
+            Step::Aggregate(grouping) => vec![&grouping.input],
+            Step::Sort(sort) => vec![&sort.input],
+            Step::Union { inputs, .. } => inputs.iter().collect(),
+        }
+    }
+
+    /// This step and all below it, parents first.
+    pub fn all(&self) -> impl Iterator<Item = &Step> {
+        let mut stack = vec![self];
+        std::iter::from_fn(move || {
+            let step = stack.pop()?;
+            stack.extend(step.inputs().into_iter().rev());
+            Some(step)
+        })
+    }
+
+    /// What it reads, if it reads an index.
+    pub fn access(&self) -> Option<&Access> {
+        match self {
+            Step::Scan(scan) => Some(&scan.access),
+            Step::Pushdown(pushdown) => Some(&pushdown.access),
+            _ => None,
+        }
+    }
 }

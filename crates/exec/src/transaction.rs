@@ -14,10 +14,9 @@ use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
 
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
-use crate::planner::Planner;
 use crate::reads::Reads;
 use crate::scope::{Scope, Shared};
-use crate::{Budget, LastValues, Planned, Snapshot};
+use crate::{Budget, LastValues, Planned, Program, Snapshot};
 
 /// A query's rows, in batches that are never empty. It ends after an error.
 pub type RowStream = BoxStream<'static, Result<Vec<Row>>>;
@@ -57,17 +56,7 @@ impl Transaction {
     /// Begins on `snapshot`, whose catalog is `catalog`.
     pub fn new(snapshot: Arc<dyn Snapshot>, catalog: Arc<Catalog>, budget: Budget) -> Transaction {
         let lease = budget.lease();
-        let (reads, (stock, fuel_since_yield)) = (Reads::new(&budget).into(), Default::default());
-        let shared = Arc::new(Shared {
-            snapshot,
-            stored: catalog.clone(),
-            budget,
-            reads,
-            stock,
-            fuel_since_yield,
-        });
-        let scope =
-            Scope { shared, catalog, overlay: Arc::default(), last_values: LastValues::default() };
+        let scope = Scope::new(Shared::new(snapshot, catalog, budget, true));
         Transaction {
             scope,
             undo: Vec::new(),
@@ -79,26 +68,36 @@ impl Transaction {
         }
     }
 
-    /// The visible columns of a query, in order. Its views must have been inlined. Of `context`, here
-    /// and everywhere, only the parameters and the time are used.
+    /// The visible columns of a query, in order. Of `context`, here and everywhere, only the parameters
+    /// and the time are used.
     ///
     /// The stream does not see later writes. What it reads is recorded as it goes.
     pub fn query(&self, query: &Query, context: &Context) -> Result<RowStream> {
-        Ok(self.plan(query, context, None)?.run())
+        Ok(self.plan(query, None, context)?.run())
     }
 
-    /// Plans a [`query`](Self::query), which can then be run any number of times. If it reads a view,
-    /// that has the rows `view`.
+    /// Plans a [`query`](Self::query), which can then be run any number of times. It needs no planning if
+    /// it has a `program`, and the transaction has written nothing that that reads.
     pub fn plan(
         &self,
         query: &Query,
+        program: Option<&Program>,
         context: &Context,
-        view: Option<Arc<[Row]>>,
     ) -> Result<Arc<Planned>> {
-        let (step, _constants) = Planner::new(self.source(), context, view).root(&query.plan)?;
-        let (scope, order, width) =
-            (self.source().clone(), query.order.clone(), query.columns.len());
-        Ok(Arc::new(Planned { step, _constants, scope, order, width }))
+        let scope = self.source();
+        let suits = |program: &&Program| {
+            [&scope.catalog, &scope.shared.stored]
+                .iter()
+                .all(|ours| Arc::ptr_eq(ours, program.catalog()))
+                && (scope.overlay.is_empty()
+                    || !program.tables().into_iter().any(|t| scope.overlay.touches(t)))
+        };
+        let instance = |program: &Program| {
+            scope.instance(program.compiled.clone(), program.width, context).ok()
+        };
+        let planned = program.filter(suits).and_then(instance);
+        let planned = planned.map_or_else(|| scope.plan(&query.plan, &query.order, context), Ok)?;
+        Ok(planned.with_width(query.columns.len()))
     }
 
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
@@ -128,12 +127,11 @@ impl Transaction {
     ) {
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
-        let (stock, fuel_since_yield) = (take(&mut *stock.lock()), Default::default());
         // Revisions were bound to the old columns, and checked against the old constraints.
         reads.forget_revisions();
-        let (budget, reads, stock) = (budget.clone(), reads.into(), stock.into());
-        self.scope.shared =
-            Arc::new(Shared { snapshot, stored, budget, reads, stock, fuel_since_yield });
+        let mut shared = Shared::new(snapshot, stored, budget.clone(), true);
+        (shared.reads, shared.stock) = (reads.into(), take(&mut *stock.lock()).into());
+        self.scope.shared = Arc::new(shared);
         self.undo.clear();
         self.set_catalog(catalog);
     }
@@ -171,15 +169,25 @@ impl Transaction {
         self.scope.overlay.touches(table)
     }
 
-    /// The tables of the snapshot that it has read or written.
+    /// The tables of the snapshot, as SQL knows them, that it has read or written.
     pub fn tables(&self) -> BTreeSet<TableId> {
         let stored = &self.scope.shared.stored;
+        let used = self
+            .tables_read()
+            .flat_map(|table| stored.beneath(table))
+            .chain(self.scope.overlay.tables());
+        used.filter(|&table| stored.table(table).is_some_and(|table| table.derivation.is_none()))
+            .collect()
+    }
+
+    fn tables_read(&self) -> impl Iterator<Item = TableId> {
         let read = self.reads().into_iter().filter_map(|read| match read {
             Read::Table(table) | Read::Schema(table) => Some(table),
-            Read::Key(index, _) | Read::Presence(index, _) => Some(stored.index(index)?.table),
+            Read::Key(index, _) | Read::Presence(index, _) => {
+                Some(self.scope.shared.stored.index(index)?.table)
+            }
         });
-        let used = read.chain(self.scope.overlay.tables());
-        used.filter(|&table| stored.table(table).is_some()).collect()
+        BTreeSet::from_iter(read).into_iter()
     }
 
     /// What the next write would copy, if a query that began before it is still open.
@@ -215,6 +223,19 @@ impl Transaction {
     /// Takes every row of `table` to have been read.
     pub fn assume_read(&self, table: TableId) {
         self.scope.shared.reads.lock().table(table);
+    }
+
+    /// Takes its reads of stored tables to be reads of all the tables beneath those, and says whether it
+    /// had any. They then still mean something if a stored table is no longer kept.
+    pub fn coarsen_stored_reads(&self) -> bool {
+        let (catalog, reads) = (&self.scope.shared.stored, &self.scope.shared.reads);
+        let is_stored =
+            |id: &TableId| catalog.table(*id).is_some_and(|table| table.derivation.is_some());
+        let stored = BTreeSet::from_iter(self.tables_read().filter(is_stored));
+        reads.lock().forget(&stored, catalog);
+        let beneath = stored.iter().flat_map(|&table| catalog.beneath(table));
+        beneath.filter(|table| !is_stored(table)).for_each(|table| self.assume_read(table));
+        !stored.is_empty()
     }
 
     /// What has been read so far.

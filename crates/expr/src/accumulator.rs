@@ -174,6 +174,25 @@ impl Accumulator {
         }
     }
 
+    /// The state that undoes this one, which is of a [linear](Aggregate::is_linear) aggregate.
+    #[must_use]
+    pub fn negated(&self) -> Self {
+        Self(match &self.0 {
+            State::Count(count) => State::Count(-count),
+            State::Sum(sum) => State::Sum(sum.negated()),
+            State::Bools { trues, falses } => State::Bools { trues: -trues, falses: -falses },
+            _ => panic!("only a linear aggregate can be negated"),
+        })
+    }
+
+    /// Whether it is the state of a linear aggregate for no rows.
+    pub fn is_empty(&self) -> bool {
+        match &self.0 {
+            State::Sum(sum) => sum.is_nothing(),
+            state => matches!(state, State::Count(0) | State::Bools { trues: 0, falses: 0 }),
+        }
+    }
+
     /// The aggregate's value.
     pub fn finish(&self, aggregate: &Aggregate) -> Result<Value> {
         Ok(match (&self.0, &aggregate.function) {

@@ -80,6 +80,25 @@ impl Sum {
         }
     }
 
+    /// The sum that undoes this one.
+    pub fn negated(&self) -> Self {
+        let rest = self.rest.as_deref().map(|rest| Rest {
+            finite: rest.finite.times(&(-1).into()),
+            marks: rest.marks.iter().map(|(mark, count)| (mark.clone(), -count)).collect(),
+            months: -rest.months,
+            days: -rest.days,
+        });
+        Self { count: -self.count, whole: -self.whole, rest: rest.map(Box::new) }
+    }
+
+    /// Whether adding it to another would change nothing.
+    pub fn is_nothing(&self) -> bool {
+        let is_nothing = |rest: &Rest| {
+            rest.finite.signum() == 0 && rest.marks.is_empty() && (rest.months, rest.days) == (0, 0)
+        };
+        (self.count, self.whole) == (0, 0) && self.rest.as_deref().is_none_or(is_nothing)
+    }
+
     pub fn count(&self) -> i64 {
         self.count
     }

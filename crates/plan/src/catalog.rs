@@ -3,13 +3,15 @@
 //! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
 
-use crate::{ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, Table, View};
+use crate::{
+    ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, Staleness, Table, Upkeep, View,
+};
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
 const FIRST_ID: u32 = 16384;
@@ -79,12 +81,12 @@ impl Object {
         }
     }
 
-    /// What is being built has no claim to its name yet. A view that it replaces still serves.
+    /// Whether SQL knows it by its name.
     fn is_visible(&self) -> bool {
         match self {
-            Object::View(view) => view.ready,
+            Object::Table(table) => table.derivation.is_none(),
             Object::Index(index) => index.ready,
-            Object::Table(_) | Object::Sequence(_) => true,
+            Object::View(_) | Object::Sequence(_) => true,
         }
     }
 
@@ -152,6 +154,7 @@ pub struct Catalog {
     objects: Arc<BTreeMap<ObjectId, Object>>,
     directory: Arc<Directory>,
     roles: Roles,
+    stale: BTreeMap<TableId, Staleness>,
 }
 
 /// Other ways to find objects, derived from the objects alone.
@@ -160,6 +163,8 @@ struct Directory {
     names: BTreeMap<String, ObjectId>,
     indexes: BTreeMap<TableId, Vec<Arc<Index>>>,
     readers: BTreeMap<ReaderId, ViewId>,
+    /// The stored tables that read each table, oldest first.
+    derived: BTreeMap<TableId, Vec<TableId>>,
 }
 
 impl Directory {
@@ -176,7 +181,13 @@ impl Directory {
                 Object::View(view) => {
                     directory.readers.extend(view.readers.iter().map(|r| (r.id, view.id)));
                 }
-                Object::Table(_) | Object::Sequence(_) => {}
+                Object::Table(table) => {
+                    let sources = table.derivation.iter().flat_map(|d| d.sources());
+                    for source in BTreeSet::from_iter(sources) {
+                        directory.derived.entry(source).or_default().push(table.id);
+                    }
+                }
+                Object::Sequence(_) => {}
             }
         }
         directory
@@ -191,12 +202,25 @@ impl Catalog {
 
     /// Applies `edits` in order, as one new version.
     pub fn apply(&mut self, edits: &[Edit]) {
-        let objects = Arc::make_mut(&mut self.objects);
+        let (objects, mut unbuilt) = (Arc::make_mut(&mut self.objects), Vec::new());
         for edit in edits {
             match edit {
                 Edit::Put(object) => {
                     self.greatest_id = self.greatest_id.max(object.greatest_id());
-                    objects.insert(object.id(), object.clone());
+                    // A stored table starts empty. And a table's rows change unseen by its stored
+                    // tables when it gets a new primary index, as from `TRUNCATE` or a bulk load.
+                    match (objects.insert(object.id(), object.clone()), object) {
+                        (None, Object::Table(new)) if new.derivation.is_some() => {
+                            unbuilt.push(new.id);
+                        }
+                        (Some(Object::Table(old)), Object::Table(new))
+                            if old.primary != new.primary =>
+                        {
+                            unbuilt
+                                .extend(self.directory.derived.get(&new.id).into_iter().flatten());
+                        }
+                        _ => {}
+                    }
                 }
                 Edit::Remove(id) => drop(objects.remove(id)),
                 Edit::Take(ids) => self.greatest_id = self.greatest_id.max(ids.next - 1),
@@ -209,6 +233,72 @@ impl Catalog {
         }
         self.directory = Arc::new(Directory::of(objects.values()));
         self.version += 1;
+        self.stale.extend(unbuilt.into_iter().map(|id| (id, Staleness::Pending)));
+        self.stale.retain(|&id, _| objects.contains_key(&ObjectId::Table(id)));
+    }
+
+    /// Changes whether a stored table can be read, as one new version, if that applies to it now.
+    pub fn keep_up(&mut self, table: TableId, upkeep: Upkeep) {
+        let version = self.version + 1;
+        match (upkeep, self.stale.get(&table)) {
+            _ if self.table(table).is_none_or(|table| table.derivation.is_none()) => return,
+            (Upkeep::Suspend, _) => self.stale.insert(table, Staleness::Suspended),
+            (Upkeep::Rebuild, Some(Staleness::Pending | Staleness::Suspended)) => {
+                self.stale.insert(table, Staleness::Building(version))
+            }
+            (Upkeep::Built(began), Some(&Staleness::Building(latest))) if began == latest => {
+                self.stale.remove(&table)
+            }
+            _ => return,
+        };
+        self.version = version;
+    }
+
+    /// Takes every stored table to be exact, in order to see how views will be read once they are.
+    pub fn assume_built(&mut self) {
+        self.stale.clear();
+    }
+
+    /// The stored tables whose own rows are out of step with their sources, oldest first.
+    pub fn stale(&self) -> &BTreeMap<TableId, Staleness> {
+        &self.stale
+    }
+
+    /// Whether writers must keep a stored table in step with its sources.
+    pub fn is_maintained(&self, table: TableId) -> bool {
+        matches!(self.stale.get(&table), None | Some(Staleness::Building(_)))
+    }
+
+    /// Whether a table can be read: neither it nor any table beneath it is stale.
+    pub fn is_exact(&self, table: TableId) -> bool {
+        self.stale.is_empty() || self.beneath(table).iter().all(|id| !self.stale.contains_key(id))
+    }
+
+    /// A table, and all that its rows are derived from.
+    pub fn beneath(&self, table: TableId) -> BTreeSet<TableId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![table]);
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) {
+                let derivation = self.table(id).and_then(|table| table.derivation.as_ref());
+                unvisited.extend(derivation.into_iter().flat_map(|d| d.sources()));
+            }
+        }
+        found
+    }
+
+    /// The stored tables that read `table`, oldest first.
+    pub fn derived_from(&self, table: TableId) -> &[TableId] {
+        self.directory.derived.get(&table).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every table that SQL knows of, oldest first.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.all_tables().filter(|table| table.derivation.is_none())
+    }
+
+    /// Every stored table, oldest first.
+    pub fn stored_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.all_tables().filter(|table| table.derivation.is_some())
     }
 
     /// Its roles, with their grants.
@@ -245,7 +335,7 @@ impl Catalog {
     pub fn index_leading_with(&self, table: TableId, columns: &[usize]) -> Option<&Arc<Index>> {
         self.indexes_of(table)
             .iter()
-            .find(|index| index.ready && index.columns.starts_with(columns))
+            .find(|index| index.ready && index.key_columns().starts_with(columns))
     }
 
     /// Every foreign key, with the table that has it.
@@ -295,7 +385,7 @@ macro_rules! accessors {
         }
     };
 }
-accessors!(Table, TableId, table, table_named, tables);
+accessors!(Table, TableId, table, table_named, all_tables);
 accessors!(Index, IndexId, index, index_named, indexes);
 accessors!(View, ViewId, view, view_named, views);
 accessors!(Sequence, SequenceId, sequence, sequence_named, sequences);

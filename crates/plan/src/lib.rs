@@ -8,12 +8,12 @@ mod catalog;
 mod changes;
 mod constraint;
 mod display;
-mod excerpt;
-mod flow;
 mod lookup;
 mod object;
 mod plan;
+mod range;
 mod role;
+mod stored;
 mod table_function;
 mod write;
 
@@ -21,8 +21,6 @@ pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use constraint::Constraint;
-pub use excerpt::Excerpt;
-pub use flow::{Cut, Flow, Join, KeyPart, Leaf, LeafKey, Narrow, Operator, Shortcut, Window};
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
@@ -31,7 +29,12 @@ pub use object::{
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
+pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
+pub use stored::{
+    Advice, Corrections, Derivation, Derived, Fact, Groups, Part, Question, Staleness, StoredJoin,
+    Upkeep,
+};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use write::{
     ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,

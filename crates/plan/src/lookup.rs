@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Accumulator, Aggregate, Context, Expr, SortKey, compare_rows};
 use weir_types::{Error, HashMap, IndexId, Key, Result, Row, ShardId, Value, fuel};
 
+use crate::Range;
+
 /// A question for one shard of one index.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lookup {
@@ -29,6 +31,8 @@ pub enum Target {
     Key(Key),
     /// All that a shard holds.
     Shard(ShardId),
+    /// The first of a range that this shard holds, which come back packed. No selection applies.
+    Range(ShardId, Box<Range>),
 }
 
 impl Target {
@@ -36,7 +40,7 @@ impl Target {
     pub fn shard(&self, count: u16) -> ShardId {
         match self {
             Target::Key(key) => key.shard(count),
-            Target::Shard(shard) => *shard,
+            Target::Shard(shard) | Target::Range(shard, _) => *shard,
         }
     }
 }
@@ -128,6 +132,28 @@ impl Group {
         diff: i64,
     ) -> Result<()> {
         self.spell(by.iter().map(|&column| &row[column]), diff);
+        self.accumulate(aggregates, row, diff)
+    }
+
+    /// Like [`update`](Self::update), for a row whose group columns are given as `key`.
+    pub fn update_spelled(
+        &mut self,
+        key: &[Value],
+        aggregates: &[Aggregate],
+        row: &[Value],
+        diff: i64,
+    ) -> Result<()> {
+        self.spell(key.iter(), diff);
+        self.accumulate(aggregates, row, diff)
+    }
+
+    /// Counts `row`, whose group columns are `by`, and leaves its aggregates to the caller.
+    pub fn count_spelling(&mut self, by: &[usize], row: &[Value]) {
+        self.spell(by.iter().map(|&column| &row[column]), 1);
+        self.rows += 1;
+    }
+
+    fn accumulate(&mut self, aggregates: &[Aggregate], row: &[Value], diff: i64) -> Result<()> {
         self.rows += diff;
         let accumulators = self.accumulators.iter_mut().zip(aggregates);
         fuel::for_row(|| {
@@ -152,8 +178,30 @@ impl Group {
     /// The group columns, then the value of each aggregate.
     pub fn finish(&self, aggregates: &[Aggregate]) -> Result<Row> {
         let values = self.accumulators.iter().zip(aggregates).map(|(a, of)| a.finish(of));
-        let columns = self.spelled().map(|(spelling, _)| spelling).min().unwrap_or(&self.columns);
-        columns.iter().cloned().map(Ok).chain(values).collect()
+        self.least_spelling().iter().cloned().map(Ok).chain(values).collect()
+    }
+
+    /// The values of the group columns, as they are shown.
+    pub fn least_spelling(&self) -> &Row {
+        self.spelled().map(|(spelling, _)| spelling).min().unwrap_or(&self.columns)
+    }
+
+    /// The group that undoes this one, whose aggregates are linear.
+    #[must_use]
+    pub fn negated(&self) -> Group {
+        Group {
+            columns: self.columns.clone(),
+            spellings: self.spellings.iter().map(|(row, count)| (row.clone(), -count)).collect(),
+            rows: -self.rows,
+            accumulators: self.accumulators.iter().map(Accumulator::negated).collect(),
+        }
+    }
+
+    /// Whether merging it into another would change nothing. Its aggregates are linear.
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+            && self.spellings.is_empty()
+            && self.accumulators.iter().all(Accumulator::is_empty)
     }
 
     /// Each spelling of the group columns that some rows have, and how many.

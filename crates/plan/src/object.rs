@@ -1,13 +1,16 @@
 //! The things that a catalog holds. Each is plain data, and replaced whole when it changes.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
 use weir_types::datetime::Zone;
 use weir_types::{
-    Error, IndexId, ReaderId, Result, SequenceId, SqlState, TableId, Type, Value, ViewId,
+    Error, IndexId, PackedRow, ReaderId, Result, Row, SequenceId, SqlState, TableId, Type, Value,
+    ViewId,
 };
 
-use crate::{Flow, ObjectId, Query};
+use crate::{Derivation, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +29,18 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// What `COMMENT ON` said of it.
     pub comment: Option<String>,
+    /// How its rows follow from other tables', if it is a stored table. SQL cannot see such a table.
+    pub derivation: Option<Arc<Derivation>>,
 }
 
 impl Table {
+    /// A packed row of the table, with a value for every column that it now has.
+    pub fn unpack(&self, row: &[u8]) -> Row {
+        let mut values = PackedRow::values_of(row);
+        let value = |column: &Column| values.next().unwrap_or_else(|| column.missing.clone());
+        self.columns.iter().map(value).collect()
+    }
+
     /// The columns that have not been dropped, each with its number.
     pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
@@ -184,6 +196,8 @@ pub struct Index {
     pub table: TableId,
     /// The columns that it is ordered by.
     pub columns: Vec<usize>,
+    /// Those of them that it does not hold in ascending order with NULL last. The first never is one.
+    pub reordered: Vec<SortKey>,
     /// Whether two rows may not share a key without NULLs.
     pub unique: bool,
     /// Whether it was declared as a constraint rather than as an index.
@@ -224,6 +238,7 @@ impl Index {
             implicit: false,
             partial: None,
             heir_of: None,
+            reordered: Vec::new(),
         }
     }
 
@@ -254,9 +269,21 @@ impl Index {
             || self.predicate().is_some_and(|predicate| predicate.columns().contains(&column))
     }
 
-    /// Whether it starts with `columns`, in some order.
+    /// How it orders one of its columns.
+    pub fn sort_key(&self, column: usize) -> SortKey {
+        let reordered = self.reordered.iter().find(|key| key.column == column);
+        reordered.copied().unwrap_or(SortKey::ascending(column))
+    }
+
+    /// The columns that rows can be looked up by: those before the first that is reordered.
+    pub fn key_columns(&self) -> &[usize] {
+        let is_usual = |column: &&usize| self.reordered.iter().all(|key| key.column != **column);
+        &self.columns[..self.columns.iter().take_while(is_usual).count()]
+    }
+
+    /// Whether rows can be looked up by `columns`, in some order.
     pub fn leads_with(&self, columns: &[usize]) -> bool {
-        let leading = self.columns.get(..columns.len());
+        let leading = self.key_columns().get(..columns.len());
         leading.is_some_and(|leading| leading.iter().all(|column| columns.contains(column)))
     }
 }
@@ -282,8 +309,6 @@ pub struct View {
     pub readers: Vec<Reader>,
     /// What `COMMENT ON` said of it.
     pub comment: Option<String>,
-    /// Whether it has been published. Until then SQL cannot see it.
-    pub ready: bool,
 }
 
 impl View {
@@ -329,10 +354,10 @@ pub struct Reader {
     pub name: Option<String>,
     /// The columns whose values a read must give.
     pub key: Vec<usize>,
-    /// The order that a key's rows are held in.
-    pub order: Vec<SortKey>,
-    /// The operators that compute it.
-    pub flow: Flow,
+    /// The orders, other than the view's own, in which reads have been seen to want the first few rows.
+    pub orders: Vec<Vec<SortKey>>,
+    /// The indexes that its reads use, and those of the stored tables that they use.
+    pub indexes: Vec<IndexId>,
 }
 
 /// A source of distinct integers. Its next value is the cluster's state, not the catalog's.

@@ -11,9 +11,9 @@ pub const ENABLED: bool = cfg!(feature = "enabled");
 pub enum Bug {
     /// A voter says that it has an entry before it has synced it.
     AcknowledgeBeforeSync,
-    /// A fill is read one position late, so that a change is applied to it twice.
+    /// A fill is read one position late, so that it shows a change too soon, and then gets it again.
     RepeatChangeAfterFill,
-    /// A fill is read one position early, so that it never gets a change.
+    /// A fill is taken to be one position newer than it is, so that it never gets a change.
     SkipChangeAfterFill,
     /// A voter trusts its disk when it starts, although that may be an old copy.
     VoteAfterRollback,

@@ -11,7 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Severity, Type, Value};
-use weir_worker::{ResultRow, Tag, TransactionStatus};
+use weir_worker::{Tag, TransactionStatus};
 
 use crate::frontend::{Format, Formats};
 
@@ -96,7 +96,7 @@ impl Output {
 
     pub(crate) fn row(
         &mut self,
-        row: &ResultRow,
+        row: &[weir_types::Value],
         columns: &[OutputColumn],
         formats: &Formats,
         zone: &Zone,
@@ -104,7 +104,7 @@ impl Output {
         self.frame(b'D', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (index, column) in columns.iter().enumerate() {
-                put_field(body, row.get(index), |value, body| match formats.get(index) {
+                put_field(body, &row[index], |value, body| match formats.get(index) {
                     Format::Text => value.write_text_in(&column.ty, zone, body),
                     Format::Binary => value.write_binary(&column.ty, body),
                 });

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
 use weir_plan::OutputColumn;
 use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{Interrupt, Lease, ResultRow, Rows, Ticket, TransactionStatus, Turnstile};
+use weir_worker::{Interrupt, Lease, Rows, Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -54,12 +54,11 @@ impl Delivery {
     /// one value, or be padded.
     pub(crate) fn admit(
         &mut self,
-        row: &ResultRow,
+        row: &[weir_types::Value],
         columns: &[OutputColumn],
         budget: &Budget,
     ) -> Result<()> {
-        let size =
-            |(index, column): (usize, &OutputColumn)| row.get(index).printed_size(&column.ty);
+        let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
         match columns.iter().enumerate().map(size).sum() {
             ..=SLOW_READER_BYTES => Ok(()),
             bytes @ ..=MAX_ROW_BYTES => {

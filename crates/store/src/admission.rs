@@ -20,11 +20,9 @@ const FAIR_TURN: u64 = 16;
 pub enum Priority {
     /// A write statement.
     Write,
-    /// A miss of an established view.
+    /// A lookup by key, for a read.
     Miss,
-    /// A miss of a view that is being warmed or built.
-    Cold,
-    /// A query that is computed once.
+    /// A read of whole shards.
     Scan,
     /// Building an index or a replica.
     Backfill,
@@ -129,9 +127,9 @@ mod tests {
     fn a_full_queue_refuses_its_own_priority_only() {
         let admission = Admission::new(0);
         let mut storm: Vec<_> =
-            (0..MAX_WAITING).map(|_| admission.turn(Priority::Cold).boxed()).collect();
+            (0..MAX_WAITING).map(|_| admission.turn(Priority::Scan).boxed()).collect();
         assert!(storm.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
-        assert!(matches!(admission.turn(Priority::Cold).now_or_never(), Some(None)));
+        assert!(matches!(admission.turn(Priority::Scan).now_or_never(), Some(None)));
         assert!(admission.turn(Priority::Write).now_or_never().is_none());
     }
 }

@@ -1,4 +1,4 @@
-//! Drives one call's lookups to their answers, across replicas and pages.
+//! Drives one call's lookups to their answers, across replicas.
 //!
 //! Lookups for one worker travel together. One that a replica declines, or is slow with, goes to
 //! the next replica, and the first page to come wins: at one position they are all the same. So a
@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::WorkerId;
 use weir_net::{Address, Endpoint};
-use weir_plan::{Found, Lookup};
+use weir_plan::Lookup;
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::client::Shared;
@@ -35,18 +35,11 @@ const BACKOFF: Duration = Duration::from_millis(50);
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
 
-/// How much of each lookup is wanted.
-pub enum Extent<'a> {
-    OnePage,
-    /// All, as long as the function accepts the bytes that each page adds.
-    Whole(&'a mut (dyn FnMut(usize) -> Result<()> + Send)),
-}
-
-/// One lookup, and the search for its next page.
+/// One lookup, and the search for its page.
 struct Item {
     lookup: Lookup,
     answer: Page,
-    pages: u32,
+    is_answered: bool,
     round: Round,
 }
 
@@ -62,11 +55,10 @@ struct Round {
     hopeful: bool,
 }
 
-/// Stands for the need for one page of one item. It is stale once that page has come.
+/// Stands for the need for one item's page. It is stale once that has come.
 #[derive(Clone, Copy)]
 struct Token {
     item: usize,
-    page: u32,
 }
 
 /// What is to be asked of one worker, a batch at a time.
@@ -96,7 +88,6 @@ pub struct Fetch<'a> {
     shared: &'a Shared,
     at: Position,
     priority: Priority,
-    extent: Extent<'a>,
     items: Vec<Item>,
     ready: Vec<Token>,
     lanes: BTreeMap<WorkerId, Lane>,
@@ -110,19 +101,17 @@ impl<'a> Fetch<'a> {
         shared: &'a Shared,
         at: Position,
         priority: Priority,
-        extent: Extent<'a>,
         questions: Vec<Question>,
     ) -> Self {
         let item = |(lookup, resume)| {
             let answer = Page { resume, ..Page::default() };
-            Item { lookup, answer, pages: 0, round: Round::default() }
+            Item { lookup, answer, is_answered: false, round: Round::default() }
         };
         Self {
             shared,
             at,
             priority,
-            extent,
-            ready: (0..questions.len()).map(|item| Token { item, page: 0 }).collect(),
+            ready: (0..questions.len()).map(|item| Token { item }).collect(),
             unfinished: questions.len(),
             items: questions.into_iter().map(item).collect(),
             lanes: BTreeMap::new(),
@@ -134,7 +123,7 @@ impl<'a> Fetch<'a> {
     /// `inline` holds the answers that the first few questions have had already.
     pub async fn run(mut self, inline: Vec<Result<Page, Declined>>) -> Result<Vec<Page>> {
         for (item, answer) in inline.into_iter().enumerate() {
-            answer.map_or(Ok(()), |page| self.accept(item, page))?;
+            answer.into_iter().for_each(|page| self.accept(item, page));
         }
         self.probe();
         let patience =
@@ -183,8 +172,8 @@ impl<'a> Fetch<'a> {
         let mut routing = self.shared.routing.lock();
         let mut resting = Vec::new();
         for token in self.ready.drain(..) {
-            let Item { lookup, pages, round, .. } = &mut self.items[token.item];
-            if *pages != token.page {
+            let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
+            if *is_answered {
                 continue;
             }
             let shard = lookup.target.shard(placement.shard_count());
@@ -218,7 +207,7 @@ impl<'a> Fetch<'a> {
     fn send(&mut self) {
         for (&worker, lane) in self.lanes.iter_mut().filter(|(_, lane)| !lane.busy) {
             let queued = std::iter::from_fn(|| lane.queue.pop_front());
-            let live = queued.filter(|token| self.items[token.item].pages == token.page);
+            let live = queued.filter(|token| !self.items[token.item].is_answered);
             let tokens: Vec<Token> = live.take(MAX_BATCH).collect();
             if tokens.is_empty() {
                 continue;
@@ -267,14 +256,14 @@ impl<'a> Fetch<'a> {
         let mut answers = answers.into_iter();
         for token in tokens {
             let answer = answers.next().or(for_all.map(Err));
-            let Item { pages, round, .. } = &mut self.items[token.item];
-            if *pages != token.page {
+            let Item { is_answered, round, .. } = &mut self.items[token.item];
+            if *is_answered {
                 continue;
             }
             round.awaited.retain(|other| *other != worker);
             match answer {
                 Some(Ok(page)) => {
-                    self.accept(token.item, page)?;
+                    self.accept(token.item, page);
                     continue;
                 }
                 // The budget ran out before its turn.
@@ -295,34 +284,11 @@ impl<'a> Fetch<'a> {
         Ok(())
     }
 
-    fn accept(&mut self, number: usize, page: Page) -> Result<()> {
+    fn accept(&mut self, number: usize, page: Page) {
         let item = &mut self.items[number];
-        let entries = |found: &Found| found.rows.len() + found.groups.len();
-        let (had, brought) = (entries(&item.answer.found), entries(&page.found));
-        let page_bytes = page.found.heap_size();
-        match item.pages {
-            0 => {
-                if self.priority == Priority::Miss && item.answer.resume.is_none() {
-                    self.shared.remember(self.at, &item.lookup, page.bundle);
-                }
-                item.answer.found = page.found;
-            }
-            _ => item.lookup.selection.merge(&mut item.answer.found, page.found),
-        }
-        if let Extent::Whole(charge) = &mut self.extent {
-            // Of a page that is reduced further, only a part is kept.
-            charge(page_bytes * entries(&item.answer.found).saturating_sub(had) / brought.max(1))?;
-        }
-        item.answer.resume = page.resume;
-        item.pages += 1;
-        item.round = Round::default();
-        if matches!(self.extent, Extent::Whole(_)) && item.answer.resume.is_some() {
-            self.ready.push(Token { item: number, page: item.pages });
-        } else {
-            self.unfinished -= 1;
-        }
+        (item.answer, item.is_answered) = (page, true);
+        self.unfinished -= 1;
         self.last_progress = Instant::now();
-        Ok(())
     }
 
     /// Sends elsewhere what was queued for `worker`, and other calls' lookups too for a while.

@@ -15,7 +15,6 @@ use weir_plan::Target;
 use weir_types::{IndexId, Position, ShardId};
 
 use crate::backfill::Debts;
-use crate::bundles::Bundles;
 use crate::engine::Snapshot;
 use crate::keys::Schema;
 
@@ -38,8 +37,6 @@ pub struct Version {
     pub debts: Arc<Debts>,
     /// Those of them that the log does not call complete yet, so that no reader expects them to be.
     pub backfilling: Vec<IndexId>,
-    /// Absent once the writer has missed changes, and so cannot keep it true.
-    pub bundles: Option<Arc<Bundles>>,
 }
 
 impl Version {

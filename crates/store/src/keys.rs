@@ -8,12 +8,9 @@
 
 use std::sync::Arc;
 
-use smallvec::SmallVec;
 use weir_cluster::{ClusterState, MigrationId};
-use weir_plan::Table;
+use weir_plan::{RowOrder, Table};
 use weir_types::{HashMap, IndexId, Key, PackedRow, ShardId, TableId, Value};
-
-use crate::bundles::Name;
 
 /// The start of every key that is not a row's.
 pub const RECORDS: &[u8] = &[0; 4];
@@ -43,14 +40,6 @@ pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
     [&shard_prefix(index, shard)[..], &[length], bytes].concat()
 }
 
-/// The start of every key of a bundle.
-pub fn bundle_prefix(storage: IndexId, name: Name, shard: ShardId) -> SmallVec<[u8; 32]> {
-    let mut prefix = SmallVec::from_slice(&shard_prefix(storage, shard));
-    prefix.push(name.first_column.len().try_into().expect("a name is short"));
-    prefix.extend_from_slice(name.first_column);
-    prefix
-}
-
 /// Sorts after every key of an index whose leading columns are `key`, and before any other that does.
 pub fn past(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
     // No column starts with this byte.
@@ -76,8 +65,6 @@ pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
 /// How one index is stored.
 #[derive(Clone)]
 pub struct Layout {
-    /// What the catalog, and so each lookup, knows it by.
-    pub name: IndexId,
     /// The id of its storage.
     pub index: IndexId,
     /// That of its table's primary key.
@@ -85,6 +72,8 @@ pub struct Layout {
     pub table: Arc<Table>,
     /// The columns of its keys.
     pub columns: Vec<usize>,
+    /// How they are encoded.
+    pub order: RowOrder,
     /// Whether it keeps each row in the same shard as the primary key does.
     pub is_sharded_like_table: bool,
 }
@@ -97,7 +86,7 @@ impl Layout {
 
     /// The key that this index keeps `row` under.
     pub fn key(&self, shard: ShardId, row: &PackedRow) -> Vec<u8> {
-        key_prefix(self.index, shard, &row.key_or(&self.columns, |column| self.missing(column)))
+        key_prefix(self.index, shard, &self.order.key(row.as_bytes()))
     }
 
     /// Decodes a stored row into `values`, with every column that the table now has.
@@ -132,7 +121,7 @@ impl Schema {
             let is_sharded_like_table = columns.first() == primary.columns.first();
             let (storage, primary) = (index.storage(), primary.storage());
             let layout = Layout {
-                name: index.id,
+                order: RowOrder::of(index, catalog),
                 index: storage,
                 primary,
                 table,

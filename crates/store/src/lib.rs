@@ -7,7 +7,6 @@
 
 mod admission;
 mod backfill;
-mod bundles;
 mod client;
 pub mod engine;
 mod fetch;
@@ -17,13 +16,13 @@ mod keys;
 #[cfg(test)]
 mod measurements;
 mod messages;
+mod ordered;
 mod range;
 mod read;
 mod records;
 mod repair;
 mod routing;
 mod runs;
-mod scratch;
 mod server;
 mod staging;
 mod store;
@@ -31,9 +30,8 @@ mod writer;
 
 pub use admission::Priority;
 pub use backfill::Backfills;
-pub use client::{Deferred, Glance, Shards};
+pub use client::Shards;
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
 pub use read::Page;
-pub use scratch::{Bag, Counted, Pairs, Scratch};
 pub use staging::{Breach, Rule, Shipment};
 pub use store::Store;

@@ -27,6 +27,11 @@ impl<'a> Range<'a> {
         let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
         let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
         let mut range = Range { layout, shard, key, start: None, end: None, first: None };
+        if layout.order.columns[range.key.columns().count()]
+            != weir_expr::SortKey::ascending(column)
+        {
+            return range;
+        }
         // A false test outweighs a failure, but a NULL one does not, and failures must be counted.
         let filter_can_fail = selection.filter.iter().any(Expr::can_fail);
         if filter_can_fail && !layout.table.columns[column].not_null {

@@ -7,14 +7,13 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_plan::{Found, Lookup, Target};
-use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Position, ShardId};
+use weir_plan::{Found, Lookup, Prefix, Target};
+use weir_types::fuel::Meter;
+use weir_types::{IndexId, ShardId};
 
-use crate::bundles::{self, Bundle, Bundler, Known, Name};
 use crate::engine::EngineError;
 use crate::history::Version;
-use crate::keys::{self, Layout};
+use crate::keys;
 use crate::range::Range;
 
 /// Finding where to start costs about as much as stepping over this many rows.
@@ -30,8 +29,10 @@ pub struct Page {
     /// Where the next page starts, if there may be one. It is good on any replica, and at any
     /// later position.
     pub resume: Option<Bytes>,
-    /// The bundle that it was made from, if the asker should keep that.
-    pub(crate) bundle: Option<Bundle>,
+    /// How many rows were read for it.
+    pub scanned: u64,
+    /// The answer to a [`Target::Range`], which has no other.
+    pub(crate) prefix: Option<Prefix>,
 }
 
 /// Keys and rows as they are stored, for a new replica.
@@ -69,16 +70,10 @@ impl Budget {
         lookups * SEEK_ROWS <= self.rows
     }
 
-    fn charge_row(&mut self, kept_bytes: usize) {
+    pub fn charge_row(&mut self, kept_bytes: usize) {
         self.scanned += 1;
         self.rows = self.rows.saturating_sub(1);
         self.bytes = self.bytes.saturating_sub(kept_bytes);
-    }
-
-    /// Charges for a bundle that was at hand.
-    pub fn charge_bundle(&mut self, bundle: &[u8]) {
-        self.rows = self.rows.saturating_sub(1);
-        self.bytes = self.bytes.saturating_sub(bundle.len());
     }
 
     /// Charges for the expressions that `work` evaluates.
@@ -89,7 +84,7 @@ impl Budget {
         result
     }
 
-    fn charge_seek(&mut self) {
+    pub fn charge_seek(&mut self) {
         self.rows = self.rows.saturating_sub(SEEK_ROWS);
     }
 }
@@ -109,71 +104,7 @@ impl From<EngineError> for ReadError {
     }
 }
 
-/// The name of the bundle that has all the rows of a lookup, if there could be one.
-pub fn name_of(lookup: &Lookup) -> Option<Name<'_>> {
-    let Target::Key(key) = &lookup.target else { return None };
-    Name::of(lookup.index, key)
-}
-
 impl Version {
-    /// What the cache knows of a bundle at `at`, one of this version's positions.
-    pub fn recall(&self, name: Name, at: Position) -> Option<Known> {
-        self.bundles.as_ref()?.get(name, at)
-    }
-
-    /// Tells the cache what was read at `at`, one of this version's positions.
-    pub fn remember(&self, name: Name, at: Position, known: &Known) {
-        self.bundles.iter().for_each(|bundles| bundles.put(name, at, known));
-    }
-
-    /// Whether every row of a bundle is on this disk.
-    pub fn has_all_of(&self, name: Name) -> bool {
-        let shard = name.digest.shard(self.shard_count);
-        let lacks = |layout: &Layout| self.debts.lacks(layout.index, shard);
-        self.holds(shard) && !self.schema.index(name.index).is_some_and(lacks)
-    }
-
-    /// Reads a bundle that it [has all of](Self::has_all_of).
-    pub fn read_bundle(&self, name: Name, budget: &mut Budget) -> Result<Known, ReadError> {
-        let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
-        let prefix = keys::bundle_prefix(layout.index, name, name.digest.shard(self.shard_count));
-        let (mut bundler, mut are_few) = (Bundler::default(), true);
-        let mut visit = |key: &[u8], row: &[u8]| {
-            budget.charge_row(row.len());
-            are_few = bundler.push(&key[prefix.len()..], row);
-            if are_few { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        };
-        if layout.columns.len() > 1 {
-            self.rows.scan(&prefix, &prefix, &mut visit)?;
-        } else if let Some(row) = self.rows.get(&prefix)? {
-            let _ = visit(&prefix, &row);
-        }
-        budget.charge_seek();
-        Ok(if are_few { Known::Few(bundler.finish()) } else { Known::Many })
-    }
-
-    /// The answer to a lookup, given the bundle of that `name`, which has its rows. There is none if
-    /// it would be so large or so costly that it must come in pages.
-    pub fn select(
-        &self,
-        lookup: &Lookup,
-        name: Name,
-        bundle: &[u8],
-    ) -> Result<Option<Found>, ReadError> {
-        const MAX_BYTES: usize = 512 << 10;
-        let layout = self.schema.index(name.index).ok_or(ReadError::NoSuchIndex(name.index))?;
-        let Target::Key(key) = &lookup.target else { unreachable!("only a key has a name") };
-        let (mut collector, mut values, mut made) = (lookup.selection.collector(), Vec::new(), 0);
-        let fits = fuel::attempt(fuel::SLICE, || {
-            bundles::rows(bundle, &key.as_bytes()[name.first_column.len()..]).all(|row| {
-                layout.unpack(row, &mut values);
-                made += collector.push(&values);
-                made <= MAX_BYTES
-            })
-        });
-        Ok((fits == Some(true)).then(|| collector.finish()))
-    }
-
     pub fn page(
         &self,
         lookup: &Lookup,
@@ -190,13 +121,17 @@ impl Version {
         }
         let (prefix, is_whole_key) = match &lookup.target {
             Target::Shard(_) => (keys::shard_prefix(layout.index, shard).to_vec(), false),
+            Target::Range(_, range) => {
+                let prefix = Some(self.first_rows(range, layout, shard, budget)?);
+                return Ok(Page { prefix, ..Page::default() });
+            }
             Target::Key(key) => {
                 let is_whole = key.columns().count() == layout.columns.len();
                 (keys::key_prefix(layout.index, shard, key), is_whole)
             }
         };
 
-        let mut collector = lookup.selection.collector();
+        let (mut collector, scanned) = (lookup.selection.collector(), budget.scanned);
         let mut values = Vec::with_capacity(layout.table.columns.len());
         let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, shard));
@@ -225,7 +160,12 @@ impl Version {
             let _ = visit(&prefix, &row);
         }
         budget.charge_seek();
-        Ok(Page { found: collector.finish(), resume: next, bundle: None })
+        Ok(Page {
+            found: collector.finish(),
+            resume: next,
+            scanned: budget.scanned - scanned,
+            prefix: None,
+        })
     }
 
     /// The rows of every index of a shard, from the key `from` on.

@@ -71,7 +71,7 @@ impl Routing {
     pub fn hedge_delay(&self, priority: Priority, questions: usize) -> Duration {
         let least = match priority {
             Priority::Write | Priority::Miss => Duration::from_millis(15),
-            Priority::Cold | Priority::Scan => Duration::from_millis(150),
+            Priority::Scan => Duration::from_millis(150),
             Priority::Backfill => Duration::from_millis(500),
         };
         let work = Duration::from_micros(50) * questions as u32;

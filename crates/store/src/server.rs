@@ -15,17 +15,16 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use weir_net::Host;
-use weir_plan::{Lookup, Target};
+use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
 
 use crate::Priority;
 use crate::admission::Admission;
 use crate::backfill::{Pull, Rows};
-use crate::bundles::{Known, Name};
 use crate::engine::EngineError;
 use crate::history::{Absent, History, Version};
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
-use crate::read::{Budget, Page, RawPage, ReadError, name_of};
+use crate::read::{Budget, Page, RawPage, ReadError};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -54,7 +53,6 @@ pub struct Server {
     /// The last sign of corruption, until the writer hears of it.
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
-    recalled: Counter,
     rows_scanned: Counter,
     rows_pulled: Counter,
     shed: Counter,
@@ -77,8 +75,6 @@ impl Server {
             corruption: Mutex::default(),
             lookups: host
                 .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
-            recalled: host
-                .metric("store_lookups_cached", "Lookups that found their rows in the cache"),
             rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
             rows_pulled: host.metric(
                 "store_rows_scanned_for_backfills",
@@ -105,12 +101,14 @@ impl Server {
     /// Answers the first few questions at once, if that is cheap. It may answer none.
     pub fn answer_inline(
         &self,
-        (at, version): (Position, &Version),
+        version: &Version,
         priority: Priority,
         questions: &[Question],
     ) -> Vec<Result<Page, Declined>> {
-        let is_small = |(lookup, resume): &Question| {
-            resume.is_none() && matches!(lookup.target, Target::Key(_))
+        let is_small = |(lookup, resume): &Question| match &lookup.target {
+            Target::Key(_) => resume.is_none(),
+            Target::Range(_, range) => !range.key.is_empty(),
+            Target::Shard(_) => false,
         };
         if priority == Priority::Backfill
             || !INLINE.covers(questions.len())
@@ -119,33 +117,8 @@ impl Server {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
-        let read = || self.read((at, version), priority, questions, INLINE);
+        let read = || self.read(version, questions, INLINE);
         self.inline(|| fuel::attempt(2 * fuel::SLICE, read)).flatten().unwrap_or_default()
-    }
-
-    /// A bundle from the cache, or else from the disk if that has it and is quick.
-    pub fn bundle_inline(
-        &self,
-        (at, version): (Position, &Version),
-        priority: Priority,
-        name: Name,
-    ) -> Option<Known> {
-        if let Some(known) = version.recall(name, at) {
-            self.recalled.inc();
-            return Some(known);
-        }
-        if !version.has_all_of(name) {
-            return None;
-        }
-        let mut budget = INLINE;
-        let known = self.inline(|| version.read_bundle(name, &mut budget))?;
-        let known = known.map_err(|error| self.decline(error)).ok()?;
-        self.lookups.inc();
-        self.rows_scanned.inc_by(budget.scanned);
-        if priority == Priority::Miss {
-            version.remember(name, at, &known);
-        }
-        Some(known)
     }
 
     /// Does a small read on this thread, unless the disk has lately been slow.
@@ -172,14 +145,13 @@ impl Server {
         questions: Vec<Question>,
     ) -> Answers {
         let version = self.version(at).await?;
-        let answers = self.answer_inline((at, &version), priority, &questions);
+        let answers = self.answer_inline(&version, priority, &questions);
         if !answers.is_empty() {
             return Ok(answers);
         }
         let budget = if priority == Priority::Backfill { BACKGROUND } else { QUEUED };
-        let read = move |server: &Self| {
-            server.on_lease(|| server.read((at, &version), priority, &questions, budget))
-        };
+        let read =
+            move |server: &Self| server.on_lease(|| server.read(&version, &questions, budget));
         self.in_turn(priority, read).await?
     }
 
@@ -273,8 +245,7 @@ impl Server {
 
     fn read(
         &self,
-        (at, version): (Position, &Version),
-        priority: Priority,
+        version: &Version,
         questions: &[Question],
         mut budget: Budget,
     ) -> Vec<Result<Page, Declined>> {
@@ -283,42 +254,12 @@ impl Server {
             if budget.is_spent() {
                 break;
             }
-            let bundled = match (priority, resume) {
-                (Priority::Miss, None) => Self::page_of_bundle((at, version), lookup, &mut budget),
-                _ => Ok(None),
-            };
-            let page = bundled
-                .transpose()
-                .unwrap_or_else(|| version.page(lookup, resume.as_deref(), &mut budget));
+            let page = version.page(lookup, resume.as_deref(), &mut budget);
             answers.push(page.map_err(|error| self.decline(error)));
         }
         self.lookups.inc_by(answers.iter().flatten().count() as u64);
         self.rows_scanned.inc_by(budget.scanned);
         answers
-    }
-
-    /// The whole answer to a lookup, if its rows are in a bundle. Only misses have their bundles
-    /// kept: a write is about to change its own, and a storm or a scan would crowd the others out.
-    fn page_of_bundle(
-        (at, version): (Position, &Version),
-        lookup: &Lookup,
-        budget: &mut Budget,
-    ) -> Result<Option<Page>, ReadError> {
-        let Some(name) = name_of(lookup).filter(|&name| version.has_all_of(name)) else {
-            return Ok(None);
-        };
-        let known = match version.recall(name, at) {
-            Some(known) => known,
-            None => {
-                let known = version.read_bundle(name, budget)?;
-                version.remember(name, at, &known);
-                known
-            }
-        };
-        let Known::Few(bundle) = known else { return Ok(None) };
-        budget.charge_bundle(&bundle);
-        let found = budget.metered(|| version.select(lookup, name, &bundle))?;
-        Ok(found.map(|found| Page { found, resume: None, bundle: Some(bundle) }))
     }
 
     fn decline(&self, error: ReadError) -> Declined {

@@ -54,7 +54,7 @@ impl Store {
     }
 
     /// Follows `stream`, which has just been started, and serves peers for the life of the node.
-    /// `threads` is how many cores reads may keep busy, and `cache_bytes` the memory for rows in use.
+    /// `threads` is how many cores reads may keep busy.
     /// Large values that reads compute are leased from `memory`.
     pub fn start(
         self,
@@ -62,7 +62,6 @@ impl Store {
         endpoint: Endpoint,
         stream: Stream,
         threads: usize,
-        cache_bytes: usize,
         memory: weir_types::Budget,
     ) -> Shards {
         let follower = stream.follower();
@@ -73,7 +72,6 @@ impl Store {
             history.clone(),
             endpoint.address().clone(),
             self.records,
-            cache_bytes,
         );
         stream.report(writer.progress());
         let replica = Arc::new(Replica {

@@ -170,6 +170,39 @@ impl Key {
         }
     }
 
+    /// Appends a column that sorts as an `ORDER BY` with these options would have it. Unless that is the
+    /// usual order, the key can then be compared but not taken apart.
+    pub fn push_sorted(&mut self, value: &Value, descending: bool, nulls_first: bool) {
+        if value.is_null() {
+            return self.0.push(if nulls_first { !NULL } else { NULL });
+        }
+        let start = self.0.len();
+        self.push(value);
+        // No encoding is a prefix of another, so inverting the bits reverses their order.
+        if descending {
+            self.0[start..].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+    }
+
+    /// The keys that go on from this one with a value that is not NULL, in whatever order: those from
+    /// the first, and below the second.
+    pub fn span_of_values(&self) -> (Key, Key) {
+        (self.with_byte(FALSE), self.with_byte(NULL))
+    }
+
+    /// Sorts after every key that starts with this one's columns, and before any other that does.
+    #[must_use]
+    pub fn past(&self) -> Key {
+        // No column starts with this byte.
+        self.with_byte(u8::MAX)
+    }
+
+    fn with_byte(&self, byte: u8) -> Key {
+        let mut key = self.clone();
+        key.0.push(byte);
+        key
+    }
+
     fn push_fixed(&mut self, tag: u8, bytes: &[u8]) {
         self.0.push(tag);
         self.0.extend_from_slice(bytes);

@@ -104,6 +104,17 @@ impl PackedRow {
         columns.zip(values).for_each(|(column, value)| column.decode_into(value));
     }
 
+    /// Some columns of an encoding that is borrowed. They must be `wanted` in ascending order, and are
+    /// taken from `missing` if the row is older than they are.
+    pub fn pick(bytes: &[u8], wanted: &[usize], missing: &[Value]) -> Row {
+        let (mut columns, mut passed) = (Columns::of(bytes), 0);
+        let value = |&number: &usize| {
+            let column = columns.nth(number - std::mem::replace(&mut passed, number + 1));
+            column.map_or_else(|| missing[number].clone(), Column::decode)
+        };
+        wanted.iter().map(value).collect()
+    }
+
     /// One column, or `None` if the row is older than it.
     pub fn get(&self, column: usize) -> Option<Value> {
         Self::value_of(&self.0, column)
@@ -122,6 +133,79 @@ impl PackedRow {
     /// The key made of these columns, asking `missing` for those past the end.
     pub fn key_or(&self, columns: &[usize], missing: impl Fn(usize) -> Value) -> Key {
         Key::of(columns.iter().map(|&column| self.get(column).unwrap_or_else(|| missing(column))))
+    }
+}
+
+/// Packed rows, each after its length. Cheap to clone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedRows {
+    bytes: Bytes,
+    count: usize,
+}
+
+/// Gathers [`PackedRows`].
+#[derive(Default)]
+pub struct Packer {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl Packer {
+    /// Appends a row that is packed already.
+    pub fn push(&mut self, row: &[u8]) {
+        put_varint(&mut self.bytes, row.len() as u64);
+        self.bytes.extend_from_slice(row);
+        self.count += 1;
+    }
+
+    /// How many rows it has, and how many bytes.
+    pub fn size(&self) -> (usize, usize) {
+        (self.count, self.bytes.len())
+    }
+
+    /// The rows, in no more memory than they need.
+    pub fn finish(self) -> PackedRows {
+        PackedRows { bytes: self.bytes.into_boxed_slice().into(), count: self.count }
+    }
+}
+
+impl<'a> FromIterator<&'a [u8]> for PackedRows {
+    fn from_iter<I: IntoIterator<Item = &'a [u8]>>(rows: I) -> Self {
+        let mut packer = Packer::default();
+        rows.into_iter().for_each(|row| packer.push(row));
+        packer.finish()
+    }
+}
+
+impl PackedRows {
+    /// How many rows there are.
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The bytes that they take.
+    pub fn heap_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The row at `offset`, unless that is the end. Moves `offset`, which starts at zero, to the next.
+    #[inline]
+    pub fn next_at(&self, offset: &mut usize) -> Option<&[u8]> {
+        let mut rest = Some(&self.bytes[*offset..]).filter(|rest| !rest.is_empty())?;
+        let length = take_varint(&mut rest) as usize;
+        *offset = self.bytes.len() - rest.len() + length;
+        Some(&rest[..length])
+    }
+
+    /// Each row.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut offset = 0;
+        std::iter::from_fn(move || self.next_at(&mut offset))
     }
 }
 

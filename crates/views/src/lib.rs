@@ -1,88 +1,95 @@
-//! Runs the graphs of a worker, and serves reads of views.
+//! Serves reads of views, from two caches.
 //!
-//! A graph does no I/O. This crate gives it the stream, carries its upqueries to the store, and
-//! decides which worker holds what: [`keyed`] views by the home of each key, [`whole`] views in
-//! partitions beside their shards.
+//! What many reads share is *pushed* to: the stream keeps [cells](cell) exact, each a row or the head of a
+//! list. What is personal is *pulled*: an [answer](answers) is computed from cells when it is read, and kept
+//! until one of them changes. What would be dear to compute even so is in stored tables, and is read
+//! through cells like any other.
 //!
 //! A read names a *floor*, and its [`Answer`] is true at some position at or after that floor.
-//! Freshness and session guarantees are the caller's choice of floor: nothing here proves either,
-//! so any worker's copy of anything is as good as any other's.
+//! Freshness and session guarantees are the caller's choice of floor: nothing here proves either.
+//! All that is here can be dropped at any moment, and no worker depends on another's.
 
-mod census;
-mod context;
-mod copies;
-mod keyed;
+mod answers;
+mod cache;
+mod cell;
+mod cells;
+mod fill;
+mod limits;
 mod metrics;
-mod paging;
-mod upqueries;
+mod query;
+mod scheduler;
 mod usage;
-mod whole;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-pub use weir_dataflow::Answer;
-use weir_log::Stream;
-use weir_net::{Endpoint, Host};
-use weir_plan::Flow;
-use weir_store::{Scratch, Shards};
-use weir_types::{Budget, Error, Key, Memory, Position, ReaderId, Row, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+use weir_expr::SortKey;
+use weir_log::{Step, Stream};
+use weir_net::Host;
+use weir_plan::{Prefix, Range};
+use weir_store::Shards;
+use weir_types::{
+    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, Value,
+};
 
-pub use crate::paging::{Paging, Portion};
-pub use crate::usage::{Condition, Meter, Sampler, Usage};
-pub use crate::whole::Build;
-use crate::{context::Context, copies::Copies, keyed::Keyed, metrics::Metrics, whole::Whole};
-
-/// The threads' own copies of hot answers may take one part in this many of what the keys may.
-const COPIES_SHARE: usize = 16;
+use crate::answers::{Cached, Name, Verdict};
+use crate::cache::{Cache, Weigh};
+use crate::cells::Cells;
+use crate::fill::Outcome;
+use crate::limits::{ENTRY_BYTES, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, RESIZE_INTERVAL};
+use crate::metrics::Metrics;
+pub use crate::query::ViewQuery;
+use crate::scheduler::Scheduler;
+pub use crate::usage::{Meter, Sampler, Usage};
 
 /// How much of a worker the views may use.
-#[derive(Clone)]
 pub struct Config {
-    /// The bytes of evictable state to hold at most.
+    /// The most that the caches may take of `pool`, where they have whatever room is left. Each has half.
     pub view_memory: usize,
-    /// The size of the stream's window.
-    pub window_bytes: usize,
-    /// How many graphs to divide the keys among. One per thread is enough.
-    pub lanes: usize,
-    /// The pool in which evictable state has whatever room is left.
+    /// That pool.
     pub pool: Memory,
-    /// For the store's replies, on their way into a graph.
-    pub replies: Budget,
-    /// For the state of whole views.
-    pub whole_views: Budget,
-    /// The bytes of rows that a graph may make in one step, before it gives up and drops its state.
-    pub fuse_bytes: usize,
-    /// For the part of that which grows with the tables.
-    pub scratch: Scratch,
+    /// What cells have besides.
+    pub cell_bytes: usize,
+    /// For the rows of answers that are being computed.
+    pub fills: Budget,
+    /// Is told when reads keep sorting a reader's rows in some order, only to take the first few.
+    pub learn: Box<dyn Fn(ReaderId, Vec<SortKey>) + Send + Sync>,
+}
+
+/// The result of a query, and the positions at which it is true.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// Its rows, or the error of one of its expressions.
+    pub rows: Result<PackedRows>,
+    /// The first such position, as far as is known.
+    pub since: Position,
+    /// The last.
+    pub upto: Position,
 }
 
 /// Why a read has no answer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// The view is not keeping up. Compute the answer once from a snapshot instead.
-    Lagging,
-    /// The view, or some key that was being filled, is too large to hold. Do likewise.
+    /// It is too large to cache. Compute it from a snapshot instead, and stream it.
     TooLarge,
-    /// The reader is no longer in the catalog. Bind the statement again.
-    Gone,
-    /// The answer is more than the read's [`Portion`] has room for. Ask again with no limit.
-    Bulky,
-    /// The view has more misses than can be filled.
+    /// The catalog has changed since the query was planned. Do likewise, or plan it again.
+    Outdated,
+    /// Its view has more misses than can be filled.
     Shed,
     /// There is no answer to be had for now.
     Unavailable(Error),
 }
 
 impl ReadError {
-    fn unavailable(why: &str) -> Self {
-        Self::Unavailable(refusal(why))
-    }
-
     /// What to tell the client, unless the answer may be computed from a snapshot instead.
     pub fn refusal(self) -> Option<Error> {
         match self {
-            Self::Lagging | Self::TooLarge | Self::Gone | Self::Bulky => None,
+            Self::TooLarge | Self::Outdated => None,
             Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
             Self::Unavailable(error) => Some(error),
         }
@@ -96,125 +103,230 @@ fn refusal(why: &str) -> Error {
 
 /// The views of one worker. Clones share everything.
 #[derive(Clone)]
-pub struct Views {
-    context: Arc<Context>,
-    keyed: Arc<Keyed>,
-    whole: Arc<Whole>,
-    copies: Arc<Copies>,
+pub struct Views(Arc<Parts>);
+
+struct Parts {
+    cells: Cells,
+    answers: Cache<Name, Cached>,
+    /// The fills that have had to wait.
+    flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
+    /// Turns at being filled, and at running another slice of a long computation.
+    fills: Scheduler,
+    slices: Scheduler,
+    shards: Shards,
+    metrics: Arc<Metrics>,
+    config: Config,
 }
 
 impl Views {
-    /// Starts following `stream`, and answering other workers.
-    pub fn start(
-        host: Host,
-        endpoint: Endpoint,
-        stream: Stream,
-        shards: Shards,
-        config: Config,
-    ) -> Views {
-        let metrics = Arc::new(Metrics::register(&host));
-        let context = Context { host, endpoint, stream, shards, metrics, config };
-        let whole = Whole::start(context.clone());
-        let copies = context.config.pool.budget(context.config.view_memory / COPIES_SHARE);
-        Views {
-            keyed: Keyed::start(context.clone(), whole.clone()),
-            whole,
-            copies: Arc::new(Copies::new(copies, context.config.lanes)),
-            context: Arc::new(context),
-        }
+    /// Starts following `stream`.
+    pub fn start(host: &Host, stream: Stream, shards: Shards, config: Config) -> Views {
+        let metrics = Arc::new(Metrics::register(host));
+        let views = Views(Arc::new(Parts {
+            cells: Cells::new(
+                stream,
+                shards.clone(),
+                metrics.clone(),
+                config.cell_bytes + config.view_memory / 2,
+            ),
+            answers: Cache::new(config.view_memory / 2),
+            flights: Mutex::default(),
+            fills: Scheduler::new(MAX_FILLS, MAX_FILLS_PER_VIEW),
+            slices: Scheduler::new(1, 1),
+            shards,
+            metrics,
+            config,
+        }));
+        let follower = views.clone();
+        tokio::spawn(async move { follower.0.cells.follow().await });
+        tokio::spawn(views.clone().keep_within_room());
+        views
     }
 
-    /// The answer for `key`, if this worker has it at hand.
-    pub fn try_read(&self, reader: ReaderId, key: &Key, floor: Position) -> Option<Answer> {
-        let read = || match key.is_empty() {
-            true => self.whole.try_read(reader, floor),
-            false => self.keyed.try_read(reader, key, floor),
-        };
-        let answer = match self.context.config.lanes {
-            1 => read(),
-            _ => self.copies.read((reader, key), (floor, self.keyed.position()), read),
-        }?;
-        self.context.metrics.hits.inc();
-        Some(answer)
-    }
-
-    /// The rows of `keys`, one key after another, all at one position, or at least their `portion`.
-    pub async fn read(
+    /// The answer, if it is cached. It never waits.
+    pub fn try_read(
         &self,
-        reader: ReaderId,
-        keys: Vec<Key>,
-        portion: Portion,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
         floor: Position,
-    ) -> Result<Answer, ReadError> {
-        let head = self.context.stream.head();
-        match head.state.catalog.reader(reader).map(|(_, reader)| &reader.flow) {
-            None => Err(ReadError::Gone),
-            Some(_) if keys.is_empty() => Ok(Answer {
-                rows: Ok([].into()),
-                since: Position(0),
-                upto: floor.max(head.position),
-            }),
-            Some(Flow::Keyed(_)) => self.keyed.read(reader, keys, portion, floor).await,
-            // Boxed, or every read of a keyed view would carry its size.
-            Some(Flow::Whole { .. }) => {
-                Box::pin(self.whole.read(reader, keys, portion, floor)).await
+    ) -> Option<Answer> {
+        thread_local!(static NAME: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        let verdict = NAME.with_borrow_mut(|name| {
+            name.clear();
+            name.shrink_to(ENTRY_BYTES);
+            query.program.name(params, name);
+            self.judge(name, floor)
+        });
+        self.accept(verdict, query, params)?.ok()
+    }
+
+    /// The answer, computed if need be.
+    pub async fn read(&self, query: &Arc<ViewQuery>, params: &[Value], floor: Position) -> Outcome {
+        if self.0.cells.now().0 < floor
+            && timeout(MAX_LAG, self.0.cells.reach(floor)).await.is_err()
+        {
+            return Err(ReadError::Unavailable(refusal("this worker is behind the log")));
+        }
+        let mut name = Vec::new();
+        query.program.name(params, &mut name);
+        // Only a fill that had begun before the call can be too early.
+        loop {
+            if let Some(outcome) = self.accept(self.judge(&name, floor), query, params) {
+                return outcome;
+            }
+            let outcome = match self.start_fill(query, params, name[..].into()).await {
+                Ok(outcome) => Some(outcome),
+                Err(mut flight) => {
+                    flight.changed().await.ok().and_then(|()| flight.borrow().clone())
+                }
+            };
+            if let Some(outcome) = outcome.filter(|outcome| {
+                outcome.as_ref().is_err() || outcome.as_ref().is_ok_and(|a| a.upto >= floor)
+            }) {
+                return outcome;
             }
         }
     }
 
-    /// Fills the keyed reader `new`, on every worker, with the keys that `old` holds there. Its
-    /// indexes must be complete, though its view need not be published.
-    pub async fn warm(&self, old: ReaderId, new: ReaderId) {
-        self.keyed.warm_everywhere(old, new).await;
+    fn judge(&self, name: &[u8], floor: Position) -> Verdict {
+        let now = self.0.cells.now();
+        self.0
+            .answers
+            .section(name)
+            .get_mut(name)
+            .map_or(Verdict::Miss, |mut cached| cached.read(floor, now))
+    }
+
+    fn accept(
+        &self,
+        verdict: Verdict,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+    ) -> Option<Outcome> {
+        let answer = match verdict {
+            Verdict::Miss => return None,
+            Verdict::TooLarge => return Some(Err(ReadError::TooLarge)),
+            Verdict::Hit(answer) => answer,
+            Verdict::Aging(answer) => {
+                self.refresh(query, params);
+                answer
+            }
+        };
+        self.0.metrics.hits.inc();
+        Some(Ok(answer))
+    }
+
+    /// Computes an answer again in the background, unless that is being done.
+    #[cold]
+    fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value]) {
+        let mut name = Vec::new();
+        query.program.name(params, &mut name);
+        if !self.0.flights.lock().contains_key(&name[..]) {
+            let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
+            tokio::spawn(async move {
+                if matches!(views.judge(&name, Position(0)), Verdict::Aging(_))
+                    && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
+                {
+                    let _ = flight.changed().await;
+                }
+            });
+        }
+    }
+
+    /// The first rows of `range` as they are `at` a position, if a cell has them.
+    pub fn cell(&self, range: &Range, at: Position) -> Option<Prefix> {
+        self.0.cells.get(range, at).map(|version| version.prefix)
+    }
+
+    /// The first rows of each range at `step`, from the store. Those that can be become cells.
+    pub async fn fetch_cells(&self, step: &Step, ranges: &[Range]) -> Result<Vec<Prefix>> {
+        // A cell must not be ahead of the cache, which could not tell it from one that had the changes.
+        if step.position > self.0.cells.now().0 {
+            return self
+                .0
+                .shards
+                .ranges((step.position, &step.state), ranges, weir_store::Priority::Miss)
+                .await;
+        }
+        Ok(self
+            .0
+            .cells
+            .fetch(step, ranges)
+            .await?
+            .into_iter()
+            .map(|version| version.prefix)
+            .collect())
+    }
+
+    /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
+    /// However many of those there are, other tasks get to run after each slice.
+    pub async fn pause(&self, reader: Option<ReaderId>) {
+        let _turn = match self.0.slices.ask(reader.unwrap_or(ReaderId(0))) {
+            Ok(turn) => Some(turn),
+            Err(turn) => turn.await.ok(),
+        };
+        tokio::task::yield_now().await;
     }
 
     /// Where sessions tell of their reads.
     pub fn meter(&self) -> &Meter {
-        &self.context.metrics.meter
+        &self.0.metrics.meter
     }
 
-    /// How far the first build of a whole view has come, if it scans rows on this worker.
-    pub fn build(&self, reader: ReaderId) -> Option<Build> {
-        self.whole.build(reader)
+    /// The use of every view that is read here. Lag is reckoned up to `now` on the log's clock.
+    pub async fn usage(&self, now: i64) -> BTreeMap<ReaderId, Usage> {
+        let mut all = self.meter().rates();
+        self.for_each_answer(|name, cached| {
+            let usage = all.entry(cached.reader).or_default();
+            usage.keys += 1;
+            usage.bytes += (ENTRY_BYTES + name.len() + cached.heap_size()) as u64;
+        });
+        let lag = Duration::from_micros(now.saturating_sub(self.0.cells.now().1).max(0) as u64);
+        all.values_mut().for_each(|usage| usage.lag = lag);
+        all
     }
 
-    /// Waits until `reader` can be read, or has left the catalog. Only a whole view takes time.
-    pub async fn built(&self, reader: ReaderId) {
-        self.whole.built(reader).await;
-    }
-}
-
-/// Several answers as one, if there is a position at which all are true.
-fn combine(mut answers: Vec<Answer>) -> Option<Answer> {
-    if answers.len() == 1 {
-        return answers.pop();
-    }
-    let since = answers.iter().map(|answer| answer.since).max()?;
-    let upto = answers.iter().map(|answer| answer.upto).min()?;
-    (since <= upto).then(|| {
-        let parts: Result<Vec<Arc<[Row]>>, Error> =
-            answers.into_iter().map(|answer| answer.rows).collect();
-        Answer { rows: parts.map(|parts| parts.concat().into()), since, upto }
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_types::Value;
-
-    use super::*;
-
-    fn answer(rows: &[i64], since: u64, upto: u64) -> Answer {
-        let rows = rows.iter().map(|&n| Row::from_iter([Value::Int(n)])).collect();
-        Answer { rows: Ok(rows), since: Position(since), upto: Position(upto) }
+    /// Some answers that are cached, each under a name that means the same on every worker.
+    pub fn sample_answers(&self, count: usize) -> Vec<(Vec<u8>, Answer)> {
+        let (now, mut sample) = (self.0.cells.now(), Vec::new());
+        for mut section in self.0.answers.sections() {
+            let names = Vec::from_iter(
+                section.iter().map(|(name, _)| name.to_vec()).take(count - sample.len()),
+            );
+            for name in names {
+                let mut cached = section.peek_mut(&name[..]).expect("it was just listed");
+                cached.read(Position(0), now);
+                let answer = cached.answer();
+                drop(cached);
+                sample.extend(answer.map(|answer| (name, answer)));
+            }
+        }
+        sample
     }
 
-    #[test]
-    fn answers_combine_only_where_their_intervals_meet() {
-        assert_eq!(
-            combine(vec![answer(&[1], 2, 9), answer(&[2, 3], 5, 12)]),
-            Some(answer(&[1, 2, 3], 5, 9))
-        );
-        assert_eq!(combine(vec![answer(&[1], 2, 4), answer(&[2], 5, 12)]), None);
+    fn for_each_answer(&self, mut visit: impl FnMut(&Name, &Cached)) {
+        self.0
+            .answers
+            .sections()
+            .for_each(|section| section.iter().for_each(|(name, cached)| visit(name, cached)));
+    }
+
+    /// Gives the caches the room that running statements leave, for ever.
+    async fn keep_within_room(self) {
+        let Parts { cells, answers, metrics, config, .. } = &*self.0;
+        let crowded = Arc::new(Notify::new());
+        let waker = crowded.clone();
+        let mut share = config.pool.cache(move || waker.notify_one());
+        loop {
+            let half = share.room().min(config.view_memory) / 2;
+            let (keys, answer_bytes) = answers.resize(half).await;
+            let (cell_count, cell_bytes) = cells.cache.resize(config.cell_bytes + half).await;
+            share.report(answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));
+            metrics.keys.set(keys as i64);
+            metrics.bytes.set(answer_bytes as i64);
+            metrics.cells.set(cell_count as i64);
+            metrics.cell_bytes.set(cell_bytes as i64);
+            let _ = timeout(RESIZE_INTERVAL, crowded.notified()).await;
+        }
     }
 }

@@ -21,8 +21,6 @@ const SAMPLES_PER_STRIDE: u64 = 256;
 /// A key that is hot has been seen long before this many others.
 const MAX_KEYS_PER_PERIOD: usize = 4096;
 const MAX_KEY_BYTES: usize = 256;
-/// The keys of a long list that one sample records.
-const MAX_KEYS_PER_SAMPLE: usize = 16;
 /// How many of a view's hottest keys are told.
 const HOT_KEYS: usize = 8;
 
@@ -31,31 +29,16 @@ const HOT_KEYS: usize = 8;
 pub struct Usage {
     /// Keys read in a second. A view with no key has one.
     pub reads_per_second: f64,
-    /// Those of them that waited for an upquery.
+    /// Those of them whose answer had to be computed.
     pub misses_per_second: f64,
     /// The keys held.
     pub keys: u64,
-    /// The memory taken. Operators are charged to views in proportion to their live keys.
+    /// The memory that their answers take.
     pub bytes: u64,
     /// The age of the oldest entry that it has yet to apply.
     pub lag: Duration,
-    /// How it stands, where it stands worst.
-    pub condition: Condition,
     /// The keys that are read most, with their reads in a second, hottest first.
     pub hot_keys: Vec<(Key, f64)>,
-}
-
-/// How a view stands, from best to worst.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Condition {
-    /// It is kept up to date, and read.
-    #[default]
-    Serving,
-    /// It is being computed, for the first time or again.
-    Building,
-    /// It does not fit in memory, so each read computes it.
-    Oversized,
 }
 
 impl Usage {
@@ -66,12 +49,11 @@ impl Usage {
         self.keys += other.keys;
         self.bytes += other.bytes;
         self.lag = self.lag.max(other.lag);
-        self.condition = self.condition.max(other.condition);
         self.hot_keys.extend(other.hot_keys);
         self.rank_keys();
     }
 
-    /// The part of reads that did not wait for an upquery, if there were any.
+    /// The part of reads that found their answer cached, if there were any.
     pub fn hit_ratio(&self) -> Option<f64> {
         let ratio = 1.0 - self.misses_per_second / self.reads_per_second;
         (self.reads_per_second > 0.0).then_some(ratio.max(0.0))
@@ -96,17 +78,17 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    /// Notes a read of `keys`.
+    /// Notes a read. Its `key` is worked out only for a sample.
     #[inline]
-    pub fn note(&mut self, meter: &Meter, reader: ReaderId, keys: &[Key]) {
+    pub fn note(&mut self, meter: &Meter, reader: ReaderId, key: impl FnOnce() -> Option<Key>) {
         match self.skip {
-            0 => self.sample(meter, reader, keys),
+            0 => self.sample(meter, reader, key()),
             _ => self.skip -= 1,
         }
     }
 
     #[cold]
-    fn sample(&mut self, meter: &Meter, reader: ReaderId, keys: &[Key]) {
+    fn sample(&mut self, meter: &Meter, reader: ReaderId, key: Option<Key>) {
         let mut recent = meter.0.lock();
         if self.weight == 0 {
             *self = recent.stride.draw();
@@ -116,7 +98,7 @@ impl Sampler {
             }
         }
         recent.stride.count(self.weight);
-        recent.period().read(reader, keys, self.weight.into());
+        recent.period().read(reader, key, self.weight.into());
         *self = recent.stride.draw();
     }
 }
@@ -202,14 +184,13 @@ impl Recent {
 }
 
 impl Period {
-    fn read(&mut self, reader: ReaderId, keys: &[Key], weight: u64) {
-        *self.reads.entry(reader).or_default() += weight * keys.len() as u64;
-        let is_shown = |key: &&Key| (1..=MAX_KEY_BYTES).contains(&key.as_bytes().len());
-        for key in keys.iter().take(MAX_KEYS_PER_SAMPLE).filter(is_shown) {
-            let key = (reader, key.clone());
-            if self.keys.len() < MAX_KEYS_PER_PERIOD || self.keys.contains_key(&key) {
-                *self.keys.entry(key).or_default() += weight;
-            }
+    fn read(&mut self, reader: ReaderId, key: Option<Key>, weight: u64) {
+        *self.reads.entry(reader).or_default() += weight;
+        if let Some(key) =
+            key.filter(|key| key.as_bytes().len() <= MAX_KEY_BYTES).map(|key| (reader, key))
+            && (self.keys.len() < MAX_KEYS_PER_PERIOD || self.keys.contains_key(&key))
+        {
+            *self.keys.entry(key).or_default() += weight;
         }
     }
 }
@@ -255,7 +236,7 @@ mod tests {
     async fn a_quiet_worker_counts_every_read_and_then_forgets() {
         let (meter, mut sampler) = (Meter::default(), Sampler::default());
         for n in [7, 7, 8, 7] {
-            sampler.note(&meter, ReaderId(1), &[key(n)]);
+            sampler.note(&meter, ReaderId(1), || Some(key(n)));
         }
         meter.missed(ReaderId(1), 1);
         advance(PERIOD).await;
@@ -278,11 +259,9 @@ mod tests {
                 if n % reads_per_session == 0 {
                     sampler = Sampler::default();
                 }
-                sampler.note(
-                    &meter,
-                    ReaderId(n as u32 % 2),
-                    &[key(if n % 4 == 0 { 0 } else { n })],
-                );
+                sampler.note(&meter, ReaderId(n as u32 % 2), || {
+                    Some(key(if n % 4 == 0 { 0 } else { n }))
+                });
             }
             assert!(meter.0.lock().stride.length > 50);
             let rates = meter.rates();

@@ -28,7 +28,6 @@ pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 const LOG_FOLDER: &str = "log";
 const STORE_FOLDER: &str = "store";
-const SCRATCH_FOLDER: &str = "scratch";
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -168,12 +167,6 @@ impl Node {
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
         let engine = RocksEngine::open(store, memory.engine).context("cannot open the store")?;
-        let scratch = folder.join(SCRATCH_FOLDER);
-        if scratch.exists() {
-            std::fs::remove_dir_all(&scratch).context("cannot empty the scratch folder")?;
-        }
-        let scratch =
-            RocksEngine::open(scratch, memory.scratch).context("cannot open the scratch folder")?;
         let config = Config {
             voters,
             zone: self.zone.clone(),
@@ -182,7 +175,7 @@ impl Node {
             row_cache_bytes: memory.rows,
             threads,
         };
-        let worker = Worker::start(host, endpoint, Arc::new(engine), Arc::new(scratch), config);
+        let worker = Worker::start(host, endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");

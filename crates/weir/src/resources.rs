@@ -48,8 +48,6 @@ pub struct Memory {
     pub engine: u64,
     /// Of that, a worker's cache of rows.
     pub rows: u64,
-    /// Of that, the engine for what a worker's views keep on disk.
-    pub scratch: u64,
     /// Of that, all else that a worker does.
     pub work: u64,
     /// Of that, the most for a worker's held keys.
@@ -68,8 +66,7 @@ impl Limits {
             usable,
             engine: store / 4 * 3,
             rows: store / 4,
-            scratch: usable / 32,
-            work: usable - usable / 4 - usable / 32,
+            work: usable - usable / 4,
             views,
         })
     }

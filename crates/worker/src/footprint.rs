@@ -15,7 +15,7 @@ pub(crate) const COLUMN_BYTES: usize = 64;
 /// More operators than this are refused when views are inlined.
 const MAX_OPERATORS: usize = 10_000;
 
-/// Includes the definitions of its views, which it keeps a copy of once it is computed from tables.
+/// Includes the definitions of its views, which its physical plan has written out.
 pub(crate) fn of_statement(statement: &Statement, catalog: &Catalog) -> usize {
     let steps = match statement {
         Statement::Chain { steps, .. } => steps,

@@ -8,7 +8,6 @@
 // both need. Naming the store first puts it last on the link line, so that only that copy is taken.
 extern crate weir_store;
 
-mod access;
 mod backup;
 mod explain;
 mod footprint;
@@ -35,11 +34,10 @@ mod writes;
 pub use interrupt::Interrupt;
 pub use memory::{Ticket, Turnstile};
 pub use migration::{Load, MigrationFacts};
-pub use outcome::{CopyOut, Outcome, ResultRow, Rows, Tag};
+pub use outcome::{CopyOut, Outcome, Rows, Tag};
 pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus};
 pub use statement::{Prepared, Repetition, Script, Source};
-pub use survey::{Definition, Survey, ViewFacts, WorkerFacts};
+pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};
 pub use weir_exec::{Budget, Lease, SavedValues};
 pub use weir_sql::STACK_BYTES;
-pub use weir_views::Condition;
 pub use worker::{Config, Worker};

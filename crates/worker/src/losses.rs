@@ -41,6 +41,30 @@ pub(crate) struct Losses {
 }
 
 impl Losses {
+    /// Has `submit` take a transaction to the log, which took `run` to make. After a conflict, the head of
+    /// `stream` is fit for running it again.
+    pub async fn contend<F: Future<Output = Result<Position, Refusal>>>(
+        &mut self,
+        mut submission: Submission,
+        (run, retry): (Duration, Retry),
+        stream: &Stream,
+        submit: impl FnOnce(Submission) -> F,
+    ) -> Result<Position, Refusal> {
+        self.plead(&mut submission, run, retry);
+        let precedence = submission.precedence;
+        let verdict = submit(submission).await;
+        self.note(&verdict);
+        if let Err(Refusal::Conflict { mut at }) = verdict {
+            if let Some(precedence) = precedence {
+                self.hold(precedence, stream);
+                // Rivals that were on their way are not held back.
+                at = stream.latest().await.unwrap_or(at);
+            }
+            let _ = tokio::time::timeout(crate::worker::PROOF_PATIENCE, stream.wait_for(at)).await;
+        }
+        verdict
+    }
+
     pub fn count(&self) -> u32 {
         self.count
     }

@@ -34,13 +34,10 @@ pub(crate) struct Shares {
     /// For the buffers of connections. One that is refused is only slower, so these must not be able
     /// to take the room of a new connection.
     pub buffers: Budget,
-    /// For the store's replies to upqueries.
-    pub replies: Budget,
+    /// For the rows of answers that are being computed.
+    pub fills: Budget,
     /// For the large values that the store computes for a read.
     pub selections: Budget,
-    /// For what whole views cannot evict. A view that outgrows it is computed on every read, which
-    /// costs far more than the keys that it would displace, and a crash adds to each survivor's part.
-    pub whole_views: Budget,
     /// For large messages from clients.
     pub messages: Turnstile,
     /// For what long statements are parsed into. It is entered after `messages`, never before.
@@ -60,21 +57,12 @@ impl Shares {
             sessions: pool.assured_budget(session_bytes, session_bytes),
             unnamed_statements: pool.assured_budget(pool_bytes / 4, pool_bytes / 32),
             buffers: pool.assured_budget(pool_bytes / 8, pool_bytes / 32),
-            replies: pool.budget(pool_bytes / 2),
+            fills: pool.assured_budget(pool_bytes / 2, pool_bytes / 16),
             selections: pool.assured_budget(pool_bytes / 2, pool_bytes / 16),
-            whole_views: pool.budget(pool_bytes / 2),
             messages: Turnstile::new(&pool, pool_bytes / 4),
             trees: Turnstile::new(&pool, pool_bytes / 4),
             pool,
         }
-    }
-
-    /// For the rows of whole views that can go to the disk. A small worker gives them less than their
-    /// quarter, since writing them takes buffers whose size is fixed.
-    pub fn bags_bytes(&self) -> usize {
-        const BUFFERS_BYTES: usize = 8 << 20;
-        let quarter = self.whole_views.limit() / 4;
-        quarter.saturating_sub(BUFFERS_BYTES).max(quarter / 4)
     }
 }
 

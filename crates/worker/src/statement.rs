@@ -11,8 +11,8 @@ use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
+use weir_views::ViewQuery;
 
-use crate::access::{ViewRead, is_stored, reads_clock};
 use crate::footprint::{self, COLUMN_BYTES};
 
 /// Longer texts are mostly data, and unlikely to come again.
@@ -74,12 +74,14 @@ impl Source {
         Ok(Binding {
             bytes: footprint::of_statement(&statement, &catalog),
             lease: None,
-            view_read: query.and_then(|query| ViewRead::plan(query, &catalog)),
+            view_read: query.and_then(|query| ViewQuery::of(query, &catalog)).map(Arc::new),
             reads_data: query.is_some_and(|query| {
-                needs.names_a_relation() || query.plan.operators().any(is_stored)
+                needs.names_a_relation()
+                    || query
+                        .plan
+                        .operators()
+                        .any(|plan| matches!(plan, Plan::Table { .. } | Plan::View { .. }))
             }),
-            reads_clock: query.is_some_and(|query| reads_clock(&query.plan)),
-            inlined: OnceLock::new(),
             catalog,
             since,
             zone,
@@ -105,14 +107,12 @@ pub(crate) struct Binding {
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
-    /// Whether it is a query that uses `now()`, other than inside a materialized view.
-    pub reads_clock: bool,
-    pub view_read: Option<ViewRead>,
+    /// Present if it is a query of views whose answers can be cached.
+    pub view_read: Option<Arc<ViewQuery>>,
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
     pub lease: Option<Lease>,
-    inlined: OnceLock<Result<Option<Statement>>>,
 }
 
 impl Binding {
@@ -134,30 +134,8 @@ impl Binding {
             needs: self.needs.clone(),
             view_read: None,
             lease: None,
-            inlined: OnceLock::new(),
             ..*self
         }
-    }
-
-    /// The statement with its views replaced by their definitions, which most reads never need.
-    pub(crate) fn over_tables(&self) -> Result<&Statement> {
-        let inline = || {
-            let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
-            let steps = match &self.statement {
-                Statement::Chain { steps, .. } => steps,
-                only => std::slice::from_ref(only),
-            };
-            if !steps.iter().filter_map(plan_of).flat_map(Plan::operators).any(is_view) {
-                return Ok(None);
-            }
-            let mut statement = self.statement.clone();
-            for plan in statement.plans_mut() {
-                *plan = weir_sql::inline_views(plan, &self.catalog)?;
-            }
-            Ok(Some(statement))
-        };
-        let inlined = self.inlined.get_or_init(inline).as_ref().map_err(Error::clone)?;
-        Ok(inlined.as_ref().unwrap_or(&self.statement))
     }
 }
 

@@ -26,9 +26,7 @@ pub(crate) async fn rows(
         "weir_health" => survey::health(worker, step).await,
         "weir_homes" => homes(worker, step),
         "weir_hot_keys" => survey::hot_keys(worker, step).await,
-        "weir_migrations" => {
-            progress(&step.state, worker.views()).into_iter().map(MigrationFacts::row).collect()
-        }
+        "weir_migrations" => progress(&step.state).into_iter().map(MigrationFacts::row).collect(),
         "weir_operators" => survey::operators(step),
         "weir_views" => survey::views(worker, step).await,
         "weir_worker_activity" => survey::worker_activity(worker, step).await,

@@ -8,7 +8,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::Submission;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
-use weir_store::{Engine, EngineError, Scratch, Shards, Store};
+use weir_store::{Engine, EngineError, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
 use weir_views::Views;
 
@@ -23,7 +23,7 @@ use crate::statement::ScriptCache;
 use crate::writes::Claims;
 
 /// How long a read waits for a proof of freshness. An election fits well inside this.
-const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const PROOF_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a statement waits for the stream to bring a position.
 const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -41,7 +41,7 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The most of it for the views' evictable state.
     pub view_memory_bytes: u64,
-    /// The memory, besides those, for the store's cache of rows.
+    /// The memory, besides those, for cells: the rows and heads of lists that are in use.
     pub row_cache_bytes: u64,
     /// How many threads the node's runtime has.
     pub threads: usize,
@@ -73,12 +73,10 @@ struct Parts {
 
 impl Worker {
     /// Starts a worker on what `engine` holds. It joins its cluster in the background.
-    /// `scratch` is an empty engine, for what need not outlive the process.
     pub fn start(
         host: Host,
         endpoint: Endpoint,
         engine: Arc<dyn Engine>,
-        scratch: Arc<dyn Engine>,
         config: Config,
     ) -> Result<Worker, EngineError> {
         let Config { voters, zone, memory_bytes, view_memory_bytes, row_cache_bytes, threads } =
@@ -92,38 +90,30 @@ impl Worker {
             endpoint.clone(),
             stream.clone(),
             threads,
-            row_cache_bytes as usize,
             shares.selections.clone(),
         );
-        let holding = weir_views::Config {
+        let migrations = Migrations::start(
+            endpoint.clone(),
+            stream.clone(),
+            shards.clone(),
+            shares.statements.clone(),
+        );
+        let learner = migrations.clone();
+        let serving = weir_views::Config {
             view_memory: view_memory_bytes as usize,
-            lanes: threads,
             pool: shares.pool.clone(),
-            replies: shares.replies.clone(),
-            window_bytes: shares.window_bytes,
-            whole_views: shares.whole_views.clone(),
-            fuse_bytes: shares.replies.limit(),
-            scratch: Scratch::new(
-                scratch,
-                shares.bags_bytes().min(view_memory_bytes as usize),
-                host.metric("whole_view_rows_spilled", "Rows of whole views written to the disk"),
-            ),
+            cell_bytes: row_cache_bytes as usize,
+            fills: shares.fills.clone(),
+            learn: Box::new(move |reader, order| learner.add_order(reader, order)),
         };
-        let views =
-            Views::start(host.clone(), endpoint.clone(), stream.clone(), shards.clone(), holding);
+        let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let (pins, keeper) = (Pins::default(), shards.clone());
         tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
         let worker = Worker(Arc::new(Parts {
             traffic: Traffic::start(&host, stream.clone(), backfills, reads),
-            migrations: Migrations::start(
-                endpoint.clone(),
-                stream.clone(),
-                shards.clone(),
-                views.clone(),
-                shares.statements.clone(),
-            ),
+            migrations,
             sequences: Sequences::default(),
             scripts: ScriptCache::new(shares.script_bytes),
             shares,
@@ -334,24 +324,14 @@ impl Worker {
     /// is fit for running it again.
     pub(crate) async fn contend(
         &self,
-        mut submission: Submission,
+        submission: Submission,
         run: Duration,
         retry: Retry,
         losses: &mut Losses,
     ) -> Result<Position, Refusal> {
-        losses.plead(&mut submission, run, retry);
-        let precedence = submission.precedence;
-        let verdict = self.submit(submission).await;
-        losses.note(&verdict);
-        if let Err(Refusal::Conflict { mut at }) = verdict {
-            if let Some(precedence) = precedence {
-                losses.hold(precedence, self.stream());
-                // Rivals that were on their way are not held back.
-                at = self.stream().latest().await.unwrap_or(at);
-            }
-            self.catch_up(at).await;
-        }
-        verdict
+        losses
+            .contend(submission, (run, retry), self.stream(), |submission| self.submit(submission))
+            .await
     }
 
     pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {

@@ -9,7 +9,7 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Found, Lookup, Query, Read, Target};
+use weir_plan::{Catalog, Lookup, Prefix, Range, Read, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -74,24 +74,18 @@ impl Workspace {
             .with_detail("It was dropped while this transaction was open."))
     }
 
-    /// Computes a query from the tables.
+    /// Computes a query, in its turn if memory is short.
     pub(crate) fn query(&self, binding: &Binding, context: &Context) -> Result<RowStream> {
-        match binding.over_tables()? {
-            Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-                self.run(query, context, None)
-            }
-            other => unreachable!("{other:?} is not a query"),
-        }
-    }
-
-    /// Runs a query, in its turn if memory is short. If it reads a view, that has the rows `view`.
-    pub(crate) fn run(
-        &self,
-        query: &Query,
-        context: &Context,
-        view: Option<Arc<[Row]>>,
-    ) -> Result<RowStream> {
-        let planned = self.transaction.plan(query, context, view)?;
+        let (Statement::Query { query, .. } | Statement::CopyOut { query, .. }) =
+            &binding.statement
+        else {
+            unreachable!("{:?} is not a query", binding.statement)
+        };
+        let planned = self.transaction.plan(
+            query,
+            binding.view_read.as_ref().map(|read| &read.program),
+            context,
+        )?;
         Ok(self.snapshot.room.stream(move || planned.clone().run()))
     }
 
@@ -102,7 +96,7 @@ impl Workspace {
         input: &Input,
         now: i64,
     ) -> Result<Outcome> {
-        let (statement, context) = (binding.over_tables()?, &Context::new(input.params(), now));
+        let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
         let transaction = &mut self.transaction;
         let written = match (statement, input) {
             (Statement::Chain { steps, main }, _) => {
@@ -133,7 +127,7 @@ impl Workspace {
             Transaction::new(rehearsal.clone(), catalog.clone(), store.room.budget().clone());
         for Job { binding, input, .. } in writes {
             if Arc::ptr_eq(&binding.catalog, catalog)
-                && let Ok(write @ (Insert(_) | Update(_) | Delete(_))) = binding.over_tables()
+                && let write @ (Insert(_) | Update(_) | Delete(_)) = &binding.statement
             {
                 // One that pauses for breath is too large to run twice.
                 let context = Context::new(input.params(), now);
@@ -241,16 +235,27 @@ impl Snapshot for StoreAt {
         self.step.state.placement.shard_count()
     }
 
-    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
-        if let Some(answers) = self.foreseen.get().and_then(|rows| rows.answer(&lookups)) {
-            return Ok(answers);
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        let foreseen = self.foreseen.get().and_then(|rows| rows.answer(range));
+        foreseen.or_else(|| self.worker.views().cell(range, self.step.position))
+    }
+
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        match self.purpose {
+            Purpose::Reading => self.worker.views().fetch_cells(&self.step, &ranges).await,
+            // A load looks up each of its keys once, and would crowd out the cells that are in use.
+            Purpose::Writing => {
+                self.worker
+                    .shards()
+                    .ranges((self.step.position, &self.step.state), &ranges, Priority::Write)
+                    .await
+            }
         }
-        let priority = self.priority(lookups.first());
-        let mut lease = self.room.budget().lease();
-        self.worker
-            .shards()
-            .lookup_within(self.step.position, lookups, priority, |bytes| lease.grow(bytes))
-            .await
+    }
+
+    async fn pause(&self) -> Result<()> {
+        self.worker.views().pause(None).await;
+        Ok(())
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {

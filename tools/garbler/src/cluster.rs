@@ -180,9 +180,8 @@ async fn start_worker(
     };
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;
-    let (engine, scratch) = (Arc::new(engine.clone()), Arc::new(MemoryEngine::default()));
-    let worker =
-        Worker::start(host, endpoint.clone(), engine, scratch, config).map_err(io::Error::other)?;
+    let engine = Arc::new(engine.clone());
+    let worker = Worker::start(host, endpoint.clone(), engine, config).map_err(io::Error::other)?;
     tokio::spawn(weir_postgres::serve(clients, worker.clone(), weir_postgres::MAX_CONNECTIONS));
     Ok(worker)
 }

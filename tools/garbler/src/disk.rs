@@ -9,7 +9,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use weir_log::{LogDisk, SimulatedDisk};
 use weir_store::engine::{Batch, Write};
-use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine, Scratch, Store};
+use weir_store::{Engine, EngineError, MemoryEngine, RocksEngine, Store};
 
 use crate::backup::Backup;
 use crate::cluster::{Cluster, Image, Machines};
@@ -26,23 +26,14 @@ enum Form {
     Store,
     /// A number and a value for one of the store's records.
     Record,
-    /// Damage to the files of a scratch store that is in use.
-    Scratch,
     /// Damage to the files of a backup.
     Backup,
     /// A backup's manifest.
     Manifest,
 }
 
-const FORMS: [Form; 7] = [
-    Form::Log,
-    Form::Segment,
-    Form::Store,
-    Form::Record,
-    Form::Scratch,
-    Form::Backup,
-    Form::Manifest,
-];
+const FORMS: [Form; 6] =
+    [Form::Log, Form::Segment, Form::Store, Form::Record, Form::Backup, Form::Manifest];
 const DAMAGE_BYTES: usize = 7;
 const ROWS: usize = 24;
 const ENGINE_BYTES: u64 = 8 << 20;
@@ -131,7 +122,7 @@ impl Disk {
 impl Target for Disk {
     fn seeds(&mut self) -> Vec<Vec<u8>> {
         let (mut seeds, mut random) = (Vec::new(), StdRng::seed_from_u64(0));
-        for form in [Form::Log, Form::Store, Form::Scratch, Form::Backup] {
+        for form in [Form::Log, Form::Store, Form::Backup] {
             for count in (0..20).map(|nth: usize| nth.div_ceil(8)) {
                 let mut input = vec![form as u8; 1 + count * DAMAGE_BYTES];
                 random.fill_bytes(&mut input[1..]);
@@ -163,7 +154,6 @@ impl Target for Disk {
             Form::Segment => forge_segment(input),
             Form::Store => self.damage_store(input),
             Form::Record => self.forge_record(input),
-            Form::Scratch => damage_scratch(input),
             Form::Backup => self.backup.check(|files| damage(files, input)),
             Form::Manifest => self.backup.check(|files| files[0].1 = input.to_vec()),
         });
@@ -212,23 +202,6 @@ fn forge_segment(input: &[u8]) {
         segment.extend(body);
     }
     start_on(vec![(0, segment)], Vec::new());
-}
-
-fn damage_scratch(input: &[u8]) {
-    let folder = new_folder();
-    let engine = Arc::new(RocksEngine::open(folder.path(), ENGINE_BYTES).expect("it is new"));
-    let mut bag = Scratch::new(engine.clone(), 0, Default::default()).bag();
-    let items: Vec<_> = (0..400).map(|id| (body(id).into_bytes().into(), 1)).collect();
-    items.iter().cloned().for_each(|(item, count)| bag.add(item, count));
-    engine.flush().expect("the disk is sound so far");
-    let mut files = get_files(folder.path());
-    files.retain(|(name, _)| name.ends_with(".sst"));
-    assert!(!files.is_empty(), "the bag is on the disk");
-    damage(&mut files, input);
-    put_files(folder.path(), &files);
-    if let Ok(found) = bag.page(&[], &[], usize::MAX) {
-        assert!(found == items, "damage to the scratch store was taken for data");
-    }
 }
 
 /// The records, and the rows of every index that a small cluster has.

@@ -1,4 +1,4 @@
-//! A look inside: copies of a whole view must agree at every position that they both claim.
+//! A look inside: cached answers to one statement must agree at every position that they both claim.
 //!
 //! An answer that claims too many positions misleads only the rare read that lands on one of them.
 //! Comparing the workers' answers with each other finds it without that luck.
@@ -6,36 +6,36 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
-use weir_plan::Flow;
-use weir_types::{Key, Position, ReaderId};
 use weir_views::Answer;
 use weir_worker::Worker;
 
-/// How many of a view's different answers are remembered.
+/// How many of a statement's different answers are remembered.
 const REMEMBERED: usize = 16;
+/// How many of a worker's answers are compared at a time.
+const SAMPLED: usize = 256;
 
 #[derive(Default)]
-pub struct Editions(BTreeMap<ReaderId, VecDeque<Answer>>);
+pub struct Editions(BTreeMap<Vec<u8>, VecDeque<Answer>>);
 
 impl Editions {
     /// Compares what `worker` has at hand with what any worker has had lately.
     pub fn compare(&mut self, worker: &Worker) -> Result<()> {
-        let head = worker.stream().head();
-        let readers = head.state.catalog.views().flat_map(|view| &view.readers);
-        for reader in readers.filter(|reader| matches!(reader.flow, Flow::Whole { .. })) {
-            if let Some(answer) = worker.views().try_read(reader.id, &Key::EMPTY, Position(0)) {
-                self.add(reader.id, answer)?;
-            }
-        }
-        Ok(())
+        worker
+            .views()
+            .sample_answers(SAMPLED)
+            .into_iter()
+            .try_for_each(|(name, answer)| self.add(name, answer))
     }
 
-    fn add(&mut self, reader: ReaderId, mut new: Answer) -> Result<()> {
-        let known = self.0.entry(reader).or_default();
+    fn add(&mut self, name: Vec<u8>, mut new: Answer) -> Result<()> {
+        let known = self.0.entry(name).or_default();
         let overlaps = |old: &Answer, new: &Answer| old.since <= new.upto && new.since <= old.upto;
         while let Some(index) = known.iter().position(|old| overlaps(old, &new)) {
             let old = known.remove(index).expect("it was just found");
-            ensure!(old.rows == new.rows, "copies of {reader:?} disagree:\n{old:?}\n{new:?}");
+            ensure!(
+                old.rows == new.rows,
+                "two answers to one statement disagree:\n{old:?}\n{new:?}"
+            );
             (new.since, new.upto) = (new.since.min(old.since), new.upto.max(old.upto));
         }
         known.push_front(new);

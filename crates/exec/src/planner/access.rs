@@ -1,129 +1,265 @@
-//! Choosing an index, and what to leave to the store.
+//! Chooses the index by which to read a table, and what to leave to the store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_expr::{Comparison, Expr};
-use weir_plan::{Index, Reduce, Selection};
+use itertools::Itertools;
+use weir_expr::{Expr, SortKey};
+use weir_plan::{Index, RowOrder, Table};
 use weir_types::{Result, TableId, Value};
 
-use super::Planned;
-use crate::scope::Scope;
-use crate::step::{Binding, Scan, Step, Wanted};
+use super::estimate::{
+    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, Planned, RANGE_ROWS,
+    TABLE_ROWS, Want, effort,
+};
+use super::facts::{Pin, as_pin, bounds};
+use super::{Planner, can_send};
+use crate::limits::{FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, SPARE_ROWS};
+use crate::step::{Access, Bounds, Pushdown, Scan, Step};
 
-/// The rows that a table is taken to have.
-const TABLE_ROWS: f64 = 1e9;
-/// The rows that are taken to share a value of an index's first column.
-const ROWS_PER_VALUE: f64 = 100.0;
-/// Lists of values multiply, so a further column is not used if it would make more keys than this.
-const MAX_COMBINATIONS: usize = 4096;
+/// What is asked of a table.
+struct Request<'r> {
+    table: &'r Table,
+    tests: &'r [Expr],
+    /// One for each pinned column, with the rows that it leaves. The fewest come first.
+    pins: Vec<(Pin, f64)>,
+    want: &'r Want,
+}
 
-/// The columns that `predicate` limits to known values.
-pub(super) fn pins(predicate: &Expr) -> Vec<Binding> {
-    let pin =
-        |column, values: &[Value]| vec![Binding { column, wanted: Wanted::Values(values.into()) }];
-    match predicate {
-        Expr::And(all) => all.iter().flat_map(pins).collect(),
-        Expr::Or(all) => all.iter().map(pins).reduce(either).unwrap_or_default(),
-        Expr::IsNull(tested) if let Expr::Column(column) = **tested => pin(column, &[Value::Null]),
-        Expr::Compare(Comparison::Eq, a, b) | Expr::NotDistinct(a, b) => match (&**a, &**b) {
-            (&Expr::Column(column), Expr::Literal(value))
-            | (Expr::Literal(value), &Expr::Column(column)) => {
-                let never = value.is_null() && predicate.as_equality().is_some();
-                pin(column, if never { &[] } else { std::slice::from_ref(value) })
+/// What an index can do for a [`Request`].
+struct Fit {
+    index: Arc<Index>,
+    /// How many of its columns are pinned, and what is known of the next.
+    key: usize,
+    bounds: Option<Bounds>,
+    /// How many keys of the wanted order it gives, if it is read in this direction.
+    ordered: usize,
+    reverse: bool,
+    is_single: bool,
+    cost: f64,
+}
+
+impl Planner<'_> {
+    /// The rows of a table that pass some leakproof tests and then some others. They have at least the
+    /// columns that are `used`, and it says which.
+    pub(super) fn access(
+        &mut self,
+        id: TableId,
+        (mut tests, risky): (Vec<Expr>, Vec<Expr>),
+        mut used: BTreeSet<usize>,
+        want: &Want,
+    ) -> Result<(Planned, Vec<usize>)> {
+        self.tries_left = self.tries_left.saturating_sub(1);
+        let table = self.table(id)?.clone();
+        let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));
+        let pins = pins.sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);
+        let pins = pins.map(|(rows, pin)| (pin, rows)).collect();
+        let request = Request { table: &table, tests: &tests, pins, want };
+        let (fit, rows) = self.best_fit(&request);
+        let rows = rows * if risky.is_empty() { 1.0 } else { FILTER_SHARE };
+
+        let key = fit.index.columns[..fit.key].iter().filter_map(|&column| request.pin(column));
+        let key = key.cloned().collect_vec();
+        let is_in_key = |pin: Pin| {
+            key.iter().any(|k| {
+                (k.column, &k.value, k.null_safe) == (pin.column, &pin.value, pin.null_safe)
+            })
+        };
+        tests.retain(|test| !as_pin(test).is_some_and(is_in_key));
+        tests.extend(risky);
+        let key = key.into_iter().map(|pin| (pin.value, pin.null_safe)).collect();
+        let access = Access { table: id, index: fit.index.id, key };
+
+        // A view's lists are read whole rather than reduced, because then they can be cached.
+        let is_reduced =
+            want.is_reduced && !self.reads_views && self.is_pristine(id) && !fit.is_single;
+        let is_pushed = fit.ordered == 0 && (fit.key == 0 || is_reduced);
+        let sent =
+            tests.iter().take_while(|test| is_pushed && self.is_pristine(id) && can_send(test));
+        let left = tests.split_off(sent.count());
+        used.extend(left.iter().flat_map(Expr::columns));
+        let columns = Vec::from_iter(used);
+        let step = if is_pushed {
+            let project = columns.iter().copied().map(Expr::Column).collect();
+            Step::Pushdown(Box::new(Pushdown { access, tests, project, first: None }))
+        } else {
+            let first_rows = match want.rows.map(|rows| rows as usize) {
+                _ if fit.is_single => 1,
+                Some(rows) => MAX_HEAD_ROWS.min(rows.saturating_add(SPARE_ROWS.min(rows))).max(1),
+                None => FIRST_ROWS,
+            };
+            let (order, columns) = (RowOrder::of(&fit.index, &self.catalog), columns.clone());
+            let (reverse, bounds) = (fit.reverse, fit.bounds);
+            Step::Scan(Box::new(Scan { access, order, reverse, bounds, columns, first_rows }))
+        };
+        let placed =
+            |test: &Expr| test.map_columns(|c| columns.partition_point(|&known| known < c));
+        let step = step.filter(left.iter().map(placed).collect());
+        let Fit { cost, ordered, is_single, .. } = fit;
+        Ok((Planned { step, rows, cost, startup: 1.0, ordered, is_single }, columns))
+    }
+
+    /// How many rows are taken to have `value` in a column.
+    fn rows_with(&self, value: &Expr) -> f64 {
+        match value {
+            Expr::Literal(Value::Null | Value::Bool(_)) => FLAG_ROWS,
+            // A statement that reads a view has its own constants as parameters, so this is the view's.
+            Expr::Literal(_) if self.reads_views => CATEGORY_ROWS,
+            Expr::Param(number) if self.broad_params.contains(number) => CATEGORY_ROWS,
+            _ => KEY_ROWS,
+        }
+    }
+
+    /// The best index, which is made if that is allowed and none will do. Also guesses the rows.
+    fn best_fit(&mut self, request: &Request) -> (Fit, f64) {
+        let table = request.table;
+        let indexes = self.catalog.indexes_of(table.id).iter().filter(|i| self.is_complete(i));
+        let mut fits = indexes.map(|index| self.fit(request, index)).collect_vec();
+        let rows =
+            if fits.iter().any(|fit| fit.is_single) { 1.0 } else { request.rows(&request.pins) };
+        let pinned = request.tests.iter().filter(|test| as_pin(test).is_some()).count();
+        let rows = rows * if pinned < request.tests.len() { FILTER_SHARE } else { 1.0 };
+        if let Some(advisor) = &self.advisor {
+            let is_ordered = advisor.advises_orders && request.want.rows.is_some();
+            if let Some(ideal) = request.ideal(is_ordered)
+                && !fits.iter().any(|fit| request.is_met(fit, &ideal))
+            {
+                let index = self.add_index(table.id, &ideal.columns);
+                fits.push(self.fit(request, &index));
             }
-            _ => Vec::new(),
-        },
-        Expr::Any(Comparison::Eq, value, array) => match (&**value, &**array) {
-            (&Expr::Column(column), Expr::Literal(array)) => {
-                pin(column, array.as_array().unwrap_or_default())
+        }
+        let weight = |fit: &Fit| effort((rows, fit.cost, 1.0), fit.ordered, request.want);
+        let best = fits.into_iter().min_by(|a, b| weight(a).total_cmp(&weight(b)));
+        (best.expect("a primary key is complete"), rows)
+    }
+
+    fn fit(&self, request: &Request, index: &Arc<Index>) -> Fit {
+        let key = index.key_columns().iter().take_while(|&&c| request.pin(c).is_some()).count();
+        let pins =
+            request.pins.iter().filter(|(pin, _)| index.columns[..key].contains(&pin.column));
+        let pins = pins.cloned().collect_vec();
+        let is_primary = index.id == request.table.primary;
+        let is_single = key == index.columns.len()
+            && (is_primary || index.unique && pins.iter().all(|(pin, _)| !pin.null_safe));
+        let (index, ordered) = (index.clone(), request.want.order.len());
+        if is_single {
+            let cost = if is_primary { 1.0 } else { 1.01 };
+            return Fit { index, key, bounds: None, ordered, reverse: false, is_single, cost };
+        }
+        let rest = &RowOrder::of(&index, &self.catalog).columns[key..];
+        let bounds = rest.first().and_then(|next| request.bounds(next.column));
+        let has_edge = bounds.as_ref().is_some_and(|b| b.least.is_some() || b.most.is_some());
+        let (mut ordered, reverse) = request.order_by(rest);
+        let mut cost = match key {
+            0 if has_edge => RANGE_ROWS,
+            0 => TABLE_ROWS,
+            _ => request.rows(&pins) * if has_edge { FILTER_SHARE } else { 1.0 },
+        };
+        if key == 0 && request.want.rows.is_none() {
+            ordered = 0;
+        }
+        cost *= if key == 0 && ordered > 0 { MERGED_ROW_COST } else { 1.0 };
+        // Other things being equal, no new index is made.
+        cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
+        Fit { index, key, bounds, ordered, reverse: reverse && ordered > 0, is_single, cost }
+    }
+}
+
+/// The index that would serve a request best.
+struct Ideal {
+    columns: Vec<SortKey>,
+    /// The pinned columns that an index must be keyed by to do instead, and the keys of the order that
+    /// it must give.
+    key: Vec<usize>,
+    ordered: usize,
+}
+
+impl Request<'_> {
+    fn pin(&self, column: usize) -> Option<&Pin> {
+        self.pins.iter().map(|(pin, _)| pin).find(|pin| pin.column == column)
+    }
+
+    fn bounds(&self, column: usize) -> Option<Bounds> {
+        let has_use = |bounds: &Bounds| {
+            bounds.least.is_some() || bounds.most.is_some() || !self.table.columns[column].not_null
+        };
+        bounds(self.tests, column).filter(has_use)
+    }
+
+    /// The first column that is not pinned but has a bound.
+    fn ranged(&self) -> Option<usize> {
+        let has_edge = |&column: &usize| {
+            self.pin(column).is_none()
+                && self.bounds(column).is_some_and(|b| b.least.is_some() || b.most.is_some())
+        };
+        self.tests.iter().flat_map(Expr::columns).find(has_edge)
+    }
+
+    /// How many rows have `pins`, or with none, lie in the range.
+    fn rows(&self, pins: &[(Pin, f64)]) -> f64 {
+        match pins {
+            [(_, rows), others @ ..] => (rows * FILTER_SHARE.powi(others.len() as i32)).max(2.0),
+            [] if self.ranged().is_some() => RANGE_ROWS,
+            [] => TABLE_ROWS,
+        }
+    }
+
+    fn may_be_null(&self, column: usize) -> bool {
+        !self.table.columns[column].not_null && bounds(self.tests, column).is_none()
+    }
+
+    /// How many keys of the wanted order are met by rows sorted by `given`, and whether in reverse.
+    fn order_by(&self, given: &[SortKey]) -> (usize, bool) {
+        let mut given = given.iter().filter(|key| self.pin(key.column).is_none());
+        let (mut reverse, mut met) = (None, Vec::new());
+        for (at, wanted) in self.want.order.iter().enumerate() {
+            if self.pin(wanted.column).is_some() || met.contains(&wanted.column) {
+                continue;
             }
-            _ => Vec::new(),
-        },
-        _ => Vec::new(),
-    }
-}
-
-/// What is known if one of two sets of pins holds.
-fn either(a: Vec<Binding>, b: Vec<Binding>) -> Vec<Binding> {
-    let merge = |Binding { column, wanted }| match (
-        wanted,
-        &b.iter().find(|other| other.column == column)?.wanted,
-    ) {
-        (Wanted::Values(ours), Wanted::Values(theirs)) => {
-            let values = ours.iter().chain(&**theirs).cloned().collect();
-            Some(Binding { column, wanted: Wanted::Values(values) })
+            // No two rows have the same sort key, so any keys that follow it are met too.
+            let Some(key) = given.next() else { break };
+            let is_reversed = *reverse.get_or_insert(key.descending != wanted.descending);
+            let nulls_agree = (key.nulls_first != is_reversed) == wanted.nulls_first;
+            if key.column != wanted.column
+                || (key.descending != is_reversed) != wanted.descending
+                || !nulls_agree && self.may_be_null(key.column)
+            {
+                return (if met.is_empty() { 0 } else { at }, is_reversed);
+            }
+            met.push(key.column);
         }
-        _ => None,
-    };
-    a.into_iter().filter_map(merge).collect()
-}
-
-pub(super) fn scan(
-    scope: &Scope,
-    id: TableId,
-    width: usize,
-    wanted: &[Binding],
-) -> Result<Planned> {
-    let table = scope.table(id)?.clone();
-    let mut best = (scope.catalog.primary_key(&table), Vec::new(), TABLE_ROWS);
-    for index in scope.catalog.indexes_of(id).iter().filter(|index| scope.is_complete(index)) {
-        let (key, cost) = key_for(index, wanted);
-        if cost < best.2 {
-            best = (index, key, cost);
-        }
+        (self.want.order.len(), reverse.unwrap_or(false))
     }
-    let (index, key, cost) = best;
-    let selection = scope.is_pristine(&table).then(|| {
-        let project = (width < table.columns.len()).then(|| (0..width).map(Expr::Column).collect());
-        Arc::new(Selection { project, ..Selection::default() })
-    });
-    let probed = key.iter().any(|part| matches!(part, Wanted::Probe(_)));
-    let scan = Scan { table, width, index: index.clone(), key, selection };
-    Ok(Planned { step: Step::Scan(scan), cost, probed })
-}
 
-/// The longest key of `index` that `wanted` gives, and the rows that it is taken to find.
-fn key_for(index: &Index, wanted: &[Binding]) -> (Vec<Wanted>, f64) {
-    let choices = |wanted: &&Wanted| match wanted {
-        Wanted::Values(values) => values.len(),
-        Wanted::Probe(_) => 1,
-    };
-    let (mut key, mut keys) = (Vec::new(), 1);
-    for &column in &index.columns {
-        let known = wanted.iter().filter(|binding| binding.column == column);
-        let known = known.map(|binding| &binding.wanted);
-        // A constant beats a probe, which would only look it up again for every batch.
-        let best = known.min_by_key(|w| (choices(w), matches!(w, Wanted::Probe(_))));
-        let Some(part) = best else { break };
-        let probes = key.iter().chain([part]).any(|part| matches!(part, Wanted::Probe(_)));
-        let most = if probes { MAX_COMBINATIONS / 64 } else { MAX_COMBINATIONS };
-        if !key.is_empty() && choices(&part) > 1 && keys * choices(&part) > most {
-            break;
+    /// The pinned columns, and then those of the order if it `is_ordered`, or else one with a range.
+    fn ideal(&self, is_ordered: bool) -> Option<Ideal> {
+        // An index is sharded by its first column, so that must not be a flag.
+        let key = self.pins.iter().filter(|(_, rows)| *rows < FLAG_ROWS).map(|(pin, _)| pin.column);
+        let key = key.collect_vec();
+        let pinned = self.pins.iter().filter(|_| !key.is_empty());
+        let mut columns = pinned.map(|(pin, _)| SortKey::ascending(pin.column)).collect_vec();
+        let order = &self.want.order[..self.want.order.len().min(MAX_ORDER_COLUMNS)];
+        let free = order.iter().filter(|key| is_ordered && self.pin(key.column).is_none());
+        // The first is made ascending, and read backwards if need be, so that more readers can share it.
+        let reverse = free.clone().next().is_some_and(|first| first.descending);
+        for key in free.unique_by(|key| key.column) {
+            let descending = key.descending != reverse;
+            let nulls_first = self.may_be_null(key.column) && key.nulls_first != reverse;
+            columns.push(SortKey { column: key.column, descending, nulls_first });
         }
-        keys *= choices(&part);
-        key.push(part.clone());
+        let ordered = if is_ordered { order.len() } else { 0 };
+        if ordered == 0 {
+            columns.extend(self.ranged().map(SortKey::ascending));
+        }
+        let is_usual = *columns.first()? == SortKey::ascending(columns[0].column);
+        is_usual.then_some(Ideal { columns, key, ordered })
     }
-    let rows = match key.len() {
-        0 => TABLE_ROWS,
-        all if index.unique && all == index.columns.len() => 1.0,
-        some => 1.0 + ROWS_PER_VALUE / some as f64,
-    };
-    (key, keys as f64 * rows)
-}
 
-/// The store's part of `step`, if `step` is only that and more can be added to it.
-pub(super) fn pushable(step: &mut Step) -> Option<&mut Selection> {
-    let Step::Scan(Scan { selection: Some(selection), .. }) = step else { return None };
-    Some(Arc::make_mut(selection)).filter(|selection| selection.reduce == Reduce::Rows)
-}
-
-/// Whether `step` is a scan in which all the rows of one lookup agree on these output `columns`.
-pub(super) fn keys_determine(step: &Step, columns: &[usize]) -> bool {
-    let Step::Scan(Scan { index, key, selection: Some(selection), .. }) = step else {
-        return false;
-    };
-    columns.iter().all(|&column| {
-        let source = selection.project.as_ref().map_or(Some(column), |p| p[column].as_column());
-        source.is_some_and(|source| index.columns[..key.len()].contains(&source))
-    })
+    fn is_met(&self, fit: &Fit, ideal: &Ideal) -> bool {
+        let has_range = || self.ranged().is_none() || fit.bounds.is_some();
+        fit.is_single
+            || ideal.key.iter().all(|column| fit.index.columns[..fit.key].contains(column))
+                && fit.ordered >= ideal.ordered
+                && (ideal.ordered > 0 || has_range())
+    }
 }

@@ -1,151 +1,436 @@
-//! Choosing which side of a join drives it, and whether the other is probed or gathered.
+//! Chooses the order and the methods by which a block's sources are joined.
+//!
+//! Sources are taken greedily, the cheapest next. If an order is wanted, the source that has its columns
+//! is then tried as the *leader*: it is read in that order, its lists are merged if there are many, and
+//! the joins after it keep the order. A limit above then stops them all.
 
-use tokio::sync::OnceCell;
-use weir_expr::Expr;
-use weir_plan::{JoinKey, JoinKind, Plan};
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use weir_expr::{Expr, SortKey};
+use weir_plan::{JoinKind, Plan, is_system_table};
 use weir_types::Result;
 
-use super::{Planned, Planner, carry};
-use crate::step::{Binding, Join, Method, Step, Wanted};
+use super::Planner;
+use super::block::{Block, Sources};
+use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
+use super::facts::{as_equality, equality};
+use crate::limits::MAX_STARTS_TRIED;
+use crate::step::{HashKey, Join, Method, Step};
 
-/// One input of a join.
-struct Side<'a> {
-    plan: &'a Plan,
-    key: Vec<usize>,
-    wanted: Vec<Binding>,
+/// Some of a block's sources, joined.
+#[derive(Default)]
+struct Joined {
+    /// Absent until there is one.
+    planned: Option<Planned>,
+    /// Which of the block's columns each of its own is.
+    layout: Vec<usize>,
+    sources: Sources,
+    visits: Vec<Visit>,
+}
+
+/// How a source came to be joined.
+#[derive(Clone, Copy)]
+struct Visit {
+    source: usize,
+    /// The sources whose values it needed.
+    uses: Sources,
+    /// Whether it only adds columns, and so is best left until after a limit.
+    is_lookup: bool,
+}
+
+/// A way to join one more source. Its expressions read the block's columns.
+struct Candidate {
+    visit: Visit,
+    right: Planned,
+    layout: Vec<usize>,
+    method: Method,
+    residual: Vec<Expr>,
+    /// The tests that follow the join.
+    then: Vec<Expr>,
+    /// The rows after it, and what it adds to the cost.
+    rows: f64,
+    cost: f64,
+}
+
+/// The tests that fall due when a source is joined.
+#[derive(Default)]
+struct Due {
+    /// Those that read only its columns: the leakproof ones, and the others.
+    own: Vec<Expr>,
+    own_risky: Vec<Expr>,
+    /// Those that read earlier columns too.
+    linking: Vec<Expr>,
+    linking_risky: Vec<Expr>,
+    then: Vec<Expr>,
+    /// Whether any is more than an equality with an earlier column.
+    filters: bool,
+}
+
+/// A block that is being planned.
+struct Task<'t, 'p> {
+    block: &'t Block<'p>,
+    want: &'t Want,
+    used: BTreeSet<usize>,
+    /// The places in the wanted order of the keys that can differ.
+    keys: Vec<usize>,
 }
 
 impl Planner<'_> {
-    pub(super) fn join(
-        &mut self,
-        kind: JoinKind,
-        [left, right]: [&Plan; 2],
-        on: &[JoinKey],
-        residual: Option<Expr>,
-        wanted: &[Binding],
-    ) -> Result<Planned> {
-        let [left, right] = sides(kind, left, right, on, wanted);
-        let whole_left = self.plan(left.plan, &left.wanted, false)?;
-        let probed_right = self.probe(&right, &left)?;
-        let whole_right = match self.tries_left {
-            0 => None,
-            _ => Some(self.plan(right.plan, &right.wanted, false)?),
-        };
-        // A semi join that is driven from the right finds a left row once for each distinct key.
-        let reversible = kind == JoinKind::Inner || (kind == JoinKind::Semi && residual.is_none());
-        let mut unused_left = None;
-        let (driver, other, swapped) = match whole_right {
-            None => (whole_left, Other::new(probed_right, None), false),
-            Some(whole) if reversible && (whole.cost < whole_left.cost || !probed_right.probed) => {
-                let probed_left = self.probe(&left, &right)?;
-                if probed_left.probed && probed_left.cost < whole_left.cost {
-                    unused_left = (!whole_left.probed).then_some(whole_left.step);
-                    (whole, Other::Probed(probed_left), true)
-                } else {
-                    (whole_left, Other::new(probed_right, Some(whole)), false)
+    /// The best way to join the sources of `block`.
+    pub(super) fn arrange(&mut self, block: &Block, want: &Want) -> Result<Planned> {
+        let keys = block.order.iter().positions(|(expr, _)| !block.is_fixed(expr)).collect();
+        let task = Task { block, want, used: block.columns_used(), keys };
+        if block.sources.len() == 1 {
+            return Ok(self.join_all(&task, &[0], Some(0))?.0);
+        }
+        let (mut best, mut visits) = self.join_all(&task, &[], None)?;
+        let inner = block.sources.iter().positions(|source| source.kind == JoinKind::Inner);
+        // When no source is keyed, what matters is which can then be looked up from which.
+        for start in inner.clone().take(MAX_STARTS_TRIED) {
+            if !best.is_keyed() && self.tries_left > 0 && start != visits[0].source {
+                let other = self.join_all(&task, &[start], None)?;
+                if other.0.cost < best.cost {
+                    (best, visits) = other;
                 }
             }
-            whole => (whole_left, Other::new(probed_right, whole), false),
-        };
-        let (ours, theirs) = if swapped { (right, left) } else { (left, right) };
-        let (method, cost, probed, other) = match other {
-            Other::Probed(other) => (
-                Method::Probe,
-                driver.cost * (1.0 + other.cost.min(1e3)) + other.cost,
-                false,
-                other,
-            ),
-            Other::Whole(other) => {
-                let method =
-                    if other.probed { Method::Gather } else { Method::Keep(OnceCell::new()) };
-                (method, driver.cost + other.cost, other.probed, other)
+        }
+        let leaders = inner.filter(|&nth| !task.order_of(nth).is_empty() && !best.is_single);
+        for leader in leaders.collect_vec() {
+            let mut starts = vec![needed_before(&visits, leader), vec![leader]];
+            starts.dedup();
+            for start in starts {
+                let (mut led, _) = self.join_all(&task, &start, Some(leader))?;
+                // However they are joined, the rows are the same. The least guess has seen every key.
+                led.rows = led.rows.min(best.rows);
+                if led.ordered > 0 && led.effort(want) < best.effort(want) {
+                    best = led;
+                }
             }
-        };
-        let probed = probed || driver.probed;
-        let strict = on.iter().zip(&ours.key).filter(|(key, _)| !key.null_safe);
-        let join = Join {
-            kind,
-            driver: driver.step,
-            other: other.step,
-            method,
-            swapped,
-            whole_left: unused_left,
-            not_null: strict.map(|(_, &column)| column).collect(),
-            driver_key: ours.key,
-            other_key: theirs.key,
-            residual,
-            other_width: theirs.plan.width(),
-        };
-        let step = match (kind, swapped) {
-            (JoinKind::Semi, true) => reverse_semi(join),
-            _ => Step::Join(Box::new(join)),
-        };
-        Ok(Planned { step, cost, probed })
+        }
+        Ok(best)
     }
 
-    /// Plans `side` to find the partners of rows of `driver`.
-    fn probe(&mut self, side: &Side, driver: &Side) -> Result<Planned> {
-        let mut wanted = without_probe(&side.wanted);
-        let pairs = side.key.iter().zip(&driver.key);
-        wanted
-            .extend(pairs.map(|(&column, &from)| Binding { column, wanted: Wanted::Probe(from) }));
-        self.plan(side.plan, &wanted, false)
+    /// Joins the sources in `start`, and then the others.
+    fn join_all(
+        &mut self,
+        task: &Task,
+        start: &[usize],
+        leader: Option<usize>,
+    ) -> Result<(Planned, Vec<Visit>)> {
+        let (block, mut joined) = (task.block, Joined::default());
+        for &nth in start {
+            let candidate = self.candidate(task, &joined, nth, leader == Some(nth))?;
+            joined.add(task, candidate, leader == Some(nth));
+        }
+        while joined.sources != block.all() {
+            let mut best: Option<Candidate> = None;
+            for nth in (0..block.sources.len()).filter(|&nth| joined.may_add(block, nth)) {
+                let candidate = self.candidate(task, &joined, nth, false)?;
+                let weight = |candidate: &Candidate| candidate.cost + candidate.rows;
+                best = best.filter(|best| weight(best) <= weight(&candidate)).or(Some(candidate));
+                if self.tries_left == 0 {
+                    break;
+                }
+            }
+            joined.add(task, best.expect("the order as written is always open"), false);
+        }
+        let outputs = block.outputs.iter().map(|expr| joined.localized(expr)).collect();
+        let mut planned = joined.planned.expect("a block has a source");
+        // So far `ordered` has counted only the keys that can differ.
+        planned.ordered = match task.keys.get(planned.ordered) {
+            _ if planned.is_single => block.order.len(),
+            None => block.order.len(),
+            Some(_) if planned.ordered == 0 => 0,
+            Some(&unmet) => unmet,
+        };
+        Ok((self.project(planned, joined.layout.len(), outputs), joined.visits))
     }
-}
 
-/// The side of a join that does not drive it.
-enum Other {
-    Probed(Planned),
-    Whole(Planned),
-}
+    /// The best way to join source `nth` next.
+    fn candidate(
+        &mut self,
+        task: &Task,
+        joined: &Joined,
+        nth: usize,
+        leads: bool,
+    ) -> Result<Candidate> {
+        let (block, source) = (task.block, &task.block.sources[nth]);
+        let due = joined.due(block, nth);
+        let is_own = |column: &usize| source.columns.contains(column);
+        let want = task.want_of(nth, leads, joined);
+        let linked = due.linking.iter().chain(&due.linking_risky).flat_map(Expr::columns);
+        let uses = linked.fold(block.prerequisites(nth), |all, c| all | 1 << block.source_of(c));
 
-impl Other {
-    fn new(probed: Planned, whole: Option<Planned>) -> Other {
-        match whole {
-            Some(whole) if !probed.probed || whole.cost <= probed.cost => Other::Whole(whole),
-            _ if probed.probed => Other::Probed(probed),
-            _ => Other::Whole(probed),
+        // As a probe, it sees each earlier column that it is tested against as a parameter.
+        let is_repeatable = !self.is_volatile(&source.plan);
+        let probing = if is_repeatable { &due.linking[..] } else { &[] };
+        let arguments = probing.iter().flat_map(Expr::columns).filter(|c| !is_own(c)).unique();
+        let (arguments, first_param) = (arguments.collect_vec(), self.params);
+        let as_param = |column| match arguments.iter().position(|&known| known == column) {
+            Some(at) => Expr::Param(first_param + at),
+            None => Expr::Column(column),
+        };
+        let tests = probing.iter().map(|test| test.replace_columns(as_param));
+        let tests = tests.chain(due.own.iter().cloned()).collect();
+        let (probe, layout) = self.with_params(arguments.len(), |this| {
+            this.read(task, nth, (tests, &due.own_risky), &want)
+        })?;
+
+        let (left_rows, is_left_single) = match &joined.planned {
+            Some(left) if !left.is_single => (left.rows.max(2.0), false),
+            _ => (1.0, true),
+        };
+        let each = if source.kind.keeps_right() { probe.cost } else { probe.effort(&want) };
+        let rows = left_rows
+            * match source.kind {
+                JoinKind::Inner => probe.rows,
+                JoinKind::Left => probe.rows.max(1.0),
+                JoinKind::Semi | JoinKind::Anti => FILTER_SHARE,
+            };
+        let is_lookup = probe.is_single && source.kind.keeps_right() && !due.filters;
+        let mut candidate = Candidate {
+            visit: Visit { source: nth, uses: uses & !(1 << nth), is_lookup },
+            method: Method::Probe(arguments.iter().copied().map(Expr::Column).collect()),
+            residual: due.linking_risky.clone(),
+            then: due.then.clone(),
+            rows: rows.min(MOST),
+            cost: (left_rows * each).min(MOST),
+            right: probe,
+            layout,
+        };
+        if joined.planned.is_none() || is_left_single && is_repeatable {
+            return Ok(candidate);
+        }
+        let is_keyed = each < CATEGORY_ROWS && !arguments.is_empty();
+        if leads && is_keyed && candidate.right.ordered > 0 {
+            let placed = |key: &SortKey| {
+                let column = key.column + source.columns.start;
+                let column = candidate.layout.iter().position(|&known| known == column);
+                SortKey { column: column.expect("a sorted column is read"), ..*key }
+            };
+            let order = want.order[..candidate.right.ordered].iter().map(placed).collect();
+            candidate.method =
+                Method::Merge(arguments.into_iter().map(Expr::Column).collect(), order);
+            return Ok(candidate);
+        }
+        if is_keyed && (each <= 2.0 && left_rows < CATEGORY_ROWS || self.tries_left == 0) {
+            return Ok(candidate);
+        }
+        if !arguments.is_empty() {
+            let tests = (due.own.clone(), &due.own_risky[..]);
+            let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
+            // A side that is not keyed might not fit in memory, so it is probed if at all possible.
+            if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed()) {
+                return Ok(candidate);
+            }
+            let is_single = candidate.right.is_single;
+            (candidate.right, candidate.layout) = (Planned { is_single, ..whole }, layout);
+        }
+        candidate.hash(due.linking, block, left_rows);
+        Ok(candidate)
+    }
+
+    /// The rows of source `nth` that pass some leakproof tests and then some others, and which of the
+    /// block's columns they have.
+    fn read(
+        &mut self,
+        task: &Task,
+        nth: usize,
+        (tests, risky): (Vec<Expr>, &[Expr]),
+        want: &Want,
+    ) -> Result<(Planned, Vec<usize>)> {
+        let source = &task.block.sources[nth];
+        let start = source.columns.start;
+        let local =
+            |tests: &[Expr]| tests.iter().map(|t| t.map_columns(|c| c - start)).collect_vec();
+        let (tests, risky) =
+            if start == 0 { (tests, risky.to_vec()) } else { (local(&tests), local(risky)) };
+        match *source.plan {
+            Plan::Table { id, .. } if !is_system_table(id) => {
+                let used = task.used.range(source.columns.clone()).map(|column| column - start);
+                let used = used.chain(want.order.iter().map(|key| key.column)).collect();
+                let (planned, columns) = self.access(id, (tests, risky), used, want)?;
+                Ok((planned, columns.into_iter().map(|column| column + start).collect()))
+            }
+            _ => {
+                let planned = match &*source.plan {
+                    // Beneath a join it was left whole, but on its own it may be flattened.
+                    plan @ Plan::Project { .. } if task.block.sources.len() > 1 => {
+                        self.plan(plan, tests, want)
+                    }
+                    plan => self.source(plan, tests, want),
+                };
+                Ok((planned?.filter(risky), source.columns.clone().collect()))
+            }
         }
     }
 }
 
-fn sides<'a>(
-    kind: JoinKind,
-    left: &'a Plan,
-    right: &'a Plan,
-    on: &[JoinKey],
-    wanted: &[Binding],
-) -> [Side<'a>; 2] {
-    let width = left.width();
-    let mut on_left = carry(wanted, |column| (column < width).then_some(column));
-    let mut on_right = Vec::new();
-    // Leaving out right rows of any other join would change which left rows count as unmatched.
-    if matches!(kind, JoinKind::Inner | JoinKind::Semi) {
-        on_right = carry(wanted, |column| column.checked_sub(width));
-        let from_right = carry(&on_right, |c| on.iter().find(|k| k.right == c).map(|k| k.left));
-        on_right.extend(carry(&on_left, |c| on.iter().find(|k| k.left == c).map(|k| k.right)));
-        on_left.extend(from_right);
+impl Task<'_, '_> {
+    /// As much of the wanted order as source `nth` could give, in terms of its own columns.
+    fn order_of(&self, nth: usize) -> Vec<SortKey> {
+        let columns = &self.block.sources[nth].columns;
+        let own = |&at: &usize| {
+            let (expr, key) = &self.block.order[at];
+            let column = self.block.equals(expr.as_column()?).find(|c| columns.contains(c))?;
+            Some(SortKey { column: column - columns.start, ..*key })
+        };
+        self.keys.iter().map_while(own).collect()
     }
-    [
-        Side { plan: left, key: on.iter().map(|key| key.left).collect(), wanted: on_left },
-        Side { plan: right, key: on.iter().map(|key| key.right).collect(), wanted: on_right },
-    ]
+
+    fn want_of(&self, nth: usize, leads: bool, joined: &Joined) -> Want {
+        let order = if leads { self.order_of(nth) } else { Vec::new() };
+        let is_first = joined.planned.as_ref().is_none_or(|left| left.is_single);
+        let rows = match self.block.sources[nth].kind {
+            JoinKind::Semi | JoinKind::Anti => Some(1.0),
+            _ => self.want.rows.filter(|_| !order.is_empty() || is_first && self.keys.is_empty()),
+        };
+        Want { order, rows, is_reduced: self.want.is_reduced && self.block.sources.len() == 1 }
+    }
 }
 
-/// Turns a semi join whose right side drives into an inner join on that side's distinct keys.
-fn reverse_semi(mut join: Join) -> Step {
-    // Each distinct key is put back in its columns, which is where the probe looks for it.
-    let (group, width) =
-        (join.driver_key.clone(), join.driver_key.iter().max().map_or(0, |c| c + 1));
-    let place = |column| group.iter().position(|&c| c == column).map_or(Expr::NULL, Expr::Column);
-    let exprs = (0..width).map(place).collect();
-    let keys = Step::Aggregate { input: Box::new(join.driver), group, aggregates: Vec::new() };
-    join.driver = Step::Project { input: Box::new(keys), exprs };
-    join.kind = JoinKind::Inner;
-    let exprs = (0..join.other_width).map(Expr::Column).collect();
-    Step::Project { input: Box::new(Step::Join(Box::new(join))), exprs }
+impl Candidate {
+    /// Makes it a hash join on the `linking` tests. Its right side has no parameters of this join.
+    fn hash(&mut self, linking: Vec<Expr>, block: &Block, left_rows: f64) {
+        let own: Sources = 1 << self.visit.source;
+        let (mut keys, mut others) = (Vec::new(), Vec::new());
+        for test in linking {
+            let sides = as_equality(&test)
+                .into_iter()
+                .flat_map(|(a, b, safe)| [(a, b, safe), (b, a, safe)]);
+            let is_apart = |(left, right, _): &(&Expr, &Expr, bool)| {
+                block.sources_of(left) & own == 0 && block.sources_of(right) == own
+            };
+            match { sides }.find(is_apart) {
+                Some((left, right, null_safe)) => {
+                    keys.push(HashKey { left: left.clone(), right: right.clone(), null_safe });
+                }
+                None => others.push(test.clone()),
+            }
+        }
+        let pairs = if keys.is_empty() { left_rows * self.right.rows } else { left_rows };
+        self.residual.splice(..0, others);
+        (self.method, self.cost) = (Method::Hash(keys), (2.0 * self.right.cost + pairs).min(MOST));
+    }
 }
 
-pub(super) fn without_probe(wanted: &[Binding]) -> Vec<Binding> {
-    wanted.iter().filter(|binding| matches!(binding.wanted, Wanted::Values(_))).cloned().collect()
+impl Joined {
+    fn may_add(&self, block: &Block, nth: usize) -> bool {
+        let is_inner = block.sources[nth].kind == JoinKind::Inner;
+        self.sources >> nth & 1 == 0
+            && (is_inner || self.sources != 0 && block.prerequisites(nth) & !self.sources == 0)
+    }
+
+    /// An expression over the block's columns, as one over these.
+    fn localized(&self, expr: &Expr) -> Expr {
+        localized(expr, &self.layout)
+    }
+
+    fn due(&self, block: &Block, nth: usize) -> Due {
+        let (source, own, mut due) = (&block.sources[nth], 1 << nth, Due::default());
+        for class in &block.classes {
+            let mut ours = class.columns.iter().copied().filter(|c| source.columns.contains(c));
+            let earlier = self.layout.iter().find(|column| class.columns.contains(column));
+            let (anchor, tests) = match (&class.value, earlier) {
+                (Some(value), _) => (value.clone(), &mut due.own),
+                (None, Some(&earlier)) => (Expr::Column(earlier), &mut due.linking),
+                (None, None) if let Some(first) = ours.next() => {
+                    (Expr::Column(first), &mut due.own)
+                }
+                (None, None) => continue,
+            };
+            tests.extend(ours.map(|c| equality(Expr::Column(c), anchor.clone(), class.null_safe)));
+        }
+        due.filters = !due.own.is_empty() && !due.linking.is_empty();
+        for test in &block.tests {
+            let is_ready = |sources: Sources| sources != 0 && test.after & !sources == 0;
+            let falls_due = is_ready(self.sources | own) && !is_ready(self.sources);
+            let list = match test.owner {
+                Some(owner) if owner != nth => continue,
+                None if !falls_due => continue,
+                None if source.kind != JoinKind::Inner => &mut due.then,
+                _ => match (test.after & !own == 0, test.is_leakproof) {
+                    (true, true) => &mut due.own,
+                    (true, false) => &mut due.own_risky,
+                    (false, true) => &mut due.linking,
+                    (false, false) => &mut due.linking_risky,
+                },
+            };
+            list.push(test.expr.clone());
+            due.filters |= test.owner.is_none();
+        }
+        due
+    }
+
+    fn add(&mut self, task: &Task, candidate: Candidate, leads: bool) {
+        let Candidate { visit, right, layout, mut method, residual, then, rows, cost } = candidate;
+        let source = &task.block.sources[visit.source];
+        self.sources |= 1 << visit.source;
+        self.visits.push(visit);
+        let Some(left) = self.planned.take() else {
+            (self.planned, self.layout) = (Some(right), layout);
+            return;
+        };
+        let kind = source.kind;
+        if kind == JoinKind::Left && visit.is_lookup && !task.is_read_later(visit.source) {
+            self.planned = Some(left);
+            return;
+        }
+        let (startup, ordered) = match &mut method {
+            Method::Probe(arguments) | Method::Merge(arguments, _) => {
+                arguments.iter_mut().for_each(|expr| *expr = self.localized(expr));
+                match &method {
+                    Method::Merge(_, order) => (left.cost + left.rows * right.startup, order.len()),
+                    _ if leads && left.is_single => (left.startup + right.startup, right.ordered),
+                    _ => (left.startup + right.startup, left.ordered),
+                }
+            }
+            Method::Hash(keys) => {
+                for key in keys {
+                    (key.left, key.right) =
+                        (self.localized(&key.left), localized(&key.right, &layout));
+                }
+                (left.startup + right.cost, left.ordered)
+            }
+        };
+        let (left_width, right_width) = (self.layout.len(), layout.len());
+        self.layout.extend(layout);
+        let residual = residual.iter().map(|test| self.localized(test)).collect();
+        self.layout.truncate(if kind.keeps_right() { self.layout.len() } else { left_width });
+        let is_single = left.is_single && (right.is_single || !kind.keeps_right());
+        let join = Join { kind, left: left.step, right: right.step, right_width, method, residual };
+        let (step, cost) = (Step::Join(Box::new(join)), left.cost + cost);
+        let planned = Planned { step, rows, cost, startup, ordered, is_single };
+        self.planned = Some(planned.filter(then.iter().map(|test| self.localized(test)).collect()));
+    }
+}
+
+impl Task<'_, '_> {
+    /// Whether anything but its own condition reads the columns of source `nth`.
+    fn is_read_later(&self, nth: usize) -> bool {
+        let block = self.block;
+        let tests =
+            block.tests.iter().filter(|test| test.owner != Some(nth)).map(|test| &test.expr);
+        let mut exprs = tests.chain(&block.outputs).chain(block.order.iter().map(|(expr, _)| expr));
+        exprs.any(|expr| block.sources_of(expr) >> nth & 1 == 1)
+    }
+}
+
+fn localized(expr: &Expr, layout: &[usize]) -> Expr {
+    expr.map_columns(|c| layout.iter().position(|&known| known == c).expect("it has been joined"))
+}
+
+/// The sources up to `leader`, without the lookups that can be left until after it.
+fn needed_before(visits: &[Visit], leader: usize) -> Vec<usize> {
+    let end = visits.iter().position(|visit| visit.source == leader).expect("all were visited");
+    let (mut needed, mut sources): (Sources, _) = (1 << leader, Vec::new());
+    for (at, visit) in visits[..=end].iter().enumerate().rev() {
+        if needed >> visit.source & 1 == 1 || !visit.is_lookup || at == 0 {
+            needed |= visit.uses;
+            sources.push(visit.source);
+        }
+    }
+    sources.reverse();
+    sources
 }

@@ -1,258 +1,271 @@
-//! Chooses how to run a plan once.
+//! Chooses how to run a plan.
 //!
-//! There are no statistics. Known values are carried down from filters and joins to the tables, and
-//! a lookup is taken to beat a scan, so a query on one key reads about what that key's rows are.
-//! Filters stay where they are, so a wrong guess can only cost time.
+//! Two things are carried down from the top: the *tests* that rows must pass, which tell a table which
+//! key to read, and the order in which the first few rows are [wanted](Want), which tells it which index
+//! to walk. A query then reads about what it returns. There are no statistics, only [guesses](estimate),
+//! and a wrong guess can only cost time.
+//!
+//! A test is carried down only if it cannot fail. Any other stays above all that it was written above,
+//! so no error can tell of a row that a view hides.
 
 mod access;
+mod advice;
+mod aggregate;
+mod block;
+mod estimate;
+mod facts;
 mod join;
+mod stored;
+mod top;
+mod variants;
+mod views;
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use weir_expr::{Aggregate, Context, Expr};
-use weir_plan::{Cut, Plan, Reduce, Top, is_system_table};
-use weir_types::{Error, Lease, Result, Row, SqlState, fuel};
+use weir_expr::{Context, Expr, SortKey};
+use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
+use weir_types::{Error, Result, SqlState, TableId};
 
-use self::access::{pins, pushable};
+use self::advice::Advisor;
+pub use self::advice::advise;
+pub(crate) use self::advice::read_of;
+use self::block::Block;
+use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
+use crate::limits::{MAX_OPERATORS_TRIED, MAX_SENT_BYTES, MAX_TEST_CONSTANTS};
 use crate::scope::Scope;
-use crate::step::{Binding, Step};
-
-/// The most first rows that the store is asked to keep.
-const MAX_FIRST: usize = 10_000;
-/// The bytes, or the fuel, of all the constants in a filter. It is less than a row may hold or spend.
-const MAX_FILTER_CONSTANTS: u64 = 96 << 20;
-/// The most that the constants of an expression may take, if it is left to the store.
-const MAX_SENT_BYTES: usize = 1 << 20;
-/// Comparing ways to join can take exponential time, so it stops after this many operators.
-const MAX_OPERATORS_TRIED: usize = 5_000;
+use crate::step::{Limit, Sort, Step};
 
 pub(crate) struct Planner<'a> {
-    scope: &'a Scope,
-    context: &'a Context<'a>,
-    /// The rows of the view that the plan reads, if it reads one.
-    view: Option<Arc<[Row]>>,
+    catalog: Catalog,
+    /// The transaction, if there is one. Its writes put some ways of reading out of reach.
+    scope: Option<&'a Scope>,
+    /// Present if indexes and stored tables may be made.
+    advisor: Option<Advisor<'a>>,
+    /// Whether the statement reads a view, and whether it may read stored tables for that.
+    reads_views: bool,
+    uses_stored: bool,
+    has_volatile: bool,
+    /// The parameters in scope: the statement's, then `constants`, then those of the joins above.
+    params: usize,
+    constants: Vec<Constant>,
+    /// The parameters that a view is filtered by, but not keyed by.
+    broad_params: BTreeSet<usize>,
     tries_left: usize,
 }
 
-/// A step, and a guess at what it takes.
-struct Planned {
-    step: Step,
-    /// Rows read, for each row of the probe if it is used.
-    cost: f64,
-    /// Whether the step depends on its probe.
-    probed: bool,
+/// A value that is computed before a statement runs, and becomes one more parameter.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Constant {
+    pub expr: Expr,
+    /// Whether it is a view's, and so reads the view's clock rather than the statement's.
+    pub is_of_view: bool,
 }
 
-impl Planned {
-    fn leaf(step: Step, rows: usize) -> Planned {
-        Planned { step, cost: rows as f64 / 2.0, probed: false }
-    }
-
-    fn wrap(self, outer: impl FnOnce(Box<Step>) -> Step) -> Planned {
-        Planned { step: outer(Box::new(self.step)), ..self }
-    }
+/// A whole statement, planned.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Compiled {
+    pub step: Step,
+    /// How many of the statement's parameters come before the constants.
+    pub params: usize,
+    pub constants: Vec<Constant>,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(scope: &'a Scope, context: &'a Context<'a>, view: Option<Arc<[Row]>>) -> Self {
-        Planner { scope, context, view, tries_left: MAX_OPERATORS_TRIED }
+    pub fn new(catalog: &Catalog, scope: Option<&'a Scope>) -> Self {
+        Planner {
+            catalog: catalog.clone(),
+            scope,
+            advisor: None,
+            reads_views: false,
+            uses_stored: true,
+            has_volatile: false,
+            params: 0,
+            constants: Vec::new(),
+            broad_params: BTreeSet::new(),
+            tries_left: MAX_OPERATORS_TRIED,
+        }
     }
 
-    /// Plans a whole statement. The lease is for its constants, which share the fuel of one row.
-    /// Those that there is none left for are computed with each row instead.
-    pub fn root(&mut self, plan: &Plan) -> Result<(Step, Lease)> {
-        let shared = &self.scope.shared;
-        shared.metered(|| fuel::for_row(|| Ok(self.plan(plan, &[], true)?.step)))
+    /// Plans a statement, whose rows are to come in `order`.
+    pub fn compile(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
+        (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
+        for operator in plan.operators() {
+            self.reads_views |= matches!(operator, Plan::View { .. });
+            for expr in operator.exprs() {
+                self.has_volatile |= expr.is_volatile();
+                expr.visit(&mut |node| match node {
+                    Expr::Param(number) => self.params = self.params.max(number + 1),
+                    _ => {}
+                });
+            }
+        }
+        let params = self.params;
+        self.prepare(&mut plan)?;
+        let want = Want { order: order.to_vec(), ..Want::default() };
+        let planned = self.plan(&plan, Vec::new(), &want)?;
+        let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
+        Ok(Compiled { step, params, constants: std::mem::take(&mut self.constants) })
     }
 
-    /// `outermost` says that nothing but projections stands between `plan` and the client.
-    fn plan(&mut self, plan: &Plan, wanted: &[Binding], outermost: bool) -> Result<Planned> {
+    /// The rows of `plan` that pass `tests`, none of which can fail.
+    fn plan(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
+        match Block::of(plan, &tests, &want.order)? {
+            Some(block) => self.best_variant(block, want),
+            None => self.source(plan, tests, want),
+        }
+    }
+
+    /// Likewise, for an operator that is no table and is not part of a [`Block`].
+    fn source(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
         self.tries_left = self.tries_left.saturating_sub(1);
         match plan {
             Plan::Table { id, .. } if is_system_table(*id) => {
-                Ok(Planned::leaf(Step::System(*id), 100))
-            }
-            Plan::Table { id, width } => access::scan(self.scope, *id, *width, wanted),
-            Plan::View { .. } => {
-                let rows = self.view.clone().expect("views are inlined, or their rows given");
-                Ok(Planned::leaf(Step::Given(rows), 1))
+                Ok(Planned::leaf(Step::System(*id), KEY_ROWS).filter(tests))
             }
             Plan::Constant { rows, .. } => {
-                let exprs = rows.iter().flatten().map(|expr| self.bind(expr)).collect();
-                Ok(Planned::leaf(Step::Values { exprs, rows: rows.len() }, rows.len()))
-            }
-            Plan::Filter { input, predicate } => self.filter(input, predicate, wanted),
-            Plan::Project { input, exprs } => self.project(input, exprs, wanted, outermost),
-            Plan::Join { kind, left, right, on, residual } => {
-                let residual = residual.as_ref().map(|expr| self.bind(expr));
-                self.join(*kind, [left, right], on, residual, wanted)
+                let values = Planned::leaf(Step::Values(rows.clone()), rows.len() as f64);
+                Ok(Planned { is_single: rows.len() <= 1, ..values }.filter(tests))
             }
             Plan::Aggregate { input, group, aggregates } => {
-                self.aggregate(input, group, aggregates, wanted)
+                self.aggregate(input, group, aggregates, tests, want)
             }
-            Plan::TopK { input, top } => self.top(input, top, wanted, outermost),
-            Plan::Union(inputs) => self.union(inputs, wanted),
+            Plan::TopK { input, top } => self.top(input, top, tests, want),
+            Plan::Union(inputs) => {
+                let branches = inputs.iter().map(|input| self.plan(input, tests.clone(), want));
+                Ok(union(branches.collect::<Result<_>>()?, want))
+            }
+            Plan::Project { input, exprs } => {
+                let (planned, above) =
+                    self.beneath(input, |c| exprs[c].as_column(), tests, want)?;
+                Ok(self.project(planned, input.width(), exprs.clone()).filter(above))
+            }
             Plan::FlatMap { input, function } => {
-                let wanted = carry(wanted, |column| (column < input.width()).then_some(column));
-                let mut function = function.clone();
-                function.args.iter_mut().for_each(|arg| *arg = self.bind(arg));
-                Ok(self
-                    .plan(input, &wanted, false)?
-                    .wrap(|input| Step::FlatMap { input, function }))
-            }
-        }
-    }
-
-    fn bind(&self, expr: &Expr) -> Expr {
-        expr.bind(self.context)
-    }
-
-    fn filter(&mut self, input: &Plan, predicate: &Expr, wanted: &[Binding]) -> Result<Planned> {
-        let predicate = self.bind(predicate);
-        check_constants(&predicate)?;
-        let mut wanted = wanted.to_vec();
-        wanted.extend(pins(&predicate));
-        let mut planned = self.plan(input, &wanted, false)?;
-        // Of two sides that must be scanned, the filtered one makes fewer lookups in the other.
-        planned.cost *= 0.99;
-        match pushable(&mut planned.step) {
-            Some(selection) if can_send(&predicate) => {
-                let predicate = match &selection.project {
-                    Some(exprs) => predicate.substitute(exprs),
-                    None => predicate,
+                let width = input.width();
+                let (mut planned, above) =
+                    self.beneath(input, |c| (c < width).then_some(c), tests, want)?;
+                let each = match (function.kind, function.args[0].as_literal()) {
+                    (TableFunctionKind::Unnest, Some(array)) => {
+                        array.as_array().map_or(0, <[_]>::len) as f64
+                    }
+                    _ => LIST_ROWS,
                 };
-                selection.filter = Some(in_turn(selection.filter.take(), predicate));
-                Ok(planned)
+                planned.rows *= each;
+                (planned.cost, planned.is_single) = (planned.cost + planned.rows, false);
+                let function = function.clone();
+                Ok(planned.wrap(|input| Step::FlatMap { input, function }).filter(above))
             }
-            _ => Ok(planned.wrap(|input| Step::Filter { input, predicate })),
-        }
-    }
-
-    fn project(
-        &mut self,
-        input: &Plan,
-        exprs: &[Expr],
-        wanted: &[Binding],
-        outermost: bool,
-    ) -> Result<Planned> {
-        let exprs: Vec<Expr> = exprs.iter().map(|expr| self.bind(expr)).collect();
-        let wanted = carry(wanted, |column| exprs[column].as_column());
-        let mut planned = self.plan(input, &wanted, outermost)?;
-        // A projection that widens rows, as an UPDATE's does, is better done after they are sent.
-        let worthwhile = exprs.len() <= input.width() && exprs.iter().all(can_send);
-        match pushable(&mut planned.step) {
-            Some(selection) if worthwhile && selection.project.is_none() => {
-                selection.project = Some(exprs);
-                Ok(planned)
+            Plan::View { .. } => unreachable!("views have been expanded"),
+            Plan::Table { .. } | Plan::Filter { .. } | Plan::Join { .. } => {
+                self.plan(plan, tests, want)
             }
-            _ => Ok(planned.wrap(|input| Step::Project { input, exprs })),
         }
     }
 
-    fn aggregate(
+    /// Plans the `input` of an operator that keeps its order, and copies the columns that have an
+    /// `origin`. Gives back the tests that must be left above the operator.
+    fn beneath(
         &mut self,
         input: &Plan,
-        group: &[usize],
-        aggregates: &[Aggregate],
-        wanted: &[Binding],
-    ) -> Result<Planned> {
-        let (group, mut aggregates) = (group.to_vec(), aggregates.to_vec());
-        for Aggregate { args, filter, .. } in &mut aggregates {
-            args.iter_mut().chain(filter).for_each(|expr| *expr = self.bind(expr));
-        }
-        let wanted = carry(wanted, |column| group.get(column).copied());
-        let mut planned = self.plan(input, &wanted, false)?;
-        let linear = |call: &Aggregate| call.is_linear() && call.exprs().all(can_send);
-        if aggregates.iter().all(linear)
-            && let Some(selection) = pushable(&mut planned.step)
+        origin: impl Fn(usize) -> Option<usize>,
+        tests: Vec<Expr>,
+        want: &Want,
+    ) -> Result<(Planned, Vec<Expr>)> {
+        let (below, above) = facts::carry(tests, &origin);
+        let carried = |key: &SortKey| Some(SortKey { column: origin(key.column)?, ..*key });
+        let order = Vec::from_iter(want.order.iter().map_while(carried));
+        let rows = want.rows.filter(|_| !order.is_empty() || want.order.is_empty());
+        Ok((self.plan(input, below, &Want { order, rows, ..*want })?, above))
+    }
+
+    /// `exprs` of each row, which has `width` columns. The store computes them if that sends less.
+    fn project(&self, mut planned: Planned, width: usize, exprs: Vec<Expr>) -> Planned {
+        if let Step::Pushdown(pushdown) = &mut planned.step
+            && self.is_pristine(pushdown.access.table)
+            && pushdown.first.is_none()
+            && pushdown.project.iter().all(|expr| expr.as_column().is_some())
+            && exprs.len() <= width.max(1) + 1
+            && exprs.iter().all(can_send)
         {
-            selection.reduce =
-                Reduce::Aggregate { group: group.clone(), aggregates: aggregates.clone() };
+            pushdown.project =
+                exprs.iter().map(|expr| expr.substitute(&pushdown.project)).collect();
+            return planned;
         }
-        Ok(planned.wrap(|input| Step::Aggregate { input, group, aggregates }))
+        planned.wrap(|input| input.project(width, exprs))
     }
 
-    fn top(
-        &mut self,
-        input: &Plan,
-        top: &Top,
-        wanted: &[Binding],
-        outermost: bool,
-    ) -> Result<Planned> {
-        let offset = self.count(&top.offset, "OFFSET")?.unwrap_or(0);
-        let limit = self.count(&top.limit, "LIMIT")?;
-        let Top { partition, order, with_ties, numbering, .. } = top.clone();
-        let wanted = carry(wanted, |column| partition.contains(&column).then_some(column));
-        let mut planned = self.plan(input, &wanted, false)?;
-        // Deeper down it may be a view's, which must pick the rows that the dataflow picks.
-        let any_will_do = order.is_empty() && (outermost || input.width() == 0);
-        if any_will_do && partition.is_empty() && !with_ties && numbering.is_none() {
-            let limit = limit.unwrap_or(usize::MAX);
-            return Ok(planned.wrap(|input| Step::Take { input, offset, limit }));
-        }
-        if let Some(limit) = limit.map(|limit| limit.saturating_add(offset))
-            && limit <= MAX_FIRST
-            && !with_ties
-            && access::keys_determine(&planned.step, &partition)
-            && let Some(selection) = pushable(&mut planned.step)
-        {
-            selection.reduce = Reduce::First { order: order.clone(), limit };
-        }
-        let cut = Cut { order, offset, limit, with_ties, numbering };
-        Ok(planned.wrap(|input| Step::Top { input, partition, cut }))
+    /// Plans with `count` more parameters in scope.
+    fn with_params<T>(&mut self, count: usize, plan: impl FnOnce(&mut Self) -> T) -> T {
+        self.params += count;
+        let planned = plan(self);
+        self.params -= count;
+        planned
     }
 
-    fn count(&self, expr: &Option<Expr>, clause: &str) -> Result<Option<usize>> {
-        let Some(expr) = expr else { return Ok(None) };
-        let count = self.bind(expr).eval(&[], &self.scope.context())?.as_int();
-        count.map(usize::try_from).transpose().map_err(|_| {
-            let code = match clause {
-                "LIMIT" => SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
-                _ => SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
-            };
-            Error::new(code, format!("{clause} must not be negative"))
-        })
+    fn table(&self, id: TableId) -> Result<&std::sync::Arc<Table>> {
+        let gone = || Error::new(SqlState::UNDEFINED_TABLE, "the table has been dropped");
+        self.catalog.table(id).ok_or_else(gone)
     }
 
-    /// Branches may use different bindings. Each is cut down to the same rows, or else a group that
-    /// nobody wants could come out incomplete, and make an expression fail.
-    fn union(&mut self, inputs: &[Plan], wanted: &[Binding]) -> Result<Planned> {
-        let branches = inputs.iter().map(|input| self.plan(input, wanted, false));
-        let branches: Vec<Planned> = branches.collect::<Result<_>>()?;
-        let cost = branches.iter().map(|branch| branch.cost).sum();
-        let probed = branches.iter().any(|branch| branch.probed);
-        let step = Step::Union(branches.into_iter().map(|branch| branch.step).collect());
-        let union = Planned { step, cost, probed };
-        let bindings = if probed { wanted.to_vec() } else { join::without_probe(wanted) };
-        if bindings.is_empty() {
-            return Ok(union);
-        }
-        Ok(union.wrap(|input| Step::Restrict { input, bindings }))
+    /// Whether the store's rows of a table are all that there is to it.
+    fn is_pristine(&self, table: TableId) -> bool {
+        let is_pristine = |scope: &Scope| scope.table(table).is_ok_and(|t| scope.is_pristine(t));
+        self.scope.is_none_or(is_pristine)
+    }
+
+    /// Whether `index` is sure to find every row, or will be once the advice has been taken.
+    fn is_complete(&self, index: &Index) -> bool {
+        self.advisor.is_some() || self.scope.map_or(index.ready, |scope| scope.is_complete(index))
+    }
+
+    fn is_volatile(&self, plan: &Plan) -> bool {
+        self.has_volatile && plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile)
     }
 }
 
-/// A filter that passes what both do. The first may be a view's, so the second must not fail on a row
-/// that the first drops, as it could under `AND` if the first were NULL.
-fn in_turn(first: Option<Expr>, second: Expr) -> Expr {
-    let Some(first) = first else { return second };
-    let mut plain = second.clone().into_conjuncts();
-    if Expr::keep_leakproof(&mut plain).is_empty() {
-        return Expr::and([first, second]);
+/// `planned`, with its partitions together and in order. Only the rows within the limit need be right.
+fn sorted(planned: Planned, limit: Limit) -> Planned {
+    let ordered = limit.order.len();
+    let presorted = if limit.partition.is_empty() { planned.ordered } else { 0 };
+    if planned.is_single || limit.partition.is_empty() && presorted >= ordered {
+        return Planned { ordered, ..planned };
     }
-    // The store narrows its range by the conjuncts that it can see.
-    plain.splice(..0, first.conjuncts().into_iter().cloned());
-    Expr::keep_leakproof(&mut plain);
-    Expr::and(plain.into_iter().chain([Expr::when(first, second, Expr::FALSE)]))
+    let cost = planned.cost + planned.rows;
+    let startup = if presorted == 0 { cost } else { planned.startup + 1.0 };
+    let step = Step::Sort(Box::new(Sort { input: planned.step, limit, presorted }));
+    Planned { step, cost, startup, ordered, ..planned }
 }
 
-/// Refuses a filter whose constants alone could be too much for a row. Which rows it failed on would
+/// The rows of all `branches`, merged if the first few are wanted and that spares reading the rest.
+fn union(mut branches: Vec<Planned>, want: &Want) -> Planned {
+    let is_merged = want.rows.is_some()
+        && !want.order.is_empty()
+        && branches.iter().all(|branch| branch.ordered > 0 || branch.is_keyed());
+    let order = if is_merged { want.order.clone() } else { Vec::new() };
+    if is_merged {
+        let sort = |branch| sorted(branch, Limit { order: order.clone(), ..Limit::default() });
+        branches = branches.into_iter().map(sort).collect();
+    }
+    let sum = |of: fn(&Planned) -> f64| branches.iter().map(of).sum();
+    let (rows, cost, startup) = (sum(|b| b.rows), sum(|b| b.cost), sum(|b| b.startup));
+    let (inputs, ordered) = (branches.into_iter().map(|branch| branch.step).collect(), order.len());
+    Planned { step: Step::Union { inputs, order }, rows, cost, startup, ordered, is_single: false }
+}
+
+impl Planned {
+    fn filter(mut self, tests: Vec<Expr>) -> Planned {
+        self.rows *= if tests.is_empty() { 1.0 } else { FILTER_SHARE };
+        self.wrap(|input| input.filter(tests))
+    }
+}
+
+/// Refuses a test whose constants alone could be too much for a row. Which rows it failed on would
 /// depend on their values, and it may be tried on rows that a view hides.
-fn check_constants(predicate: &Expr) -> Result<()> {
+fn check_constants(test: &Expr) -> Result<()> {
     let mut size = 0;
-    predicate.visit(&mut |node| {
+    test.visit(&mut |node| {
         size += node.as_literal().map_or(0, |value| value.fuel().max(value.heap_size() as u64));
     });
-    if size > MAX_FILTER_CONSTANTS {
+    if size > MAX_TEST_CONSTANTS {
         let message = "the constants of a condition are too large";
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
@@ -266,10 +279,15 @@ fn can_send(expr: &Expr) -> bool {
     bytes <= MAX_SENT_BYTES && !expr.is_volatile()
 }
 
-/// The bindings of an operator's input, given where each of its output columns comes from.
-fn carry(wanted: &[Binding], source: impl Fn(usize) -> Option<usize>) -> Vec<Binding> {
-    let carried = |binding: &Binding| {
-        Some(Binding { column: source(binding.column)?, wanted: binding.wanted.clone() })
-    };
-    wanted.iter().filter_map(carried).collect()
+/// `plan` with the parameters and the time of `context` written in, and its constants computed.
+pub(crate) fn bound(plan: &Plan, context: &Context) -> Plan {
+    fn bind(plan: &mut Plan, context: &Context) {
+        let open = plan.exprs_mut().into_iter();
+        let open = open.filter(|expr| !matches!(expr, Expr::Column(_) | Expr::Literal(_)));
+        open.for_each(|expr| *expr = expr.bind(context));
+        plan.children_mut().into_iter().for_each(|input| bind(input, context));
+    }
+    let mut plan = plan.clone();
+    bind(&mut plan, context);
+    plan
 }

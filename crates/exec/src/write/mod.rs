@@ -16,10 +16,9 @@ use self::amend::Candidate;
 pub(crate) use self::foreign::Broken;
 use self::writer::{Edit, Writer};
 use crate::overlay::fit;
-use crate::planner::Planner;
 use crate::recheck::check_dropped;
-use crate::run;
 use crate::scope::Scope;
+use crate::slices::pace;
 use crate::{Transaction, Written, violation};
 
 impl Writer<'_> {
@@ -162,8 +161,7 @@ impl Writer<'_> {
     }
 
     async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {
-        let (step, _constants) = Planner::new(scope, self.context, None).root(plan)?;
-        run::collect(run::run(&step, scope, None), &mut self.lease).await
+        scope.plan(plan, &[], self.context)?.evaluate().collect(&mut self.lease).await
     }
 
     /// The rows of `source`, which start with a row of `table`: one for each such row.
@@ -184,7 +182,17 @@ impl Writer<'_> {
         let scope = &self.transaction.scope;
         let bind = || Ok(Vec::from_iter(exprs.iter().map(|expr| expr.bind(self.context))));
         let (exprs, _constants) = scope.shared.metered(|| fuel::for_row(bind))?;
-        run::project(&exprs, rows, scope, &mut self.lease).await
+        scope.stock(&exprs, rows.len()).await?;
+        let mut computed = Vec::with_capacity(rows.len());
+        let compute = |row: &Row| {
+            // Values that are only passed on have their own lease. A byte that is new has cost fuel.
+            let meter = fuel::Meter::start();
+            let row = weir_expr::evaluate(&exprs, row, &scope.context())?;
+            self.lease.grow(row.heap_size().min(meter.spent() as usize))?;
+            computed.push(row);
+            Ok(())
+        };
+        scope.shared.for_each(rows, compute).await.map(|()| computed)
     }
 
     async fn apply(&mut self, table: &Arc<Table>, edits: Vec<Edit>) -> Result<()> {
@@ -241,7 +249,7 @@ impl Writer<'_> {
             };
             affected.extend(edit.new.as_ref().map(|row| row.key(&primary.columns)));
             done.extend(self.store(table, vec![edit]).await?);
-            run::pace(at).await;
+            pace(at).await;
         }
         Ok(done)
     }

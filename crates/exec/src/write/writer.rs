@@ -6,14 +6,14 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use weir_expr::Context;
-use weir_plan::{Found, Index, Lookup, Plan, Selection, Table, Target};
+use weir_plan::{Index, Plan, Range, RowOrder, Table};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value};
 
+use crate::limits::{BATCH_ROWS, FIRST_ROWS};
 use crate::overlay::fit;
-use crate::planner::Planner;
-use crate::run::{self, BATCH_ROWS, pace};
+use crate::scope::Shared;
+use crate::slices::pace;
 use crate::{Savepoint, Transaction, Written, violation};
 
 /// How many new rows have their keys fetched together.
@@ -254,14 +254,7 @@ impl<'a> Writer<'a> {
             pace(at).await;
         }
         for batch in lookups.chunks(BATCH_ROWS) {
-            let whole = Arc::new(Selection::default());
-            let lookup = |(index, key): &(&Index, Key)| Lookup {
-                index: index.id,
-                target: Target::Key(key.clone()),
-                selection: whole.clone(),
-            };
-            let answers = shared.snapshot.lookup(batch.iter().map(lookup).collect()).await?;
-            for ((index, key), Found { rows, .. }) in batch.iter().zip(answers) {
+            for ((index, key), rows) in batch.iter().zip(self.rows_of(batch).await?) {
                 let name = (index.id, key.clone());
                 match self.referents.contains(&name) {
                     true if rows.is_empty() => shared.reads.lock().key(index, key),
@@ -278,13 +271,46 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// All the snapshot's rows for each key.
+    async fn rows_of(&self, keys: &[(&Index, Key)]) -> Result<Vec<Vec<Row>>> {
+        let Shared { snapshot, stored, budget, .. } = &*self.transaction.scope.shared;
+        let (mut all, mut lease) = (vec![Vec::new(); keys.len()], budget.lease());
+        let head = |(index, key): &(&Index, Key)| Range::head(index.id, key.clone(), FIRST_ROWS);
+        let mut unread = Vec::from_iter(keys.iter().map(head).enumerate());
+        while !unread.is_empty() {
+            let mut prefixes =
+                Vec::from_iter(unread.iter().map(|(_, range)| snapshot.at_hand(range)));
+            let missing = unread.iter().zip(&prefixes).filter(|(_, prefix)| prefix.is_none());
+            let missing = Vec::from_iter(missing.map(|((_, range), _)| range.clone()));
+            if !missing.is_empty() {
+                let holes = prefixes.iter_mut().filter(|prefix| prefix.is_none());
+                holes
+                    .zip(snapshot.ranges(missing).await?)
+                    .for_each(|(hole, prefix)| *hole = Some(prefix));
+            }
+            for ((at, range), prefix) in
+                std::mem::take(&mut unread).into_iter().zip(prefixes.into_iter().flatten())
+            {
+                let index = stored.index(range.index).expect("it is the snapshot's");
+                let table = stored.table(index.table).expect("an index has a table");
+                lease.grow(2 * prefix.rows.heap_size())?;
+                all[at].extend(prefix.rows.iter().map(|row| table.unpack(row)));
+                if let Some(last) = prefix.rows.iter().last().filter(|_| !prefix.is_complete) {
+                    let rest = range.after(&RowOrder::of(index, stored).key(last));
+                    unread.push((at, Range { rows: BATCH_ROWS, ..rest }));
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// An index that this transaction declared on an older table has no rows in the store yet.
     async fn fetch_by_scanning(&mut self, index: &Index) -> Result<()> {
         let scope = &self.transaction.scope;
         let plan = Plan::Table { id: index.table, width: scope.table(index.table)?.columns.len() };
-        let (step, _constants) = Planner::new(scope, self.context, None).root(&plan)?;
-        let mut batches = run::run(&step, scope, None);
-        while let Some(rows) = batches.try_next().await? {
+        let planned = scope.plan(&plan, &[], self.context)?;
+        let mut batches = planned.evaluate();
+        while let Some(rows) = batches.next_batch().await? {
             for row in rows {
                 let known = self.fetched.get_mut(&(index.id, row.key(&index.columns)));
                 if let Some(known) = known.filter(|known| !known.contains(&row)) {

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
-use weir_plan::{Index, Read};
+use weir_plan::{Index, Read, Staleness};
 use weir_planted::Bug;
 use weir_types::{Change, Position, TableId};
 
@@ -17,6 +17,7 @@ use super::History;
 use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::span::{Span, Token};
+use super::stored::{Builds, Coalesced, Known};
 use crate::encoded::Encoded;
 use crate::protocol::{Envelope, Refusal, Verdict};
 
@@ -48,6 +49,7 @@ pub struct Checker {
     proposed: VecDeque<Span>,
     reservations: Reservations,
     latest: LatestRows,
+    builds: Builds,
 }
 
 /// An entry being filled.
@@ -57,6 +59,7 @@ struct Batch<'a> {
     wall_clock_micros: i64,
     entry: Entry,
     changes: Vec<Change>,
+    stored: Coalesced,
     span: Span,
     /// The indexes that were dropped within the memory of the history.
     dropped: Vec<Arc<Index>>,
@@ -73,6 +76,7 @@ impl Checker {
             proposed: VecDeque::new(),
             reservations: Reservations::default(),
             latest: LatestRows::default(),
+            builds: Builds::new(position),
         }
     }
 
@@ -95,6 +99,7 @@ impl Checker {
             dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
             entry: Entry { time: self.time, ..Entry::default() },
             changes: Vec::new(),
+            stored: Coalesced::default(),
             span: Span::new(self.position),
             refused: Vec::new(),
             checker: self,
@@ -102,8 +107,8 @@ impl Checker {
             wall_clock_micros,
         };
         let verdicts = envelopes.iter().map(|envelope| batch.judge(envelope)).collect();
-        let Batch { mut entry, changes, span, refused, .. } = batch;
-        entry.changes = changes.into_iter().collect();
+        let Batch { mut entry, changes, stored, span, refused, .. } = batch;
+        entry.changes = changes.into_iter().chain(stored.finish()).collect();
         self.proposed.push_back(span);
         let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
         let (position, entry) = (self.position, Encoded::of(&entry));
@@ -142,13 +147,17 @@ impl Batch<'_> {
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        let mut is_amended = false;
         if conflict.is_some()
             && let Some(amended) =
                 self.checker.latest.amend(&submission, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()
         {
             // Should it be deferred, what it reserves is still what it read.
-            (submission.changes, conflict) = (amended.changes, None);
+            (submission.changes, conflict, is_amended) = (amended.changes, None, true);
+        }
+        if conflict.is_none() {
+            conflict = self.rederive(&mut submission, is_amended).err();
         }
         let Checker { reservations, state, position, .. } = &mut *self.checker;
         if conflict.is_some()
@@ -165,16 +174,55 @@ impl Batch<'_> {
         }
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
+        let mut derived = submission.derived;
         submission.changes.retain(|change| state.catalog.table(change.table).is_some());
+        derived.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
         self.dropped.extend(self.span.dropped.iter().cloned());
         let indexes = (&*state.catalog, &self.dropped[..]);
         self.span.write(&submission.changes, indexes, self.history.max_tokens());
-        self.checker.latest.record(&submission, &state.catalog);
+        self.span.write(&derived.changes, indexes, self.history.max_tokens());
+        // A new catalog may give a table other columns, or other rows.
+        if state.catalog.version() != self.checker.state.catalog.version() {
+            self.checker.latest = LatestRows::default();
+        }
+        self.checker.latest.record(&submission.changes, &state.catalog);
+        self.checker.latest.record(&derived.changes, &state.catalog);
+        self.checker.builds.record(derived.corrections.as_ref(), self.span.last, &state.catalog);
+        self.stored.extend(derived.changes, &state.catalog);
         self.checker.state = state;
         self.entry.commands.append(&mut submission.commands);
         self.changes.append(&mut submission.changes);
         Ok(())
+    }
+
+    /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they
+    /// cannot be worked out again here, gives the position to retry from.
+    fn rederive(&self, submission: &mut Submission, is_amended: bool) -> Result<(), Position> {
+        let Checker { state, latest, builds, .. } = &*self.checker;
+        let (catalog, snapshot) = (&*state.catalog, submission.snapshot);
+        let is_source = |change: &Change| !catalog.derived_from(change.table).is_empty();
+        let corrections = submission.derived.corrections.as_ref();
+        if corrections.is_none() && !submission.changes.iter().any(is_source) {
+            submission.derived.changes.clear();
+            return Ok(());
+        }
+        let is_outdated = snapshot < self.history.writes_known_after()
+            || self.after(snapshot).any(|span| span.catalog > snapshot);
+        let now = Position(self.span.last.0 - 1);
+        if let Some(corrections) = corrections
+            && (catalog.stale().get(&corrections.table)
+                != Some(&Staleness::Building(corrections.began))
+                || builds.has_rival(corrections))
+        {
+            return Err(now);
+        }
+        let written = |table, token| {
+            let last = self.after(snapshot).find_map(|span| span.written(table, token));
+            last.max(Some(self.history.writes_known_after())).filter(|&at| at > snapshot)
+        };
+        let known = Known { catalog, latest, written: &written, is_amended };
+        known.redo(submission, is_amended || is_outdated).ok_or(now)
     }
 
     /// The last write after the snapshot to anything that the submission depends on. That includes
@@ -219,8 +267,9 @@ impl Batch<'_> {
                     }
                 }
             };
-            let is_gone = |table: &TableId| catalog.table(*table).is_none();
-            tables.extend(table.filter(|table| !submission.reads_any_schema || is_gone(table)));
+            let is_users =
+                |table: &TableId| catalog.table(*table).is_some_and(|t| t.derivation.is_none());
+            tables.extend(table.filter(|table| !submission.reads_any_schema || !is_users(table)));
             last = last.max(written);
         }
         tables.dedup();

@@ -1,4 +1,5 @@
-//! The latest versions of the rows that were updated last, on which amendments are redone.
+//! The latest versions of the rows that changed last, on which the leader redoes what a rival has outrun:
+//! an amendment, or a change to a stored table.
 //!
 //! A checker sees every change after its start, so a row that is here is that row as of the end of
 //! the log. One that is not here costs its writer a conflict, and is here after the retry.
@@ -9,42 +10,54 @@ use weir_types::{Change, HashMap, HashSet, PackedRow};
 
 use super::span::Token;
 
-const ROWS_PER_GENERATION: usize = 4096;
+const ROWS_PER_GENERATION: usize = 16 << 10;
+const BYTES_PER_GENERATION: usize = 4 << 20;
 const MAX_ROW_BYTES: usize = 1024;
 
-/// Each row is under the token of its primary key, in one generation at most.
+/// Each row, or its absence, is under the token of its primary key, in one generation at most.
 #[derive(Default)]
 pub struct LatestRows {
-    young: HashMap<Token, PackedRow>,
-    old: HashMap<Token, PackedRow>,
+    young: HashMap<Token, Option<PackedRow>>,
+    old: HashMap<Token, Option<PackedRow>>,
+    young_bytes: usize,
 }
 
-/// The token of the row that a change updates or deletes.
-fn token_of(change: &Change, catalog: &Catalog) -> Option<Token> {
-    let (row, table) = (change.before.as_ref()?, catalog.table(change.table)?);
+/// The token of the row that a change is to.
+pub fn token_of(change: &Change, catalog: &Catalog) -> Option<Token> {
+    let (row, table) =
+        (change.before.as_ref().or(change.after.as_ref())?, catalog.table(change.table)?);
     let missing = |column: usize| table.columns[column].missing.clone();
     let key = row.key_or(&catalog.primary_key(table).columns, missing);
     Some(Token::new(table.primary, key.as_bytes()))
 }
 
 impl LatestRows {
-    /// Takes note of an accepted submission. `catalog` is the one after it.
-    pub fn record(&mut self, submission: &Submission, catalog: &Catalog) {
-        // A command may give a table other columns, or other rows.
-        if !submission.commands.is_empty() {
-            return *self = Self::default();
-        }
-        for change in &submission.changes {
+    /// Takes note of accepted changes. `catalog` is the one after them.
+    pub fn record(&mut self, changes: &[Change], catalog: &Catalog) {
+        for change in changes {
             let Some(token) = token_of(change, catalog) else { continue };
+            let is_stored =
+                catalog.table(change.table).is_some_and(|table| table.derivation.is_some());
+            let bytes = change.after.as_ref().map_or(0, |row| row.as_bytes().len());
             self.old.remove(&token);
-            match change.after.as_ref().filter(|row| row.as_bytes().len() <= MAX_ROW_BYTES) {
-                Some(row) => self.young.insert(token, row.clone()),
-                None => self.young.remove(&token),
-            };
-            if self.young.len() == ROWS_PER_GENERATION {
-                self.old = std::mem::take(&mut self.young);
+            // A new row of a table is seldom updated at once, and a load would crowd out those that are.
+            if bytes > MAX_ROW_BYTES || change.before.is_none() && !is_stored {
+                self.young.remove(&token);
+                continue;
+            }
+            // A copy, since the row may share the memory of its whole submission.
+            let copy = |row: &PackedRow| PackedRow::from_bytes(row.as_bytes().to_vec());
+            self.young.insert(token, change.after.as_ref().map(copy));
+            self.young_bytes += bytes;
+            if self.young.len() == ROWS_PER_GENERATION || self.young_bytes > BYTES_PER_GENERATION {
+                (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
             }
         }
+    }
+
+    /// The row that `token` stands for, or its absence, if that is known.
+    pub fn get(&self, token: Token) -> Option<&Option<PackedRow>> {
+        self.young.get(&token).or_else(|| self.old.get(&token))
     }
 
     /// The submission with its amendments redone on the rows that are here, which it then no longer
@@ -54,7 +67,7 @@ impl LatestRows {
         for amendment in &submission.amendments {
             let table = catalog.table(amendment.table)?;
             let token = Token::new(table.primary, amendment.key.as_bytes());
-            let Some(before) = self.young.get(&token).or_else(|| self.old.get(&token)) else {
+            let Some(Some(before)) = self.get(token) else {
                 continue;
             };
             let row = Some(before.unpack()).filter(|row| row.len() == table.columns.len())?;

@@ -12,6 +12,7 @@ mod history;
 mod latest;
 mod reservations;
 mod span;
+mod stored;
 #[cfg(test)]
 mod tests;
 

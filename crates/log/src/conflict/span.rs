@@ -144,6 +144,15 @@ impl Span {
             let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
             self.dropped.extend(gone.cloned());
         }
+        // One that is stale misses changes, so what has been read from it proves nothing.
+        for old in before.stored_tables() {
+            if after.table(old.id).is_none() || before.is_exact(old.id) != after.is_exact(old.id) {
+                self.schemas.insert(old.id, self.last);
+            } else {
+                let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
+                self.dropped.extend(gone.cloned());
+            }
+        }
         let made = after.tables().filter(|table| before.table(table.id).is_none());
         self.schemas.extend(made.map(|table| (table.id, self.last)));
         self.constrain(&Constraint::added(before, after), after);

@@ -105,7 +105,7 @@ impl Connection {
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
                 delivery.admit(&row, &columns, self.session.budget())?;
-                let values = (0..columns.len()).map(|index| row.get(index));
+                let values = (0..columns.len()).map(|index| &row[index]);
                 self.wire.output.frame(b'd', |body| encoder.row(values, body));
                 count += 1;
             } else {

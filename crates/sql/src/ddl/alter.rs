@@ -107,12 +107,17 @@ impl Editor {
             table.columns[number] = table.columns[number].placeholder();
         });
         // An index that merely ends with the column may be all that a view or a foreign key has.
-        let lost = |index| {
-            self.catalog.index(index).is_some_and(|i| i.table == table.id && i.reads(number))
+        let stored = self.stored_above(table.id, Some(number));
+        let lost = |&index: &weir_types::IndexId| {
+            let is_lost = |i: &Arc<weir_plan::Index>| {
+                i.table == table.id && i.reads(number) || stored.contains(&i.table)
+            };
+            self.catalog.index(index).is_some_and(is_lost)
         };
-        let stranded = self.catalog.views().filter(|view| {
-            view.readers.iter().any(|reader| reader.flow.indexes().into_iter().any(lost))
-        });
+        let stranded = self
+            .catalog
+            .views()
+            .filter(|view| view.readers.iter().any(|reader| reader.indexes.iter().any(lost)));
         let stranded: Vec<Arc<View>> = stranded.cloned().collect();
         self.change_beneath(&stranded, false, |editor| {
             editor.remove_parts(table.id, Some(number))

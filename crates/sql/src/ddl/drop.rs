@@ -79,9 +79,31 @@ impl Editor {
 
     /// Removes the indexes and sequences of a table, or those that involve one of its columns.
     pub(super) fn remove_parts(&mut self, table: TableId, column: Option<usize>) {
-        for part in self.parts(table, column) {
-            self.remove(part.id());
+        let stored = self.stored_above(table, column);
+        let of_stored = Vec::from_iter(stored.iter().flat_map(|&id| self.parts(id, None)));
+        self.parts(table, column)
+            .into_iter()
+            .chain(of_stored)
+            .for_each(|part| self.remove(part.id()));
+        stored.into_iter().for_each(|id| self.remove(ObjectId::Table(id)));
+    }
+
+    /// The stored tables that are derived from a table, or from one of its columns.
+    pub(super) fn stored_above(&self, table: TableId, column: Option<usize>) -> Vec<TableId> {
+        let mut above = Vec::new();
+        // A stored table is younger than its sources.
+        for stored in self.catalog.stored_tables() {
+            let derivation = stored.derivation.as_deref().expect("it is stored");
+            let reads = |source: &TableId| {
+                above.contains(source)
+                    || *source == table
+                        && column.is_none_or(|c| derivation.columns_of(table).contains(&c))
+            };
+            if derivation.sources().iter().any(reads) {
+                above.push(stored.id);
+            }
         }
+        above
     }
 
     fn parts(&self, table: TableId, column: Option<usize>) -> Vec<Object> {
@@ -200,8 +222,8 @@ impl Editor {
         let Some((view, reader)) = self.reader_named(name) else { return false };
         let (mut view, id): (View, _) = (Arc::as_ref(view).clone(), reader.id);
         view.readers.retain(|reader| reader.id != id);
-        self.put(view);
-        true
+        // It had all that it needed before, and so cannot be refused.
+        self.put_view(view).is_ok()
     }
 }
 

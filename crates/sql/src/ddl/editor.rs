@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::RangeVar;
-use weir_plan::{Catalog, Edit, Ids, Object, ObjectId, Reader, Table, View};
+use weir_plan::{Advice, Catalog, Edit, Ids, Index, Object, ObjectId, Reader, Table, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, TableId};
 
-use super::Compile;
+use super::Advise;
 use crate::ast::refuse;
 use crate::bind;
 
@@ -20,15 +20,15 @@ pub(super) struct Editor {
     pub now: i64,
     /// The zone that the statement's definitions are written in.
     pub zone: Zone,
-    pub compile: Compile,
+    pub advise: Advise,
     pub notices: Vec<Notice>,
     ids: Ids,
 }
 
 impl Editor {
-    pub fn new(catalog: &Catalog, now: i64, compile: Compile) -> Editor {
+    pub fn new(catalog: &Catalog, now: i64, advise: Advise) -> Editor {
         let (zone, notices) = Default::default();
-        Editor { catalog: catalog.clone(), now, zone, compile, notices, ids: catalog.ids() }
+        Editor { catalog: catalog.clone(), now, zone, advise, notices, ids: catalog.ids() }
     }
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {
@@ -37,6 +37,22 @@ impl Editor {
 
     pub fn fresh_id(&mut self) -> u32 {
         self.ids.allocate()
+    }
+
+    /// Asks what `reader` needs, and makes that. Gives the reader with its indexes listed, and any notices.
+    pub fn provide_for(&mut self, view: &View, reader: &Reader) -> Result<(Reader, Vec<Notice>)> {
+        let Advice { made, indexes, notices } =
+            (self.advise)(view, reader, &self.catalog, &mut || self.ids.allocate())?;
+        for object in made {
+            let Object::Index(index) = object else {
+                self.put(Edit::Put(object));
+                continue;
+            };
+            let name =
+                self.choose_name(&name_parts(&self.table(index.table), &index.columns), "auto");
+            self.put(Index { name, ..Index::clone(&index) });
+        }
+        Ok((Reader { indexes, ..reader.clone() }, notices))
     }
 
     pub fn put(&mut self, object: impl Into<Edit>) {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use pg_query::Node;
 use pg_query::protobuf::{IndexElem, IndexStmt};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Definition, Index, Object, Partial, Table};
+use weir_plan::{Catalog, Definition, Index, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, name_parts, subject, wrong_kind};
@@ -62,7 +62,9 @@ impl Editor {
     ) -> Result<()> {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let mut existing = self.catalog.indexes_of(table.id).iter();
-        let adopted = existing.find(|index| index.implicit && !unique && index.columns == columns);
+        let adopted = existing.find(|index| {
+            index.implicit && !unique && index.columns == columns && index.reordered.is_empty()
+        });
         let index = match adopted {
             Some(adopted) => Index::clone(adopted),
             None => Index::new(IndexId(self.fresh_id()), table.id, columns),
@@ -84,7 +86,7 @@ impl Editor {
     /// An index that starts with `columns`, made if there is none.
     pub(super) fn index_for(&mut self, table: TableId, columns: &[usize]) -> IndexId {
         let mut existing = self.catalog.indexes_of(table).iter();
-        if let Some(index) = existing.find(|index| index.columns.starts_with(columns)) {
+        if let Some(index) = existing.find(|index| index.key_columns().starts_with(columns)) {
             return index.id;
         }
         let id = IndexId(self.fresh_id());
@@ -99,7 +101,7 @@ impl Editor {
         }
     }
 
-    /// Leaves an index to whatever relies on it. If nothing does, it is among [`unused_indexes`].
+    /// Leaves an index to whatever relies on it. If nothing does, it is among the [`unused`].
     pub(super) fn disown(&mut self, index: &Index) {
         let name = self.choose_name(&name_parts(&self.table(index.table), &index.columns), "auto");
         self.put(Index {
@@ -113,10 +115,12 @@ impl Editor {
     }
 }
 
-/// The implicit indexes that no view and no foreign key needs.
-pub fn unused_indexes(catalog: &Catalog) -> Vec<IndexId> {
+/// The stored tables and the implicit indexes that no view and no foreign key needs, apart from the
+/// indexes that are `wanted`.
+pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<ObjectId> {
     let readers = catalog.views().flat_map(|view| &view.readers);
-    let mut needed: BTreeSet<IndexId> = readers.flat_map(|reader| reader.flow.indexes()).collect();
+    let mut needed: BTreeSet<IndexId> =
+        readers.flat_map(|reader| &reader.indexes).copied().collect();
     for table in catalog.tables() {
         for key in &table.foreign_keys {
             let indexes = catalog.indexes_of(table.id).iter();
@@ -125,8 +129,22 @@ pub fn unused_indexes(catalog: &Catalog) -> Vec<IndexId> {
             needed.extend(best.map(|index| index.id));
         }
     }
-    let unused = catalog.indexes().filter(|i| i.implicit && i.ready && !needed.contains(&i.id));
-    unused.map(|index| index.id).collect()
+    let is_unused = |index: &Index| {
+        index.implicit && index.ready && !needed.contains(&index.id) && !wanted(index.id)
+    };
+    // Whoever needs any index of a stored table needs its primary key too.
+    let tables = catalog
+        .stored_tables()
+        .filter(|table| catalog.indexes_of(table.id).iter().all(|index| is_unused(index)));
+    let tables = BTreeSet::from_iter(tables.map(|table| table.id));
+    let is_kept = |index: &Index| {
+        catalog.table(index.table).is_some_and(|t| t.primary == index.id && !tables.contains(&t.id))
+    };
+    let indexes = catalog.indexes().filter(|index| is_unused(index) && !is_kept(index));
+    indexes
+        .map(|index| ObjectId::Index(index.id))
+        .chain(tables.iter().copied().map(ObjectId::Table))
+        .collect()
 }
 
 /// The columns of an index. Their directions change no result, and are not kept.

@@ -25,21 +25,19 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DropStmt, ObjectType, Token};
-use weir_plan::{Catalog, Flow, Plan};
+use weir_plan::{Advice, Catalog, Reader, View};
 use weir_types::datetime::Zone;
-use weir_types::{Error, IndexId, Notice, Result, TableId};
+use weir_types::{Error, Notice, Result};
 
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
-pub use self::index::unused_indexes;
+pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::image;
+pub use self::view::add_order;
 
-/// Finds or makes an index that starts with the given columns of a table.
-pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;
-
-/// Turns a view's plan and key into the flow that maintains it.
-pub type Compile = fn(&Plan, &[usize], &Catalog, &mut IndexFor) -> Result<(Flow, Vec<Notice>)>;
+/// Says what one way of reading a view needs. What it makes gets its ids from the function that it is given.
+pub type Advise = fn(&View, &Reader, &Catalog, &mut dyn FnMut() -> u32) -> Result<Advice>;
 
 /// A statement that changes the schema. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -114,9 +112,9 @@ impl Ddl {
         &self,
         catalog: &Catalog,
         now: i64,
-        compile: Compile,
+        advise: Advise,
     ) -> Result<(Catalog, Vec<Notice>)> {
-        let mut editor = Editor::new(catalog, now, compile);
+        let mut editor = Editor::new(catalog, now, advise);
         editor.zone = self.zone.clone();
         match &*self.node {
             NodeEnum::CreateStmt(create) => editor.create_table(create),

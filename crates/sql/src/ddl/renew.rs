@@ -1,16 +1,14 @@
 //! Gives tables new indexes in place of their own: empty ones, which empties them without touching a
 //! row, or heirs to the old rows, to which a bulk load adds its own.
 //!
-//! Whatever named an old index is made to name the new one. So the views above get new readers, and
-//! nothing that was held for the old rows can be served again.
+//! Whatever named an old index is made to name the new one. So nothing that was cached for the old
+//! rows can be served again. The catalog has the stored tables above them built anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Catalog, Index, ObjectId, Table};
-use weir_types::{IndexId, Result, TableId};
+use weir_plan::{Catalog, Index, ObjectId, Table, View};
+use weir_types::{IndexId, TableId};
 
-use super::Compile;
-use super::dependents::views_above;
 use super::editor::Editor;
 
 /// What becomes of the rows of a table that is renewed.
@@ -23,18 +21,13 @@ pub enum OldRows {
 }
 
 /// `catalog`, with new indexes for `tables`.
-pub fn renew(
-    catalog: &Catalog,
-    tables: &[TableId],
-    rows: OldRows,
-    compile: Compile,
-) -> Result<Catalog> {
-    let mut editor = Editor::new(catalog, 0, compile);
+pub fn renew(catalog: &Catalog, tables: &[TableId], rows: OldRows) -> Catalog {
+    let mut editor =
+        Editor::new(catalog, 0, |_, _, _, _| unreachable!("no view needs anything new"));
     for &table in &BTreeSet::from_iter(tables.iter().copied()) {
-        let above = views_above(&editor.catalog, ObjectId::Table(table));
-        editor.change_beneath(&above, false, |editor| editor.replace_indexes(table, rows))?;
+        editor.replace_indexes(table, rows);
     }
-    Ok(editor.finish().0)
+    editor.finish().0
 }
 
 impl Editor {
@@ -51,6 +44,15 @@ impl Editor {
             let mut new = Table::clone(old);
             let references = new.foreign_keys.iter_mut().map(|key| &mut key.references);
             for index in references.chain([&mut new.primary]) {
+                *index = successors.get(index).copied().unwrap_or(*index);
+            }
+            if new != **old {
+                self.put(new);
+            }
+        }
+        for old in self.catalog.clone().views() {
+            let mut new = View::clone(old);
+            for index in new.readers.iter_mut().flat_map(|reader| &mut reader.indexes) {
                 *index = successors.get(index).copied().unwrap_or(*index);
             }
             if new != **old {

@@ -21,13 +21,13 @@ use crate::ast::{self, bail};
 
 /// To be raised whenever the encoding of anything in an [`Image`] changes. A test restores an image
 /// that is checked in, and fails if that no longer means what it did.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second.
 const MARKER: &str = "weir_unfinished_restore";
 
-/// All that users have made. Flows and implicit indexes are left out, and derived again.
+/// All that users have made. Stored tables and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
 struct Image {
     ids: Ids,
@@ -50,6 +50,7 @@ pub fn image(catalog: &Catalog) -> Result<String> {
         return Err(out_of_turn("the cluster holds an unfinished restore"));
     }
     let stored = catalog.objects().filter_map(|object| match object {
+        Object::Table(table) if table.derivation.is_some() => None,
         Object::Table(_) | Object::Sequence(_) => Some(object.clone()),
         Object::Index(index) if !index.implicit => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
@@ -172,9 +173,9 @@ impl Editor {
         }
         for (mut view, keys) in image.views {
             for Key { name, columns } in keys {
-                view.readers.push(self.reader(&view, name, columns, None)?);
+                view.readers.push(self.reader(&view, name, columns, None));
             }
-            self.put(view);
+            self.put_view(view)?;
         }
         Ok(())
     }

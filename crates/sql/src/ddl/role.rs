@@ -143,9 +143,10 @@ impl Editor {
 
     fn granted_objects(&self, grant: &GrantStmt) -> Result<Vec<Object>> {
         let (kind, fits): (_, fn(&Object) -> bool) = match grant.objtype() {
-            ObjectType::ObjectTable => {
-                ("table or view", |object| matches!(object, Object::Table(_) | Object::View(_)))
-            }
+            ObjectType::ObjectTable => ("table or view", |object| {
+                matches!(object, Object::View(_))
+                    || matches!(object, Object::Table(t) if t.derivation.is_none())
+            }),
             ObjectType::ObjectSequence => ("sequence", |o| matches!(o, Object::Sequence(_))),
             _ => return Err(Error::unsupported("a privilege on other than a relation")),
         };

@@ -28,6 +28,7 @@ impl Editor {
         }
         let (id, primary) = (TableId(self.fresh_id()), IndexId(self.fresh_id()));
         self.put(Table {
+            derivation: None,
             id,
             name: name.to_owned(),
             columns: Vec::new(),

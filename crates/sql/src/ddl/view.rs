@@ -1,8 +1,7 @@
 //! Making and replacing views.
 //!
-//! A flow has the views below it inlined, so replacing a view gives new readers to every view above
-//! it. One whose flow comes out the same keeps its readers, and with them its held keys. The views
-//! above are typed again, but their names keep their meanings: see [`Definition`](weir_plan::Definition).
+//! A view is read with those below it written out, so replacing one changes what every view above it
+//! needs. Those are typed again, but their names keep their meanings: see [`Definition`](weir_plan::Definition).
 
 use std::sync::Arc;
 
@@ -10,10 +9,12 @@ use pg_query::Node;
 use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
-use weir_plan::{Object, ObjectId, Query, Reader, View};
+use weir_expr::SortKey;
+use weir_plan::{Catalog, Object, ObjectId, Query, Reader, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
+use super::Advise;
 use super::dependents::{columns_read, views_above};
 use super::editor::{Editor, describe, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
@@ -21,6 +22,9 @@ use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, ViewQuery};
 use crate::inline_views;
+
+/// The most orders that a reader is given indexes for, because its reads have asked for them.
+const MAX_ORDERS: usize = 4;
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
 struct Request<'a> {
@@ -103,21 +107,17 @@ impl Editor {
             materialized: key.is_some(),
             readers: Vec::new(),
             comment: old.as_ref().and_then(|old| old.comment.clone()),
-            ready: true,
         };
         if let Some(old) = &old {
             self.check_replaceable(old, &view)?;
         }
         if let Some(key) = key {
             let key = key_of(&view, &key.iter().map(String::as_str).collect::<Vec<_>>())?;
-            view.readers.push(self.reader(&view, None, key, old.as_deref())?);
+            view.readers.push(self.reader(&view, None, key, old.as_deref()));
         }
         match old {
             Some(old) => self.replace(&old, view),
-            None => {
-                self.put(view);
-                Ok(())
-            }
+            None => self.put_view(view),
         }
     }
 
@@ -147,7 +147,8 @@ impl Editor {
         }
         // Plans above have its columns' numbers and types, and its order, written into them.
         let above = views_above(&self.catalog, ObjectId::View(old.id));
-        self.change_beneath(&above, true, |editor| editor.put(new))
+        self.put_view(new)?;
+        self.change_beneath(&above, true, |_| ())
     }
 
     /// Makes a `change`, then brings up to date the `views` above it, which are listed lowest first.
@@ -184,11 +185,12 @@ impl Editor {
             let reader = self.carry_over(reader, old, &new)?;
             new.readers.push(reader);
         }
+        let name = new.name.clone();
+        self.put_view(new)?;
         // The statement is about something beneath the view, and does not name it.
         for notice in &mut self.notices[earlier..] {
-            notice.message = format!("materialized view {}: {}", new.name, notice.message);
+            notice.message = format!("materialized view {name}: {}", notice.message);
         }
-        self.put(new);
         Ok(())
     }
 
@@ -196,7 +198,7 @@ impl Editor {
     fn carry_over(&mut self, reader: &Reader, old: &View, new: &View) -> Result<Reader> {
         let names: Vec<_> =
             reader.key.iter().map(|&c| old.query.columns[c].name.as_str()).collect();
-        self.reader(new, reader.name.clone(), key_of(new, &names)?, Some(old))
+        Ok(self.reader(new, reader.name.clone(), key_of(new, &names)?, Some(old)))
     }
 
     pub(super) fn index_view(
@@ -208,31 +210,61 @@ impl Editor {
     ) -> Result<()> {
         key_of(view, included)?;
         let mut view = view.clone();
-        view.readers.push(self.reader(&view, Some(name), key_of(&view, columns)?, None)?);
-        self.put(view);
-        Ok(())
+        view.readers.push(self.reader(&view, Some(name), key_of(&view, columns)?, None));
+        self.put_view(view)
     }
 
-    /// Compiles a way to read `view`, making the indexes that it needs.
+    /// A way to read `view`. If `old` had the same, it keeps its id and what has been learned of it.
     pub(super) fn reader(
         &mut self,
         view: &View,
         name: Option<String>,
         key: Vec<usize>,
         old: Option<&View>,
-    ) -> Result<Reader> {
-        let (catalog, compile) = (self.catalog.clone(), self.compile);
-        let plan = inline_views(&view.query.plan, &catalog)?;
-        let mut index_for = |table, columns: &[usize]| self.index_for(table, columns);
-        let (flow, notices) = compile(&plan, &key, &catalog, &mut index_for)?;
-        self.notices.extend(notices);
-        let order = view.query.order.clone();
-        let mut same = old.iter().flat_map(|old| &old.readers);
-        let same =
-            same.find(|r| (&r.name, &r.key, &r.order, &r.flow) == (&name, &key, &order, &flow));
-        let id = same.map_or_else(|| ReaderId(self.fresh_id()), |reader| reader.id);
-        Ok(Reader { id, name, key, order, flow })
+    ) -> Reader {
+        let mut readers =
+            old.iter().filter(|old| old.query == view.query).flat_map(|old| &old.readers);
+        let same = readers.find(|reader| (&reader.name, &reader.key) == (&name, &key)).cloned();
+        let (orders, indexes) = Default::default();
+        same.unwrap_or_else(|| Reader { id: ReaderId(self.fresh_id()), name, key, orders, indexes })
     }
+
+    /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.
+    pub(super) fn put_view(&mut self, mut view: View) -> Result<()> {
+        if view.materialized {
+            // This bounds its size.
+            inline_views(&view.query.plan, &self.catalog)?;
+        }
+        for at in 0..view.readers.len() {
+            let (reader, notices) = self.provide_for(&view, &view.readers[at])?;
+            let is_new = self.catalog.reader(reader.id).is_none();
+            self.notices.extend(notices.into_iter().filter(|_| is_new));
+            view.readers[at] = reader;
+        }
+        self.put(view);
+        Ok(())
+    }
+}
+
+/// `catalog`, in which `reader` has all that it needs to give its first rows in `order`.
+pub fn add_order(
+    catalog: &Catalog,
+    reader: ReaderId,
+    order: &[SortKey],
+    advise: Advise,
+) -> Result<Catalog> {
+    let mut editor = Editor::new(catalog, 0, advise);
+    if let Some((view, _)) = catalog.reader(reader) {
+        let mut view = View::clone(view);
+        let own = view.readers.iter_mut().filter(|own| {
+            own.id == reader
+                && own.orders.len() < MAX_ORDERS
+                && own.orders.iter().all(|known| known != order)
+        });
+        own.for_each(|own| own.orders.push(order.to_vec()));
+        editor.put_view(view)?;
+    }
+    Ok(editor.finish().0)
 }
 
 fn breaks(what: &str, cause: Error) -> Error {

@@ -93,6 +93,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
     for object in catalog.objects() {
         let (oid, name) = (object.id().oid(), object.name());
         match object {
+            Object::Table(table) if table.derivation.is_some() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
             Object::Sequence(_) => add(oid, name, Kind::Sequence, None),
             Object::Index(index) if index.ready && !index.implicit => {
@@ -113,7 +114,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                 };
                 add(oid, name, Kind::Index(key), None);
             }
-            Object::View(view) if view.ready => {
+            Object::View(view) => {
                 add(oid, name, Kind::View(view), view.comment.as_deref());
                 for reader in &view.readers {
                     let Some(name) = &reader.name else { continue };
@@ -127,7 +128,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                     add(reader.id.0, name, Kind::Index(key), None);
                 }
             }
-            Object::Index(_) | Object::View(_) => {}
+            Object::Index(_) => {}
         }
     }
     relations.extend(TABLES.iter().map(|table| Relation {

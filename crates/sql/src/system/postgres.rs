@@ -342,7 +342,7 @@ fn table_names(catalog: &Catalog) -> Vec<Vec<Value>> {
 }
 
 fn views(catalog: &Catalog, materialized: bool) -> Vec<Vec<Value>> {
-    let views = catalog.views().filter(|view| view.ready && view.materialized == materialized);
+    let views = catalog.views().filter(|view| view.materialized == materialized);
     views.map(|view| row![&*view.name, definitions::view(view)]).collect()
 }
 

@@ -60,7 +60,7 @@ fn tables(catalog: &Catalog) -> Vec<Vec<Value>> {
 }
 
 fn views(catalog: &Catalog) -> Vec<Vec<Value>> {
-    let plain = catalog.views().filter(|view| view.ready && !view.materialized);
+    let plain = catalog.views().filter(|view| !view.materialized);
     plain.map(|view| row![&*view.name, definitions::view(view)]).collect()
 }
 

@@ -142,6 +142,22 @@ impl Snapshot for MemorySnapshot {
         Ok(())
     }
 
+    fn scan_between(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        reverse: bool,
+        visit: Visitor,
+    ) -> Result<(), EngineError> {
+        let mut rows = self.map.range(Arc::<[u8]>::from(start)..Arc::from(end.max(start)));
+        while let Some((key, value)) = if reverse { rows.next_back() } else { rows.next() } {
+            self.verify(key)?;
+            if visit(key, value).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn rows_per_page(&self) -> usize {
         self.rows_per_page.unwrap_or(usize::MAX)
     }

@@ -74,6 +74,13 @@ pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError>;
     /// Visits in order the keys that start with `prefix` and are at least `from`, which does too.
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError>;
+    /// Visits the keys from `start` and below `end`, in order or the reverse.
+    fn scan_between(
+        &self,
+        span: (&[u8], &[u8]),
+        reverse: bool,
+        visit: Visitor,
+    ) -> Result<(), EngineError>;
     /// The most rows in a page, whatever its budget. With few, a small simulation turns many pages.
     fn rows_per_page(&self) -> usize {
         usize::MAX

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, MigrationId};
 use weir_plan::Index;
-use weir_types::{Change, IndexId, Key, PackedRow, ShardId, TableId};
+use weir_types::{Change, IndexId, Key, PackedRow, Row, ShardId, TableId};
 
 use crate::engine::{EngineError, Snapshot};
 use crate::keys::{self, Layout, Schema};
@@ -62,6 +62,15 @@ pub struct Manifest {
 impl Slot {
     pub fn is_reference(&self) -> bool {
         matches!(self.rule, Some(Rule::Reference(_)))
+    }
+
+    /// The key of the record that it has for a loaded row.
+    pub fn key(&self, row: &Row) -> Key {
+        let mut key = Key::EMPTY;
+        for (&column, by) in self.columns.iter().zip(&self.layout.order.columns) {
+            key.push_sorted(&row[column], by.descending, by.nulls_first);
+        }
+        key
     }
 
     /// Whether the rule is about a row like this one.

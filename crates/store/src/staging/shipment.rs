@@ -154,7 +154,7 @@ impl Shipment {
         let line = self.lines.to_be_bytes();
         self.lines += 1;
         for slot in &self.manifest.slots {
-            let key = row.key(&slot.columns);
+            let key = slot.key(row);
             if slot.is_reference()
                 && (key.has_null() || !self.referred.insert((slot.number, key.clone())))
             {

@@ -16,7 +16,6 @@ use weir_plan::Changes;
 use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
 
 use crate::backfill::{Intake, Rows, Ticket};
-use crate::bundles::Bundles;
 use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
@@ -38,7 +37,6 @@ pub enum Condition {
 pub struct Writer {
     engine: Arc<dyn Engine>,
     history: Arc<History>,
-    bundles: Arc<Bundles>,
     address: Address,
     position: Position,
     /// The log's clock there.
@@ -63,14 +61,12 @@ impl Writer {
         history: Arc<History>,
         address: Address,
         written: Option<Records>,
-        cache_bytes: usize,
     ) -> Self {
         let Records { position, time, state, holdings, debts, cursors } =
             written.clone().unwrap_or_default();
         let writer = Self {
             engine,
             history,
-            bundles: Arc::new(Bundles::new(cache_bytes)),
             address,
             position,
             time,
@@ -179,7 +175,6 @@ impl Writer {
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
         self.condition = Condition::Sound;
-        self.bundles.clear(self.position);
         let mut batch = Batch::default();
         self.follow_placement(&ClusterState::default(), &mut batch);
         self.commit(batch);
@@ -323,7 +318,6 @@ impl Writer {
         for rows in changes.by_table(&state.catalog, |_| true) {
             for layout in schema.indexes_of(rows.table.id) {
                 let digests = rows.digests(layout.columns[0]);
-                self.bundles.change(layout.name, digests, self.position);
                 let is_here = |&row: &usize| self.holdings.has(digests[row].shard(shard_count));
                 let here = Vec::from_iter(rows.numbers().filter(is_here));
                 rows.changes(here.into_iter())
@@ -392,7 +386,6 @@ impl Writer {
                 .filter(|&index| self.state.is_backfilling(index))
                 .collect(),
             debts: debts.clone(),
-            bundles: (self.condition != Condition::Stale).then(|| self.bundles.clone()),
             rows: self.engine.snapshot(),
             schema: self.schema.clone(),
             shard_count: self.state.placement.shard_count(),

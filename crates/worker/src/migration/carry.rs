@@ -37,6 +37,8 @@ pub(crate) struct Committing {
     /// The value of `now()`.
     now: i64,
     retry: Retry,
+    /// Whether it has looked at stored tables, besides what its statements read.
+    has_consequences: bool,
 }
 
 /// Whether a transaction can go to the log.
@@ -50,7 +52,13 @@ pub(crate) enum Readiness {
 impl Committing {
     /// `retry` says who would run the transaction again after a conflict.
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
-        Committing { known: workspace.step().state.catalog.clone(), workspace, now, retry }
+        Committing {
+            known: workspace.step().state.catalog.clone(),
+            workspace,
+            now,
+            retry,
+            has_consequences: false,
+        }
     }
 
     pub fn transaction(&self) -> &Transaction {
@@ -83,10 +91,11 @@ impl Committing {
         }
     }
 
-    /// Whether a conflict may be the doing of a migration, and not of a row that its statements read.
+    /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.
     fn may_be_outdated(&self) -> bool {
         let head = self.workspace.worker().stream().head();
-        head.state.catalog.version() != self.workspace.step().state.catalog.version()
+        self.has_consequences
+            || head.state.catalog.version() != self.workspace.step().state.catalog.version()
             || head.state.pending_constraints().next().is_some()
     }
 
@@ -99,12 +108,24 @@ impl Committing {
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
     /// read has changed.
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
-        let (worker, validation) = (self.workspace.worker(), self.workspace.validation());
+        let worker = self.workspace.worker();
         // The verdict is from after `step`, which is committed.
-        let refusal = match validation.reads.is_empty() {
-            true => None,
-            false => worker.submit(validation).await.err(),
+        let validate = async || match self.workspace.validation() {
+            validation if validation.reads.is_empty() => None,
+            validation => worker.submit(validation).await.err(),
         };
+        let mut refusal = validate().await;
+        if let Some(Refusal::Conflict { at }) = refusal {
+            worker.catch_up(at).await;
+            // It may have read a stored table that is no longer kept, though nothing beneath that has changed.
+            let is_outdated = !Arc::ptr_eq(
+                &worker.stream().head().state.catalog,
+                &self.workspace.step().state.catalog,
+            );
+            if is_outdated && self.transaction().coarsen_stored_reads() {
+                refusal = validate().await;
+            }
+        }
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
         }
@@ -144,6 +165,18 @@ impl Committing {
         // The leader would redo an update without regard to a constraint that is not published.
         let is_free = |amendment: &Amendment| !pending.iter().any(|(_, c)| may_break(amendment, c));
         submission.amendments.retain(is_free);
+        if submission
+            .changes
+            .iter()
+            .any(|change| !state.catalog.derived_from(change.table).is_empty())
+        {
+            let backfilled = state.backfilled();
+            let consequences =
+                Box::pin(self.transaction().consequences(&submission.changes, None, &backfilled))
+                    .await?;
+            super::build::attach(&mut submission, consequences);
+            self.has_consequences = true;
+        }
         Ok(Readiness::Ready(submission))
     }
 

@@ -18,20 +18,41 @@ use weir_cluster::{MigrationId, WorkerId};
 use weir_exec::{Page, Snapshot, Transaction};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Constraint, Found, Lookup, Target};
+use weir_plan::{Constraint, Lookup, Prefix, Range, Staleness, Target};
 use weir_store::Priority;
-use weir_types::{Error, Position, Result, SequenceId, ShardId, SqlState, TableId};
+use weir_types::{Error, Position, Result, ShardId, SqlState, TableId};
 
 use super::{Migrations, cut_off};
 
 /// A check that yields to clients may take very long. One whose worker goes down is not waited for.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
+const BUILDS_PER_WORKER: u16 = 3;
 const POLL: Duration = Duration::from_millis(200);
 
-/// Asks a worker to check one shard, at `since` or later.
+/// Work that is done a shard at a time, each by its home.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Task {
+    /// Checking the constraints of a migration.
+    Check(MigrationId),
+    /// The build of a stored table that began at this version of the catalog.
+    Build(TableId, u64),
+}
+
+impl Task {
+    pub fn is_running(self, step: &Step) -> bool {
+        match self {
+            Task::Check(id) => step.state.migrations.contains_key(&id),
+            Task::Build(table, began) => {
+                step.state.catalog.stale().get(&table) == Some(&Staleness::Building(began))
+            }
+        }
+    }
+}
+
+/// Asks a worker to do a task for one shard, at `since` or later.
 #[derive(Serialize, Deserialize)]
 struct Check {
-    id: MigrationId,
+    task: Task,
     since: Position,
     shard: ShardId,
 }
@@ -47,24 +68,26 @@ impl Migrations {
         self.0.endpoint.serve(move |check: Check| this.clone().check_shard(check));
     }
 
-    /// Fails with the error of a row that breaks a constraint of a migration that is backfilled.
-    /// Otherwise it goes on until every shard has been checked, or the migration is over.
-    pub(super) async fn check(&self, id: MigrationId) -> Result<()> {
+    /// Has `task` done for every shard, unless it is called off. Fails with the error of a row that breaks a
+    /// constraint, or one for which an expression of a stored table fails.
+    pub(super) async fn for_each_shard(&self, task: Task) -> Result<()> {
         let checked = Mutex::new(BTreeSet::new());
         loop {
             let step = self.0.stream.head();
-            if !step.state.migrations.contains_key(&id) {
+            if !task.is_running(&step) {
                 return Ok(());
             }
             let placement = &step.state.placement;
-            let mut left: BTreeMap<Option<WorkerId>, Vec<ShardId>> = BTreeMap::new();
+            let mut left: BTreeMap<(Option<WorkerId>, u16), Vec<ShardId>> = BTreeMap::new();
             for (shard, _) in placement.shards().filter(|(s, _)| !checked.lock().contains(s)) {
-                left.entry(placement.shard_home(shard)).or_default().push(shard);
+                // A build mostly waits for the log, so a worker takes several shards at once.
+                let lanes = if matches!(task, Task::Build(..)) { BUILDS_PER_WORKER } else { 1 };
+                left.entry((placement.shard_home(shard), shard.0 % lanes)).or_default().push(shard);
             }
-            let in_turn = async |(home, shards): (Option<WorkerId>, Vec<ShardId>)| {
+            let in_turn = async |((home, _), shards): ((Option<WorkerId>, u16), Vec<ShardId>)| {
                 let Some(home) = home else { return Ok(()) };
                 for shard in shards {
-                    match self.ask(&step, home, Check { id, since: step.position, shard }).await {
+                    match self.ask(&step, home, Check { task, since: step.position, shard }).await {
                         Ok(()) => checked.lock().insert(shard),
                         Err(error) if passes(&error) => break,
                         Err(error) => return Err(error),
@@ -96,7 +119,13 @@ impl Migrations {
         }
     }
 
-    async fn check_shard(self, Check { id, since, shard }: Check) -> Result<()> {
+    async fn check_shard(self, Check { task, since, shard }: Check) -> Result<()> {
+        let id = match task {
+            Task::Check(id) => id,
+            Task::Build(table, began) => {
+                return Box::pin(self.build_shard((table, began), shard, since)).await;
+            }
+        };
         let step = self.reach(since).await.map_err(|_| cut_off())?;
         let running = step.state.migrations.get(&id).ok_or_else(cut_off)?;
         let catalog = &step.state.catalog;
@@ -109,7 +138,7 @@ impl Migrations {
                 continue;
             }
             let part = (!is_reflexive).then_some((table, shard));
-            let snapshot = Background { migrations: self.clone(), step: step.clone(), id, part };
+            let snapshot = Background { migrations: self.clone(), step: step.clone(), task, part };
             let room = self.0.hall.room();
             let transaction =
                 Transaction::new(Arc::new(snapshot), catalog.clone(), room.budget().clone());
@@ -123,17 +152,17 @@ impl Migrations {
 }
 
 /// Whether the error is about the moment, and not about the data.
-fn passes(error: &Error) -> bool {
+pub(super) fn passes(error: &Error) -> bool {
     [SqlState::CANNOT_CONNECT_NOW, SqlState::SNAPSHOT_TOO_OLD].contains(&error.code)
 }
 
-/// The store at one position, read when it has nothing better to do, while a migration runs.
-struct Background {
-    migrations: Migrations,
-    step: Arc<Step>,
-    id: MigrationId,
+/// The store at one position, read when it has nothing better to do, while a task runs.
+pub(super) struct Background {
+    pub migrations: Migrations,
+    pub step: Arc<Step>,
+    pub task: Task,
     /// A table of which scans see only one shard.
-    part: Option<(TableId, ShardId)>,
+    pub part: Option<(TableId, ShardId)>,
 }
 
 impl Background {
@@ -152,36 +181,28 @@ impl Snapshot for Background {
         self.step.state.placement.shard_count()
     }
 
-    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
-        let shards = &self.migrations.0.shards;
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let (shards, Step { position, state, .. }) = (&self.migrations.0.shards, &*self.step);
         shards
             .backfills()
-            .gently(shards.lookup(self.step.position, lookups, Priority::Backfill))
+            .gently(shards.ranges((*position, state), &ranges, Priority::Backfill))
             .await
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let Migrations(parts) = &self.migrations;
-        if !parts.stream.head().state.migrations.contains_key(&self.id) {
+        if !self.task.is_running(&parts.stream.head()) {
             return Err(cut_off());
         }
-        let mut pages = Vec::new();
-        for (lookup, resume) in lookups {
-            let page = match self.is_hidden(&lookup) {
-                true => weir_store::Page::default(),
-                false => {
-                    let read =
-                        parts.shards.page(self.step.position, lookup, resume, Priority::Backfill);
-                    parts.shards.backfills().gently(read).await?
-                }
-            };
-            pages.push(Page { found: page.found, resume: page.resume });
-        }
-        Ok(pages)
-    }
-
-    async fn draw(&self, _: SequenceId, _: usize) -> Result<Vec<u64>> {
-        Err(Error::unsupported("nextval in a constraint"))
+        let shown =
+            Vec::from_iter(lookups.iter().filter(|(lookup, _)| !self.is_hidden(lookup)).cloned());
+        let read = parts.shards.pages(self.step.position, shown, Priority::Backfill);
+        let mut pages = parts.shards.backfills().gently(read).await?.into_iter();
+        let page = |(lookup, _): &(Lookup, _)| {
+            let page = if self.is_hidden(lookup) { None } else { pages.next() }.unwrap_or_default();
+            Page { found: page.found, resume: page.resume }
+        };
+        Ok(lookups.iter().map(page).collect())
     }
 
     fn clock(&self) -> i64 {

@@ -15,7 +15,7 @@ use weir_log::{Refusal, Step};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
-use super::draft::{Request, published};
+use super::draft::published;
 use super::footprint::Footprint;
 use super::phases::Phases;
 use super::{Draft, Migrations, concurrent_change, cut_off};
@@ -42,15 +42,14 @@ impl Migrations {
     /// Runs a lone statement. Returns once every connection sees the change.
     pub(super) async fn run_alone(
         &self,
-        request: &Request,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         for _ in 0..MAX_ATTEMPTS {
             let turn = self.0.turn.lock().await;
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
-            request.authorize(&step.state.catalog)?;
-            let notices = draft.stage(&request.ddl, step.entry.time)?;
+            let notices = stage(&mut draft, &step)?;
             let attempt = self.attempt(&draft, None).await?;
             drop(turn);
             let position = match attempt {
@@ -232,17 +231,18 @@ impl Migrations {
     }
 
     /// Waits for what has been committed at `position` to be readable everywhere. Without its wait
-    /// for new whole views it is only slow to read at first, so `guard` may cut that short.
+    /// for stored tables it is only slow to read at first, so `guard` may cut that short.
     pub(super) async fn announce(&self, draft: &Draft, position: Position, guard: &Guard) {
         self.0.stream.everywhere(position).await;
-        let built = async {
-            self.reach(position).await?;
-            for reader in draft.new_readers() {
-                self.0.views.built(reader.id).await;
-            }
-            Ok(())
-        };
-        let _ = guard.run(built).await;
+        let unbuilt = draft.unbuilt();
+        if !unbuilt.is_empty() {
+            let built = async {
+                self.reach(position).await?;
+                self.0.stream.everywhere(self.built(&unbuilt).await?).await;
+                Ok(())
+            };
+            let _ = guard.run(built).await;
+        }
     }
 }
 
@@ -255,8 +255,11 @@ async fn submission_of(
     let mut readiness = transaction.prepare(own).await?;
     if let Readiness::Ready(submission) = &mut readiness {
         let draws = transaction.transaction().private_draws().into_iter();
-        submission.commands =
-            draws.map(|(sequence, to)| Command::Reserve { sequence, from: 0, to }).collect();
+        submission.commands.extend(draws.map(|(sequence, to)| Command::Reserve {
+            sequence,
+            from: 0,
+            to,
+        }));
     }
     Ok(readiness)
 }

@@ -1,11 +1,11 @@
-//! The end of a migration: checking old rows, building and warming views, and publishing or aborting.
+//! The end of a migration: checking old rows, building stored tables, and publishing or aborting.
 
 use weir_cluster::{Command, MigrationId};
 use weir_plan::{Edit, ObjectId};
 use weir_types::Result;
 
 use super::Migrations;
-use super::phases::predecessor;
+use super::check::Task;
 
 impl Migrations {
     /// Sees through a migration whose backfill is done.
@@ -23,18 +23,14 @@ impl Migrations {
         let step = self.0.stream.head();
         let Some(running) = step.state.migrations.get(&id) else { return Ok(()) };
         if !running.migration.constraints.is_empty() {
-            self.check(id).await?;
+            self.for_each_shard(Task::Check(id)).await?;
         }
-        let catalog = &step.state.catalog;
-        for edit in &running.migration.undo {
-            let Edit::Remove(ObjectId::View(stand_in)) = edit else { continue };
-            for reader in catalog.view(*stand_in).iter().flat_map(|view| &view.readers) {
-                self.0.views.built(reader.id).await;
-                if let Some(old) = predecessor(catalog, catalog, reader) {
-                    self.0.views.warm(old, reader.id).await;
-                }
-            }
-        }
+        let stored = running.migration.undo.iter().filter_map(|edit| match edit {
+            Edit::Remove(ObjectId::Table(table)) => Some(*table),
+            _ => None,
+        });
+        // Losing contact with the log is no reason to abort.
+        while self.built(&Vec::from_iter(stored.clone())).await.is_err() {}
         Ok(())
     }
 }

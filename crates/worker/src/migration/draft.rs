@@ -4,19 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId};
+use weir_exec::advise;
+use weir_expr::SortKey;
 use weir_log::Step;
-use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId};
+use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId, Staleness};
 use weir_sql::Needs;
-use weir_sql::ddl::{Compile, Ddl, OldRows};
-use weir_types::{Notice, Result, TableId};
+use weir_sql::ddl::{Ddl, OldRows};
+use weir_types::{Notice, ReaderId, Result, TableId};
 
 use super::concurrent_change;
 use super::footprint::Footprint;
 use super::phases::difference;
-
-const COMPILE: Compile = |plan, key, catalog, index_for| {
-    weir_dataflow::compile(plan, key, catalog, index_for).map(|made| (made.flow, made.notices))
-};
 
 /// A DDL statement, and who asks for it.
 #[derive(Clone)]
@@ -67,7 +65,7 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let (catalog, notices) = ddl.apply(&self.catalog, now, COMPILE)?;
+        let (catalog, notices) = ddl.apply(&self.catalog, now, advise)?;
         self.catalog = Arc::new(catalog);
         Ok(notices)
     }
@@ -111,9 +109,21 @@ impl Draft {
     }
 
     /// Gives `tables` new indexes.
-    pub(super) fn renew(&mut self, tables: &[TableId], rows: OldRows) -> Result<()> {
-        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows, COMPILE)?);
+    pub(super) fn renew(&mut self, tables: &[TableId], rows: OldRows) {
+        self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));
+    }
+
+    pub(super) fn add_order(&mut self, reader: ReaderId, order: &[SortKey]) -> Result<()> {
+        self.catalog = Arc::new(weir_sql::ddl::add_order(&self.catalog, reader, order, advise)?);
         Ok(())
+    }
+
+    /// The stored tables that will have to be built because of it.
+    pub fn unbuilt(&self) -> Vec<TableId> {
+        let is_pending =
+            |catalog: &Catalog, id| catalog.stale().get(&id) == Some(&Staleness::Pending);
+        let stale = self.catalog.stale().keys().copied();
+        stale.filter(|&id| is_pending(&self.catalog, id) && !is_pending(&self.base, id)).collect()
     }
 
     /// The catalog as it will be. Its version means nothing.
@@ -132,7 +142,7 @@ impl Draft {
         let cancels = |publish: &[Edit]| {
             let mut future = Catalog::clone(&self.base);
             future.apply(publish);
-            let Ok((after, _)) = drop.apply(&future, 0, COMPILE) else { return false };
+            let Ok((after, _)) = drop.apply(&future, 0, advise) else { return false };
             let others: BTreeSet<&str> = names(&self.base).chain(names(&after)).collect();
             names(&future).any(|name| !others.contains(name))
         };

@@ -10,7 +10,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Command, MigrationId};
 use weir_net::Address;
-use weir_types::{IndexId, Result};
+use weir_plan::{Staleness, Upkeep};
+use weir_types::{IndexId, Result, TableId};
 
 use super::{Migrations, concurrent_change, cut_off, footprint};
 
@@ -30,6 +31,11 @@ enum Job {
     GiveUp(MigrationId),
     /// Frees the indexes that overlapping changes each left to the other, in this catalog version.
     Sweep(u64),
+    /// Starts the build of a stored table that is new, or one that has been suspended.
+    Begin(TableId),
+    Resume(TableId),
+    /// Sees through the build that began at this version of the catalog.
+    Build(TableId, u64),
 }
 
 impl Migrations {
@@ -65,8 +71,16 @@ impl Migrations {
                     self.submit(Command::Abort(id, cut_off())).await
                 }
                 Job::Sweep(_) => self.sweep().await,
+                Job::Begin(table) => self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await,
+                Job::Resume(table) => self.resume(table).await,
+                Job::Build(table, began) => self.build(table, began).await,
             };
-            let Err(error) = outcome else { return };
+            let error = match outcome {
+                // The table may be stale again by the time that the driver looks, and the job then the same.
+                Ok(()) if matches!(job, Job::Begin(_) | Job::Resume(_)) => concurrent_change(),
+                Ok(()) => return,
+                Err(error) => error,
+            };
             tracing::debug!(?job, %error, "a step of a migration will be tried again");
             sleep(RETRY_AFTER).await;
         }
@@ -89,6 +103,16 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let Some(me) = placement.worker_at(address) else { return jobs };
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
+    for (&table, staleness) in state.catalog.stale().iter().filter(|_| leads) {
+        // A table is built from sources that are exact, or it would have to follow their corrections.
+        let is_next = |id: &TableId| *id == table || !state.catalog.stale().contains_key(id);
+        let may_begin = state.can_build(table) && state.catalog.beneath(table).iter().all(is_next);
+        jobs.extend(match *staleness {
+            Staleness::Building(began) => Some(Job::Build(table, began)),
+            Staleness::Pending => may_begin.then_some(Job::Begin(table)),
+            Staleness::Suspended => may_begin.then_some(Job::Resume(table)),
+        });
+    }
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));

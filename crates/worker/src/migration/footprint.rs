@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, RoleId, Table, View};
-use weir_sql::ddl::unused_indexes;
+use weir_sql::ddl::unused;
 use weir_types::TableId;
 
 use super::Draft;
@@ -66,7 +66,6 @@ impl Footprint {
         for edit in edits {
             match edit {
                 Edit::Put(object) => footprint.put(object, base),
-                // The stand-in for a view is no one else's concern.
                 Edit::Remove(id) if base.object(*id).is_some() => {
                     footprint.claims.insert(Claim::Object(*id));
                     footprint.breaks.insert(*id);
@@ -110,6 +109,7 @@ impl Footprint {
     }
 
     fn table(&mut self, table: &Table, base: &Catalog) {
+        self.needs.extend(table.derivation.iter().flat_map(|d| d.sources()).map(ObjectId::Table));
         let checks = table.checks.iter().map(|check| &check.name);
         let names = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
         self.claims.extend(names.map(|name| Claim::ConstraintName(table.id, name.clone())));
@@ -147,7 +147,7 @@ impl Footprint {
         }));
         for reader in &view.readers {
             self.claims.extend(reader.name.clone().map(Claim::Name));
-            self.needs.extend(reader.flow.indexes().into_iter().map(ObjectId::Index));
+            self.needs.extend(reader.indexes.iter().copied().map(ObjectId::Index));
         }
     }
 }
@@ -176,21 +176,28 @@ fn extends(new: &Object, old: &Object) -> bool {
         }
         (Object::View(new), Object::View(old)) => {
             (&new.query, &new.definition) == (&old.query, &old.definition)
-                && new.readers.starts_with(&old.readers)
+                && old.readers.iter().all(|old| new.readers.iter().any(|new| new.id == old.id))
         }
         (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,
     }
 }
 
-/// The edits that remove the implicit indexes which neither `catalog` nor a running migration needs.
+/// The edits that remove the stored tables and implicit indexes which neither `catalog` nor a running
+/// migration needs.
 pub(super) fn sweep(catalog: &Catalog, state: &ClusterState) -> Vec<Edit> {
-    let mut unused: Vec<_> = unused_indexes(catalog).into_iter().map(ObjectId::Index).collect();
-    for running in state.migrations.values() {
-        let Footprint { claims, needs, .. } =
-            Footprint::of(&running.migration.publish, &state.catalog);
-        unused.retain(|id| !needs.contains(id) && !claims.contains(&Claim::Object(*id)));
-    }
+    let running = state
+        .migrations
+        .values()
+        .map(|running| Footprint::of(&running.migration.publish, &state.catalog));
+    let running = Vec::from_iter(running);
+    let is_wanted = |index| {
+        let id = ObjectId::Index(index);
+        running.iter().any(|Footprint { claims, needs, .. }| {
+            needs.contains(&id) || claims.contains(&Claim::Object(id))
+        })
+    };
+    let unused = unused(catalog, is_wanted);
     let is_loading = |edit: &Edit| {
         state.loads().any(|(_, table)| reshapes(std::slice::from_ref(edit), catalog, table))
     };

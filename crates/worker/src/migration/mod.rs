@@ -1,7 +1,7 @@
 //! Schema changes on a live cluster.
 //!
 //! A change that needs no work on old rows is one entry in the log. Any other is *declared*, which
-//! starts its indexes, constraints and readers where no statement can see them; then backfilled, checked
+//! starts its indexes, constraints and stored tables where no statement can see them; then backfilled, checked
 //! and built; and then *published* or *aborted* by one more entry. All of its progress is in the
 //! log, so it outlives the statement and any worker.
 //!
@@ -9,6 +9,7 @@
 //! running migration whose [`Footprint`] it meets, and for no other.
 
 mod backfill;
+mod build;
 mod carry;
 mod check;
 mod commit;
@@ -31,11 +32,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
+use weir_expr::SortKey;
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
 use weir_store::Shards;
-use weir_types::{Error, Notice, Position, Result, SqlState};
-use weir_views::Views;
+use weir_types::{Error, Notice, Position, ReaderId, Result, SqlState};
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
@@ -59,25 +60,19 @@ struct Parts {
     endpoint: Endpoint,
     stream: Stream,
     shards: Shards,
-    views: Views,
     hall: Hall,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
+    rebuilds: Mutex<build::Rebuilds>,
 }
 
 impl Migrations {
     /// Starts doing the share of the worker at `endpoint` in every migration.
-    pub fn start(
-        endpoint: Endpoint,
-        stream: Stream,
-        shards: Shards,
-        views: Views,
-        hall: Hall,
-    ) -> Migrations {
-        let (turn, held) = Default::default();
-        let parts = Parts { endpoint, stream, shards, views, hall, turn, held };
+    pub fn start(endpoint: Endpoint, stream: Stream, shards: Shards, hall: Hall) -> Migrations {
+        let (turn, held, rebuilds) = Default::default();
+        let parts = Parts { endpoint, stream, shards, hall, turn, held, rebuilds };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
@@ -88,8 +83,27 @@ impl Migrations {
     /// and is undone if `guard` stops it in time.
     pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
         let this = self.clone();
-        detached(async move { this.run_alone(&this.cancel_for(request).await?, &guard).await })
-            .await
+        detached(async move {
+            let request = this.cancel_for(request).await?;
+            let stage = |draft: &mut Draft, step: &Step| {
+                request.authorize(&step.state.catalog)?;
+                draft.stage(&request.ddl, step.entry.time)
+            };
+            this.run_alone(stage, &guard).await
+        })
+        .await
+    }
+
+    /// Gives `reader`, in the background, what it needs to find its first rows in `order`.
+    pub fn add_order(&self, reader: ReaderId, order: Vec<SortKey>) {
+        let this = self.clone();
+        tokio::spawn(async move {
+            let stage =
+                |draft: &mut Draft, _: &Step| draft.add_order(reader, &order).map(|()| Vec::new());
+            if let Err(error) = this.run_alone(stage, &Guard::default()).await {
+                tracing::debug!(%error, "a view has not been given an index for an order that is read");
+            }
+        });
     }
 
     /// Commits a transaction that has changed the schema. All of it appears at one position.

@@ -1,14 +1,15 @@
 //! Splits the way from one catalog to another into what is declared and what is published.
 //!
-//! Nothing that is declared can be seen from SQL: new columns are hidden, new indexes and views are
-//! not ready, and new constraints are not in the catalog at all. So a draft of any number of
+//! Nothing that is declared can be seen from SQL: new columns are hidden, new indexes are not
+//! ready, stored tables have no name, and new constraints are not in the catalog at all. So a draft of any number of
 //! statements appears at one position, or not at all.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use weir_cluster::{Command, Migration};
-use weir_plan::{Catalog, Column, Constraint, Edit, Flow, Index, ObjectId, Reader, Table, View};
-use weir_types::{Error, ReaderId, Result, TableId, ViewId};
+use weir_plan::{Catalog, Column, Constraint, Edit, Index, Object, ObjectId, Table};
+use weir_types::{Error, Result, TableId};
 
 use super::{Draft, footprint};
 
@@ -25,17 +26,12 @@ impl Phases {
         let publish = difference(base, &target);
         let mut declared = Declared::new(base, &target);
         declared.indexes();
+        declared.stored_tables();
         declared.constraints(draft.unchecked_constraints())?;
-        let is_old = |index| target.index(index).is_some_and(|i| base.table(i.table).is_some());
-        let mut readers: Vec<&Reader> = draft.new_readers().collect();
-        readers.retain(|reader| reader.flow.indexes().into_iter().all(is_old));
-        let builds = readers.iter().any(|reader| matches!(reader.flow, Flow::Whole { .. }));
-        let warms = readers.iter().any(|reader| predecessor(base, &target, reader).is_some());
-        let Migration { backfill, constraints, .. } = &declared.migration;
-        if backfill.is_empty() && constraints.is_empty() && !builds && !warms {
+        let Migration { undo, constraints, .. } = &declared.migration;
+        if undo.is_empty() && constraints.is_empty() {
             return Ok(Phases { edits: publish, migration: None });
         }
-        declared.readers(&readers);
         Ok(declared.finish(publish))
     }
 
@@ -100,15 +96,19 @@ impl<'a> Declared<'a> {
         Ok(())
     }
 
-    /// Has the workers build `readers`, each under a nameless stand-in for its view.
-    fn readers(&mut self, readers: &[&Reader]) {
-        let mut ids = self.target.ids();
-        for &reader in readers {
-            let (view, _) = self.target.reader(reader.id).expect("the reader is the draft's");
-            let (id, readers) = (ViewId(ids.allocate()), vec![reader.clone()]);
-            self.edits.push(View { id, readers, ready: false, ..View::clone(view) }.into());
-            self.migration.undo.push(Edit::Remove(ObjectId::View(id)));
-            self.migration.publish.push(Edit::Remove(ObjectId::View(id)));
+    /// Those that are derived from new tables have little to be built from, and come with the publication.
+    fn stored_tables(&mut self) {
+        let is_new = |table: &&Arc<Table>| self.base.table(table.id).is_none();
+        for table in self.target.stored_tables().filter(is_new) {
+            let mut beneath =
+                self.target.beneath(table.id).into_iter().filter_map(|id| self.target.table(id));
+            if !beneath.any(|source| source.derivation.is_none() && is_new(&source)) {
+                let indexes = self.target.indexes_of(table.id).iter().cloned().map(Object::Index);
+                for object in [Object::Table(table.clone())].into_iter().chain(indexes) {
+                    self.migration.undo.push(Edit::Remove(object.id()));
+                    self.edits.push(Edit::Put(object));
+                }
+            }
         }
     }
 
@@ -127,19 +127,6 @@ impl<'a> Declared<'a> {
         self.migration.publish.extend(publish);
         Phases { edits: self.edits, migration: Some(self.migration) }
     }
-}
-
-/// The keyed reader in `old` whose keys will be read from `reader` of `new` instead.
-pub(super) fn predecessor(old: &Catalog, new: &Catalog, reader: &Reader) -> Option<ReaderId> {
-    let (view, _) = new.reader(reader.id)?;
-    let key = |view: &View, reader: &Reader| {
-        let columns = reader.key.iter().map(|&column| view.query.columns[column].clone());
-        matches!(reader.flow, Flow::Keyed(_)).then(|| columns.collect::<Vec<_>>())
-    };
-    let (wanted, replaced) = (key(view, reader)?, old.view_named(&view.name)?);
-    let found =
-        replaced.readers.iter().find(|other| key(replaced, other).as_ref() == Some(&wanted));
-    found.map(|other| other.id)
 }
 
 /// The edits that turn one catalog into another.

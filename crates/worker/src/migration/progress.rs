@@ -1,11 +1,9 @@
-//! How far each running migration has come. Backfills are the same on every worker, while the builds of
-//! whole views are judged from this one's part in them.
+//! How far each running migration has come. It is the same on every worker.
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Loaded, MigrationId, RunningMigration};
 use weir_plan::{Edit, Object};
 use weir_types::{Row, Value};
-use weir_views::{Build, Views};
 
 /// A running migration. The counts are estimates, and absent if it scans nothing or has just begun.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,7 +14,7 @@ pub struct MigrationFacts {
     pub objects: String,
     /// What it is doing.
     pub phase: String,
-    /// The rows that have been backfilled or staged or, after that, scanned for whole views.
+    /// The rows that have been backfilled or staged.
     pub rows_done: Option<u64>,
     /// All that are to be.
     pub rows_expected: Option<u64>,
@@ -42,29 +40,8 @@ impl MigrationFacts {
     }
 }
 
-pub(crate) fn progress(state: &ClusterState, views: &Views) -> Vec<MigrationFacts> {
-    let facts = |id, running: &RunningMigration| {
-        let readers = running.migration.publish.iter().flat_map(|edit| match edit {
-            Edit::Put(Object::View(view)) => &view.readers[..],
-            _ => &[],
-        });
-        let builds = readers.filter_map(|reader| views.build(reader.id));
-        let builds = Vec::from_iter(builds.filter(|build| build.rows_done > 0));
-        match running.is_backfilled() && !builds.is_empty() {
-            true => building(facts(state, id, running), &builds),
-            false => facts(state, id, running),
-        }
-    };
-    state.migrations.iter().map(|(&id, running)| facts(id, running)).collect()
-}
-
-fn building(facts: MigrationFacts, builds: &[Build]) -> MigrationFacts {
-    let done: u64 = builds.iter().map(|build| build.rows_done).sum();
-    let rate: u64 = builds.iter().map(|build| build.rows_per_second).sum();
-    let rows_expected: Option<u64> = builds.iter().map(|build| build.rows_expected).sum();
-    let seconds_left = rows_expected.and_then(|expected| (expected - done).checked_div(rate));
-    let (rows_done, rows_per_second) = (Some(done), Some(rate));
-    MigrationFacts { rows_done, rows_expected, rows_per_second, seconds_left, ..facts }
+pub(crate) fn progress(state: &ClusterState) -> Vec<MigrationFacts> {
+    state.migrations.iter().map(|(&id, running)| facts(state, id, running)).collect()
 }
 
 fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> MigrationFacts {
@@ -105,6 +82,7 @@ fn facts(state: &ClusterState, id: MigrationId, running: &RunningMigration) -> M
 fn subjects(running: &RunningMigration) -> Vec<&str> {
     let named = running.migration.publish.iter().filter_map(|edit| match edit {
         Edit::Put(Object::Index(index)) if index.implicit => None,
+        Edit::Put(Object::Table(table)) if table.derivation.is_some() => None,
         Edit::Put(object) => Some(object.name()),
         Edit::Remove(_) | Edit::Take(_) | Edit::PutRole(_) | Edit::RemoveRole(_) => None,
     });

@@ -47,7 +47,7 @@ impl Migrations {
             if tables.iter().any(|&table| draft.base().table(table).is_none()) {
                 return Ok(None);
             }
-            draft.renew(tables, rows)?;
+            draft.renew(tables, rows);
             let phases =
                 Phases { edits: difference(draft.base(), draft.catalog()), migration: None };
             let blocker = match rows {

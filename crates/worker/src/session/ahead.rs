@@ -1,7 +1,7 @@
 //! Pipelined reads that are started before their turn, so that their waits overlap.
 //!
 //! Nothing rests on these being the reads that are really asked for. An answer is used only for the
-//! same reader, keys and page, and only if it is true at or after the floor that holds when its turn comes.
+//! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,25 +9,24 @@ use std::task::Poll;
 
 use futures::{FutureExt, StreamExt};
 use futures::{future::BoxFuture, stream::FuturesUnordered};
+use smallvec::SmallVec;
 use tokio::time::Instant;
-use weir_types::{Error, Position, ReaderId, Value};
-use weir_views::{Answer, Portion, ReadError, Views};
+use weir_types::{Error, Position, Value};
+use weir_views::{Answer, ReadError, ViewQuery, Views};
 
 use super::Session;
-use super::read::Wanted;
-use crate::access::{KeyList, ViewRead};
 use crate::statement::Prepared;
 
-/// How many keys one connection may have started ahead.
-const MAX_KEYS_AHEAD: usize = 256;
+/// How many reads one connection may have started ahead, and how large the parameters of each may be.
+const MAX_READS_AHEAD: usize = 256;
+const MAX_PARAMS_BYTES: usize = 4 << 10;
 /// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
-pub(super) const MAX_ANSWER_BYTES: usize = 128 << 10;
+const MAX_ANSWER_BYTES: usize = 128 << 10;
 
 /// The reads that have been started, in the order of their turns.
 #[derive(Default)]
 pub(super) struct ReadsAhead {
     queue: VecDeque<Started>,
-    keys: usize,
     /// How many have left the queue, and so the number of its first.
     served: usize,
     /// Those that are waiting, with their numbers. An answer wakes its own read, not the whole window.
@@ -37,36 +36,32 @@ pub(super) struct ReadsAhead {
 }
 
 struct Started {
-    reader: ReaderId,
-    keys: KeyList,
-    portion: Portion,
+    query: Arc<ViewQuery>,
+    params: SmallVec<[Value; 2]>,
     state: State,
 }
 
 impl Started {
-    fn is_for(&self, read: &ViewRead, keys: &KeyList, params: &[Value]) -> bool {
-        let has_page =
-            |paging| read.page.as_ref().is_some_and(|page| page.is_within(paging, params));
-        self.reader == read.reader
-            && self.keys == *keys
-            && self.portion.paging.as_ref().is_none_or(has_page)
+    fn is_for(&self, query: &Arc<ViewQuery>, params: &[Value]) -> bool {
+        Arc::ptr_eq(&self.query, query) && *self.params == *params
     }
 }
 
 enum State {
     Waiting,
     Done(Result<Answer, ReadError>),
+    /// Its answer was too large to keep, and is to be asked for again in its turn.
+    Dropped,
 }
 
 impl State {
-    /// Keeps a result, unless it has too many rows of its own. Those that a view holds cost nothing.
-    fn done(result: Result<Answer, ReadError>, portion: &Portion) -> State {
-        State::Done(result.and_then(|answer| match &answer.rows {
-            Ok(rows) if Arc::strong_count(rows) == 1 && !portion.has_room_for(rows) => {
-                Err(ReadError::Bulky)
+    fn done(result: Result<Answer, ReadError>) -> State {
+        match &result {
+            Ok(Answer { rows: Ok(rows), .. }) if rows.heap_size() > MAX_ANSWER_BYTES => {
+                State::Dropped
             }
-            _ => Ok(answer),
-        }))
+            _ => State::Done(result),
+        }
     }
 
     fn is_behind(&self, floor: Position) -> bool {
@@ -79,16 +74,18 @@ impl Session {
     /// if not, there is no use in offering the ones behind it.
     pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value]) -> bool {
         let binding = statement.binding.lock();
-        let Some(Wanted { read, keys, floor }) = self.wanted(&binding, params) else {
-            return false;
-        };
-        if keys.is_empty() || self.ahead.keys + keys.len() > MAX_KEYS_AHEAD {
+        let Some((query, floor)) = self.wanted(&binding) else { return false };
+        let ahead = &mut self.ahead;
+        if ahead.queue.len() == MAX_READS_AHEAD
+            || params.iter().map(Value::heap_size).sum::<usize>() > MAX_PARAMS_BYTES
+        {
             return false;
         }
-        self.ahead.keys += keys.len();
-        let portion = Portion { paging: read.paging(params), max_bytes: Some(MAX_ANSWER_BYTES) };
-        let (ahead, state) = (&mut self.ahead, State::Waiting);
-        ahead.queue.push_back(Started { reader: read.reader, keys, portion, state });
+        ahead.queue.push_back(Started {
+            query: query.clone(),
+            params: params.into(),
+            state: State::Waiting,
+        });
         ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
         true
     }
@@ -98,8 +95,8 @@ impl Session {
         matches!(self.ahead.queue.front()?.state, State::Done(Err(ReadError::Shed)))
             .then_some(())?;
         let binding = statement.binding.lock();
-        let Wanted { read, keys, .. } = self.wanted(&binding, params)?;
-        self.ahead.queue[0].is_for(read, &keys, params).then_some(())?;
+        let (query, _) = self.wanted(&binding)?;
+        self.ahead.queue[0].is_for(query, params).then_some(())?;
         self.uncounted_reads += 1;
         self.ahead.pop()?.err()?.refusal()
     }
@@ -134,7 +131,6 @@ impl ReadsAhead {
 
     pub(super) fn clear(&mut self) {
         self.queue.clear();
-        self.keys = 0;
         if !self.running.is_empty() {
             self.running.clear();
         }
@@ -151,12 +147,11 @@ impl ReadsAhead {
     /// The answer to this read, if it is next, has come, and is true somewhere from `floor` to `ceiling`.
     pub(super) fn ready(
         &mut self,
-        read: &ViewRead,
-        keys: &KeyList,
+        query: &Arc<ViewQuery>,
         params: &[Value],
         (floor, ceiling): (Position, Position),
     ) -> Option<Answer> {
-        let next = self.queue.front().filter(|next| next.is_for(read, keys, params))?;
+        let next = self.queue.front().filter(|next| next.is_for(query, params))?;
         let fits = |answer: &Answer| answer.upto >= floor && answer.since <= ceiling;
         if !matches!(&next.state, State::Done(Ok(answer)) if fits(answer)) {
             return None;
@@ -168,12 +163,11 @@ impl ReadsAhead {
     pub(super) async fn take(
         &mut self,
         views: &Views,
-        read: &ViewRead,
-        keys: &KeyList,
+        query: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
     ) -> Option<Result<Answer, ReadError>> {
-        if !self.queue.front().is_some_and(|next| next.is_for(read, keys, params)) {
+        if !self.queue.front().is_some_and(|next| next.is_for(query, params)) {
             self.clear();
             return None;
         }
@@ -187,23 +181,20 @@ impl ReadsAhead {
             }
             self.wait_for_next().await;
         }
-        self.pop().filter(|result| !matches!(result, Err(ReadError::Bulky)))
+        self.pop()
     }
 
     /// Starts the read at `index` of the queue, which is not running.
     fn start(&mut self, index: usize, views: &Views, floor: Position) {
-        let Started { reader, keys, portion, state } = &mut self.queue[index];
-        if let [key] = keys.as_slice()
-            && let Some(answer) = views.try_read(*reader, key, floor)
-        {
-            *state = State::done(Ok(answer), portion);
+        let Started { query, params, state } = &mut self.queue[index];
+        if let Some(answer) = views.try_read(query, params, floor) {
+            *state = State::done(Ok(answer));
             return;
         }
         *state = State::Waiting;
-        let (views, reader, keys, portion) =
-            (views.clone(), *reader, keys.to_vec(), portion.clone());
-        let number = self.served + index;
-        let read = async move { (number, views.read(reader, keys, portion, floor).await) };
+        let (views, query, params, number) =
+            (views.clone(), query.clone(), params.clone(), self.served + index);
+        let read = async move { (number, views.read(&query, &params, floor).await) };
         self.running.push(read.boxed());
     }
 
@@ -212,10 +203,10 @@ impl ReadsAhead {
         std::future::poll_fn(|context| {
             while let Poll::Ready(Some((number, result))) = self.running.poll_next_unpin(context) {
                 let read = &mut self.queue[number - self.served];
-                read.state = State::done(result, &read.portion);
+                read.state = State::done(result);
             }
             match self.queue[0].state {
-                State::Done(_) => Poll::Ready(()),
+                State::Done(_) | State::Dropped => Poll::Ready(()),
                 State::Waiting => Poll::Pending,
             }
         })
@@ -224,8 +215,7 @@ impl ReadsAhead {
 
     /// Takes the next read, which is done.
     fn pop(&mut self) -> Option<Result<Answer, ReadError>> {
-        let Started { keys, state, .. } = self.queue.pop_front()?;
-        self.keys -= keys.len();
+        let Started { state, .. } = self.queue.pop_front()?;
         self.served += 1;
         self.has_refused = matches!(state, State::Done(Err(ReadError::Shed)));
         if let State::Done(answer) = state { Some(answer) } else { None }
@@ -235,14 +225,21 @@ impl ReadsAhead {
 #[test]
 fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
     let mut ahead = ReadsAhead::default();
-    for error in [ReadError::Shed, ReadError::Shed, ReadError::Gone] {
-        let (portion, state) = (Portion { paging: None, max_bytes: None }, State::Done(Err(error)));
-        ahead.queue.push_back(Started {
-            reader: ReaderId(1),
-            keys: KeyList::new(),
-            portion,
-            state,
-        });
+    let mut catalog = weir_plan::Catalog::default();
+    let bound = |sql: &str, catalog: &weir_plan::Catalog| {
+        weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], catalog, &[], &()).unwrap().statement
+    };
+    if let weir_sql::Statement::Ddl(ddl) = bound("CREATE MATERIALIZED VIEW v AS SELECT 1", &catalog)
+    {
+        catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+    }
+    let weir_sql::Statement::Query { query, .. } = bound("TABLE v", &catalog) else {
+        unreachable!()
+    };
+    let query = Arc::new(ViewQuery::of(&query, &Arc::new(catalog)).unwrap());
+    for error in [ReadError::Shed, ReadError::Shed, ReadError::Outdated] {
+        let state = State::Done(Err(error));
+        ahead.queue.push_back(Started { query: query.clone(), params: SmallVec::new(), state });
     }
     ahead.pop();
     ahead.after_error();

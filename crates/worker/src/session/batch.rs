@@ -13,12 +13,9 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use weir_expr::Context;
 use weir_plan::Catalog;
 use weir_types::{Error, Position, Result, SqlState, Value};
-use weir_views::Portion;
 
-use super::ahead::MAX_ANSWER_BYTES;
 use super::view_reads::ViewReads;
 use super::{Company, Session};
 use crate::statement::Binding;
@@ -51,12 +48,10 @@ enum Clock {
 impl Clock {
     /// The clock after a view has answered `binding`, unless the batch would then have two.
     fn after_view(self, binding: &Binding) -> Option<Clock> {
-        let by_log = binding.view_read.as_ref().is_some_and(|read| read.basis.has_clock);
-        match (self, by_log, binding.reads_clock) {
-            (clock, false, false) => Some(clock),
-            (Clock::Unread | Clock::Log, true, false) => Some(Clock::Log),
-            (Clock::Unread | Clock::Worker, false, true) => Some(Clock::Worker),
-            _ => None,
+        match (self, binding.view_read.as_ref().is_some_and(|read| read.program.reads_clock())) {
+            (clock, false) => Some(clock),
+            (Clock::Unread | Clock::Log, true) => Some(Clock::Log),
+            (Clock::Worker, true) => None,
         }
     }
 }
@@ -86,16 +81,9 @@ impl Session {
         if batch.workspace.is_some() || batch.rereads > MAX_REREADS {
             return false;
         }
-        let (views, now, known) = (self.worker.views(), batch.now, batch.upto);
+        let (views, known) = (self.worker.views(), batch.upto);
         let rereads = reads.map(|(binding, params)| async move {
-            let read = binding.view_read.as_ref()?;
-            let keys = read.keys.list(&Context::new(params, now)).ok()??;
-            if keys.is_empty() {
-                return Some(Position(u64::MAX));
-            }
-            let portion =
-                Portion { paging: read.paging(params), max_bytes: Some(MAX_ANSWER_BYTES) };
-            let answer = views.read(read.reader, keys.to_vec(), portion, position).await.ok()?;
+            let answer = views.read(binding.view_read.as_ref()?, params, position).await.ok()?;
             // An answer that was true already where the first one was is the same answer.
             (answer.since <= known).then_some(answer.upto)
         });

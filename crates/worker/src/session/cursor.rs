@@ -57,7 +57,7 @@ impl Session {
     pub(super) async fn next_row(&mut self, rows: &mut Rows, width: usize) -> Result<Option<Row>> {
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
-                return Ok(Some((0..width).map(|column| row.get(column).clone()).collect()));
+                return Ok(Some(row[..width].into()));
             }
             self.fetch(rows).await?;
         }

@@ -263,11 +263,8 @@ impl Session {
             Statement::Explain(_) => {
                 let binding = self.current_binding(statement).await?;
                 let Statement::Explain(subject) = &binding.statement else { unreachable!() };
-                Outcome::Rows(explain::explain(
-                    subject,
-                    &binding.catalog,
-                    &self.worker.stream().head(),
-                )?)
+                let explained = Box::pin(explain::explain(subject, &binding.catalog, &self.worker));
+                Outcome::Rows(self.guard.run(explained).await?)
             }
             other => self.control(other).await?,
         })

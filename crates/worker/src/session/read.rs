@@ -9,21 +9,17 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
 use tokio::time::Instant;
-use weir_exec::RowStream;
 use weir_expr::{Context, Expr};
 use weir_log::Step;
 use weir_plan::{Catalog, Plan};
 use weir_planted::Bug;
 use weir_sql::Statement;
-use weir_types::{Error, Position, Result, Row, SqlState, Value};
-use weir_views::{Answer, Portion, ReadError};
+use weir_types::{Position, Result, Value};
+use weir_views::{Answer, ViewQuery};
 
 use super::{Company, Session};
-use crate::access::{KeyList, ViewRead};
 use crate::outcome::Rows;
-use crate::room::crowded;
 use crate::settings::Consistency;
 use crate::statement::{Binding, Prepared, plan_of};
 use crate::workspace::{Purpose, Workspace};
@@ -43,13 +39,6 @@ impl Horizon {
     }
 }
 
-/// A read of a view that is ready to be made.
-pub(super) struct Wanted<'a> {
-    pub read: &'a ViewRead,
-    pub keys: KeyList,
-    pub floor: Position,
-}
-
 impl Session {
     /// Runs a read of a view whose answer is in this worker's memory. This is the path that most
     /// statements take: it never waits. Anything else, errors included, is left to
@@ -64,35 +53,30 @@ impl Session {
         if company == Company::Batch || !self.batch_admits(&binding, company) {
             return None;
         }
-        let Wanted { read, keys, floor } = self.wanted(&binding, params)?;
-        let (page, ceiling) = (read.page.as_ref()?, self.ceiling());
-        let answer = match keys.as_slice() {
-            _ if !self.ahead.is_empty() => {
-                self.ahead.ready(read, &keys, params, (floor, ceiling))?
-            }
-            [key] => self.worker.views().try_read(read.reader, key, floor)?,
-            _ => return None,
+        let ((read, floor), ceiling) = (self.wanted(&binding)?, self.ceiling());
+        let answer = match self.ahead.is_empty() {
+            true => self.worker.views().try_read(read, params, floor)?,
+            false => self.ahead.ready(read, params, (floor, ceiling))?,
         };
         let position = floor.max(answer.since);
         if position > ceiling || !self.accept(&binding, position) {
             return None;
         }
         let now = self.time_of_read(self.horizon.as_ref()?.now);
-        let rows = page.of(answer.rows.ok()?, keys.len(), &Context::new(params, now)).ok()??;
+        let rows = Rows::cached(answer.rows.ok()?);
         if company == Company::Pipeline {
             self.note_view_read((&binding, params), (position, answer.upto), now);
         }
         self.uncounted_reads += 1;
-        self.sampler.note(self.worker.views().meter(), read.reader, &keys);
+        self.sampler.note(self.worker.views().meter(), read.reader, || read.key(params));
         Some(rows)
     }
 
-    /// What a statement asks of a view, if that can be told without waiting.
+    /// What a statement asks of the views, and its floor, if that can be told without waiting.
     pub(super) fn wanted<'a>(
         &mut self,
         binding: &'a Binding,
-        params: &[Value],
-    ) -> Option<Wanted<'a>> {
+    ) -> Option<(&'a Arc<ViewQuery>, Position)> {
         let read = binding.view_read.as_ref()?;
         if !matches!(binding.statement, Statement::Query { locking: false, .. }) {
             return None;
@@ -102,8 +86,7 @@ impl Session {
             .horizon
             .as_ref()
             .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
-        let keys = read.keys.list(&Context::new(params, self.time_of_read(horizon.now))).ok()??;
-        Some(Wanted { read, keys, floor: self.floor_for(horizon.fresh).max(binding.since) })
+        Some((read, self.floor_for(horizon.fresh).max(binding.since)))
     }
 
     /// Finds the horizon, if a read could be served now, and outside a transaction.
@@ -207,17 +190,15 @@ impl Session {
             let binding = self.rebind(statement, catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now: own_time });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            let mut detour = None;
             if let Some(read) = &binding.view_read
                 && self.batch_admits(&binding, company)
-                && let Some(keys) = read.keys.list(&context)?
             {
-                match self.read_view(read, &keys, params, floor).await? {
+                match self.read_view(read, params, floor).await? {
                     // It is too new to go with the earlier answers of its batch.
-                    Ok(answer)
+                    Some(answer)
                         if floor.max(answer.since) > self.ceiling()
                             && !Box::pin(self.extend_batch(floor.max(answer.since))).await => {}
-                    Ok(answer) => {
+                    Some(answer) => {
                         let position = floor.max(answer.since);
                         self.worker.reach(position).await?;
                         if !self.accept(&binding, position) {
@@ -226,9 +207,9 @@ impl Session {
                         if company == Company::Pipeline {
                             self.note_view_read((&binding, params), (position, answer.upto), now);
                         }
-                        return self.finish(read, answer.rows?, keys.len(), &context);
+                        return answer.rows.map(Rows::cached);
                     }
-                    Err(why) => detour = Some(why),
+                    None => {}
                 }
             }
             self.worker.metrics().one_off_reads.inc();
@@ -240,7 +221,7 @@ impl Session {
                 self.floor = self.floor.max(step.position);
                 self.workspace(step, Purpose::Reading).query(&binding, &context)?
             };
-            return Ok(Rows::streamed(excused(rows, detour)));
+            return Ok(Rows::streamed(rows));
         }
     }
 
@@ -255,48 +236,21 @@ impl Session {
         self.worker.await_proof(max_staleness).await
     }
 
-    /// The rows of some keys, or why the view cannot give them and they must be computed.
+    /// The answer to a read, unless it must be computed from a snapshot instead.
     pub(super) async fn read_view(
         &mut self,
-        read: &ViewRead,
-        keys: &KeyList,
+        read: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-    ) -> Result<Result<Answer, ReadError>> {
+    ) -> Result<Option<Answer>> {
         let views = self.worker.views();
-        self.sampler.note(views.meter(), read.reader, keys);
-        let result = match self.ahead.take(views, read, keys, params, floor).await {
+        self.sampler.note(views.meter(), read.reader, || read.key(params));
+        let result = match self.ahead.take(views, read, params, floor).await {
             Some(result) => result,
-            None if keys.is_empty() => {
-                Ok(Answer { rows: Ok([].into()), since: floor, upto: Position(u64::MAX) })
-            }
-            None => {
-                let portion = Portion { paging: read.paging(params), max_bytes: None };
-                views.read(read.reader, keys.to_vec(), portion, floor).await
-            }
+            None => views.read(read, params, floor).await,
         };
-        match result {
-            Ok(answer) => Ok(Ok(answer)),
-            // A view that has gone since was still there at the step that the caller holds.
-            Err(error) => error.clone().refusal().map_or(Ok(Err(error)), Err),
-        }
-    }
-
-    /// Runs the rest of a query over the rows of its keys.
-    pub(super) fn finish(
-        &self,
-        read: &ViewRead,
-        rows: Arc<[Row]>,
-        keys: usize,
-        context: &Context,
-    ) -> Result<Rows> {
-        if let Some(page) = &read.page
-            && let Some(rows) = page.of(rows.clone(), keys, context)?
-        {
-            return Ok(rows);
-        }
-        let batches = self.scratch().run(&read.rest, context, Some(rows.clone()))?;
-        Ok(Rows::streamed(batches).computed_from(rows))
+        // If the catalog has changed, it was still the query's at the step that the caller holds.
+        result.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
     }
 
     /// A workspace for a query that reads no table.
@@ -315,26 +269,4 @@ fn draws_from_a_sequence(binding: &Binding) -> bool {
     let operators = plan_of(&binding.statement).into_iter().flat_map(Plan::operators);
     let mut exprs = operators.flat_map(Plan::exprs);
     exprs.any(|expr| expr.contains(&|node| matches!(node, Expr::NextValue(_))))
-}
-
-/// `rows`, which are computed from tables, perhaps because a view failed with `detour`. One that is
-/// merely behind will soon answer what its tables are too large to.
-fn excused(rows: RowStream, detour: Option<ReadError>) -> RowStream {
-    let excuse = move |error: Error| match (error.code, &detour) {
-        (SqlState::OUT_OF_MEMORY, Some(ReadError::Lagging)) => crowded(),
-        _ => error,
-    };
-    rows.map_err(excuse).boxed()
-}
-
-#[tokio::test]
-async fn a_read_too_large_to_compute_is_told_to_retry_only_if_its_view_lags() {
-    let code = async |detour| {
-        let too_large = weir_types::Budget::new(1).charge(2).map(|_| Vec::new());
-        let mut rows = excused(futures::stream::iter([too_large]).boxed(), detour);
-        rows.try_next().await.unwrap_err().code
-    };
-    assert_eq!(code(Some(ReadError::Lagging)).await, SqlState::CANNOT_CONNECT_NOW);
-    assert_eq!(code(Some(ReadError::TooLarge)).await, SqlState::OUT_OF_MEMORY);
-    assert_eq!(code(None).await, SqlState::OUT_OF_MEMORY);
 }

@@ -291,13 +291,12 @@ impl Session {
         if !data.has_written()
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
-            && !read.basis.has_clock
-            && let Some(keys) = read.keys.list(&context)?
-            && let Ok(answer) = self.read_view(read, &keys, params, snapshot).await?
+            && !read.program.reads_clock()
+            && let Some(answer) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
             self.data().view_reads.push(&binding, params);
-            return self.finish(read, answer.rows?, keys.len(), &context);
+            return answer.rows.map(Rows::cached);
         }
         self.worker.metrics().one_off_reads.inc();
         self.data().workspace.query(&binding, &context).map(Rows::streamed)

@@ -1,7 +1,7 @@
 //! The queries of a transaction that views have answered.
 //!
 //! Most transactions that read views never write, so these are only listed. The first write finds
-//! out which rows of tables they rested on, by computing the [`Basis`](crate::access::Basis) of each.
+//! out which rows of tables they rested on, by running each again. It reads the same rows, since it has the same plan.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -56,7 +56,7 @@ impl ViewReads {
         if self.is_full() || bytes > MAX_BYTES {
             return self
                 .tables
-                .extend(binding.view_read.iter().flat_map(|read| &read.basis.tables));
+                .extend(binding.view_read.iter().flat_map(|read| read.program.tables()));
         }
         let mut recent = self.bindings.iter().enumerate().rev();
         let index = match recent.find(|(_, known)| Arc::ptr_eq(known, binding)) {
@@ -76,15 +76,14 @@ impl ViewReads {
     pub async fn account(&mut self, workspace: &Workspace, now: i64) -> Result<()> {
         while let Some((index, params)) = self.reads.last().cloned() {
             let binding = &self.bindings[index];
-            let basis = &binding.view_read.as_ref().expect("a view answered it").basis;
+            let program = &binding.view_read.as_ref().expect("a view answered it").program;
             let compute = async {
-                let context = Context::new(&self.params[params], now);
-                let batches = workspace.run(basis.query(&binding.catalog)?, &context, None)?;
+                let batches = workspace.query(binding, &Context::new(&self.params[params], now))?;
                 batches.try_for_each(async |_| Ok(())).await
             };
             match compute.await {
                 // A row that fails, or too many rows, must not fail a write that has no use for them.
-                Err(error) if depends_on_rows(&error) => self.tables.extend(&basis.tables),
+                Err(error) if depends_on_rows(&error) => self.tables.extend(program.tables()),
                 result => result?,
             }
             self.reads.pop();

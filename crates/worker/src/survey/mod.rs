@@ -9,12 +9,12 @@ mod tally;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_dataflow::Vertex;
+use weir_exec::{Vertex, diagram};
 use weir_log::Step;
 use weir_net::{Address, CallError, Endpoint, Request};
-use weir_plan::{Flow, Reader, View};
+use weir_plan::{Catalog, Reader, Staleness, View};
 use weir_types::{Key, ReaderId};
-use weir_views::{Condition, Usage};
+use weir_views::Usage;
 
 pub(crate) use self::tables::{health, hot_keys, operators, views, worker_activity};
 pub use self::tally::WorkerFacts;
@@ -43,13 +43,13 @@ pub struct ViewFacts {
     pub name: String,
     /// The key's columns, if it has any.
     pub key: String,
-    /// Whether it holds all rows, rather than the keys that are read.
+    /// Whether it has no key.
     pub whole: bool,
-    /// How it stands. One that is not yet published is building.
+    /// How it stands.
     pub condition: Condition,
     /// Keys read in a second.
     pub reads_per_second: f64,
-    /// The part of those that waited for no upquery. A whole view has none.
+    /// The part of those whose answers were cached.
     pub hit_ratio: Option<f64>,
     /// How far behind the log it is, where it is furthest.
     pub lag_ms: f64,
@@ -59,6 +59,18 @@ pub struct ViewFacts {
     pub keys: u64,
     /// The keys that are read most, with their reads in a second.
     pub hot_keys: Vec<(String, f64)>,
+}
+
+/// How the stored tables of a view stand, from best to worst. Unless they serve, each miss does their work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Condition {
+    /// All are exact.
+    Serving,
+    /// One is being built, for the first time or again.
+    Building,
+    /// One could not follow a write, and is waiting to be built again.
+    Suspended,
 }
 
 /// What a view computes, and how.
@@ -95,13 +107,13 @@ impl Survey {
     async fn take(worker: &Worker, step: &Step) -> Survey {
         let mut tally = tally::gather(worker).await;
         let views = readers(step).map(|(view, reader)| {
-            ViewFacts::new(view, reader, tally.views.remove(&reader.id).unwrap_or_default())
+            ViewFacts::new(
+                (view, reader),
+                &step.state.catalog,
+                tally.views.remove(&reader.id).unwrap_or_default(),
+            )
         });
-        Survey {
-            views: views.collect(),
-            workers: tally.workers,
-            migrations: progress(&step.state, worker.views()),
-        }
+        Survey { views: views.collect(), workers: tally.workers, migrations: progress(&step.state) }
     }
 }
 
@@ -117,17 +129,24 @@ impl Definition {
 }
 
 impl ViewFacts {
-    fn new(view: &View, reader: &Reader, usage: Usage) -> ViewFacts {
-        let whole = matches!(reader.flow, Flow::Whole { .. });
+    fn new((view, reader): (&View, &Reader), catalog: &Catalog, usage: Usage) -> ViewFacts {
+        let stale = reader
+            .indexes
+            .iter()
+            .filter_map(|&index| catalog.stale().get(&catalog.index(index)?.table));
+        let condition = |staleness: &Staleness| match staleness {
+            Staleness::Pending | Staleness::Building(_) => Condition::Building,
+            Staleness::Suspended => Condition::Suspended,
+        };
         let show = |(key, rate): &(Key, f64)| (key_text(view, reader, key), *rate);
         ViewFacts {
             id: reader.id,
             name: view.name.clone(),
             key: key_columns(view, reader),
-            whole,
-            condition: if view.ready { usage.condition } else { Condition::Building },
+            whole: reader.key.is_empty(),
+            condition: stale.map(condition).max().unwrap_or(Condition::Serving),
             reads_per_second: usage.reads_per_second,
-            hit_ratio: usage.hit_ratio().filter(|_| !whole),
+            hit_ratio: usage.hit_ratio(),
             lag_ms: usage.lag.as_secs_f64() * 1e3,
             bytes: usage.bytes,
             keys: usage.keys,
@@ -149,7 +168,7 @@ pub(crate) fn serve(worker: &Worker) {
         let catalog = stream.head().state.catalog.clone();
         std::future::ready(catalog.reader(reader).map(|(view, reader)| Definition {
             sql: view.definition.sql.clone(),
-            operators: weir_dataflow::Diagrams::of(&catalog).draw(&reader.flow),
+            operators: diagram(view, reader, &catalog).unwrap_or_default(),
         }))
     });
 }

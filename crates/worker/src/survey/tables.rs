@@ -17,7 +17,7 @@ pub(crate) async fn views(worker: &Worker, step: &Step) -> Vec<Row> {
             view.hit_ratio.map_or(Value::Null, round),
             round(view.lag_ms),
             Value::Int(view.bytes as i64),
-            (!view.whole).then_some(view.keys as i64).into(),
+            Value::Int(view.keys as i64),
         ])
     });
     rows.collect()
@@ -44,9 +44,8 @@ pub(crate) async fn worker_activity(worker: &Worker, step: &Step) -> Vec<Row> {
 
 pub(crate) fn operators(step: &Step) -> Vec<Row> {
     let mut rows = Vec::new();
-    let diagrams = weir_dataflow::Diagrams::of(&step.state.catalog);
     for (view, reader) in readers(step) {
-        let diagram = diagrams.draw(&reader.flow);
+        let diagram = weir_exec::diagram(view, reader, &step.state.catalog).unwrap_or_default();
         rows.extend((0..).zip(diagram).map(|(id, vertex)| {
             Row::from([
                 Value::text(&view.name),

@@ -364,6 +364,36 @@ impl Snapshot for RocksSnapshot {
         }
         Ok(rows.status()?)
     }
+
+    fn scan_between(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        reverse: bool,
+        visit: Visitor,
+    ) -> Result<(), EngineError> {
+        if start >= end {
+            return Ok(());
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_lower_bound(start);
+        options.set_iterate_upper_bound(end);
+        // The bloom filters can help only if all the keys have one first column.
+        let first_column = keys::through_first_column(start);
+        options.set_total_order_seek(
+            first_column.is_none() || first_column != keys::through_first_column(end),
+        );
+        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        if reverse {
+            rows.seek_for_prev(end)
+        } else {
+            rows.seek(start)
+        }
+        while rows.item().is_some_and(|(key, value)| key == end || visit(key, value).is_continue())
+        {
+            if reverse { rows.prev() } else { rows.next() }
+        }
+        Ok(rows.status()?)
+    }
 }
 
 /// The least key above all that start with `prefix`.

@@ -1,0 +1,158 @@
+//! Grouping, of rows or of the partial groups that the store has made. Groups come out in the order
+//! in which they were first seen.
+
+use weir_expr::{Accumulator, Aggregate};
+use weir_plan::Group;
+use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
+
+use super::pushdown::{PushdownCursor, Sent};
+use super::{BoxCursor, Cursor, Next, Run, open};
+use crate::step::{Grouping, Step};
+
+pub(super) struct Groups<'a> {
+    grouping: &'a Grouping,
+    params: Row,
+    /// Absent once it has ended.
+    input: Option<Input<'a>>,
+    groups: Vec<Group>,
+    by_key: HashMap<Key, usize>,
+    /// What the groups being gathered have in the columns by which the input is sorted.
+    sorted_key: Option<Key>,
+    /// Groups that are complete, and a row that came after them.
+    complete: std::vec::IntoIter<Group>,
+    held_back: Option<Row>,
+    lease: Option<Lease>,
+}
+
+enum Input<'a> {
+    Rows(BoxCursor<'a>),
+    /// With the groups of its last round that have yet to be merged.
+    Partial(Box<PushdownCursor<'a>>, std::vec::IntoIter<Group>),
+}
+
+impl<'a> Groups<'a> {
+    pub fn new(grouping: &'a Grouping, params: &Row) -> Self {
+        let input = Some(match &grouping.input {
+            Step::Pushdown(pushdown) if grouping.is_partial => {
+                let cursor = PushdownCursor::new(pushdown, Some(grouping), params.clone());
+                Input::Partial(Box::new(cursor), Default::default())
+            }
+            input => Input::Rows(open(input, params)),
+        });
+        let (groups, by_key, sorted_key, complete, held_back, lease) = Default::default();
+        let params = params.clone();
+        Groups { grouping, params, input, groups, by_key, sorted_key, complete, held_back, lease }
+    }
+
+    fn grow(&mut self, bytes: usize, run: &Run) -> Result<()> {
+        self.lease.get_or_insert_with(|| run.lease()).grow(bytes)
+    }
+
+    fn add(&mut self, key: Key, group: Group, run: &Run) -> Result<usize> {
+        self.grow(2 * size_of::<(Group, Key, usize)>() + key.heap_size() + group.heap_size(), run)?;
+        self.by_key.insert(key, self.groups.len());
+        self.groups.push(group);
+        Ok(self.groups.len() - 1)
+    }
+
+    fn merge(&mut self, group: Group, run: &Run) -> Result<()> {
+        let key = group.key();
+        match self.by_key.get(&key) {
+            Some(&at) => self.groups[at].merge(group),
+            None => _ = self.add(key, group, run)?,
+        }
+        Ok(())
+    }
+
+    fn update(&mut self, row: &Row, run: &Run) -> Result<()> {
+        let Grouping { group: by, aggregates, .. } = self.grouping;
+        let key = row.key(by);
+        let at = match self.by_key.get(&key) {
+            Some(&at) => at,
+            None => {
+                self.add(key, empty(by.iter().map(|&c| row[c].clone()).collect(), aggregates), run)?
+            }
+        };
+        let (group, context) = (&mut self.groups[at], run.context(&self.params));
+        let size =
+            |group: &Group| group.accumulators.iter().map(Accumulator::heap_size).sum::<usize>();
+        let before = size(group);
+        group.count_spelling(by, row);
+        let mut accumulators = group.accumulators.iter_mut().zip(aggregates);
+        fuel::for_row(|| {
+            accumulators.try_for_each(|(state, of)| state.update(of, row, 1, &context))
+        })?;
+        let growth = size(group).saturating_sub(before);
+        self.grow(growth, run)
+    }
+
+    fn complete_all(&mut self) {
+        self.by_key.clear();
+        self.complete = std::mem::take(&mut self.groups).into_iter();
+    }
+
+    /// Takes in one more row or group, and says whether there was one at hand.
+    fn take_in(&mut self, run: &mut Run) -> Result<bool> {
+        let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
+        let row = match (self.held_back.take(), self.input.as_mut().expect("it has not ended")) {
+            (Some(row), _) => {
+                self.lease = None;
+                Next::Row(row)
+            }
+            (None, Input::Rows(input)) => input.next(run)?,
+            (None, Input::Partial(input, groups)) => match groups.next() {
+                Some(group) => return self.merge(group, run).map(|()| true),
+                None => match input.next_found(run)? {
+                    Sent::Some(found) => {
+                        *groups = found.groups.into_iter();
+                        return Ok(true);
+                    }
+                    Sent::End => Next::End,
+                    Sent::Pending => Next::Pending,
+                },
+            },
+        };
+        match row {
+            Next::Pending => return Ok(false),
+            Next::End => {
+                if group.is_empty() && self.groups.is_empty() {
+                    self.groups.push(empty(Row::default(), aggregates));
+                }
+                self.input = None;
+                self.complete_all();
+            }
+            Next::Row(row) => {
+                let key = row.key(sorted_by);
+                if self.sorted_key.replace(key).is_some_and(|old| Some(old) != self.sorted_key) {
+                    self.held_back = Some(row);
+                    self.complete_all();
+                } else {
+                    self.update(&row, run)?;
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn empty(columns: Row, aggregates: &[Aggregate]) -> Group {
+    let accumulators = aggregates.iter().map(Aggregate::insert_only_accumulator).collect();
+    Group { accumulators, ..Group::new(columns, &[]) }
+}
+
+impl Cursor for Groups<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        while !run.must_yield() {
+            if let Some(group) = self.complete.next() {
+                return group.finish(&self.grouping.aggregates).map(Next::Row);
+            }
+            if self.input.is_none() {
+                return Ok(Next::End);
+            }
+            if !self.take_in(run)? {
+                break;
+            }
+        }
+        Ok(Next::Pending)
+    }
+}

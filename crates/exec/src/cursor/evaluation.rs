@@ -1,0 +1,211 @@
+//! Drives a tree of cursors: runs it for a slice of fuel, makes the requests that it left, and repeats.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use weir_expr::{Context, Expr, evaluate};
+use weir_plan::{Lookup, Prefix, Range};
+use weir_types::fuel::{self, Meter};
+use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value};
+
+use super::{BoxCursor, Next, open};
+use crate::limits::{BATCH_ROWS, ROW_FUEL, UNCHARGED_BYTES};
+use crate::scope::Scope;
+use crate::step::Step;
+use crate::{Page, effects};
+
+/// Where the answer to a request will be, by the time that the next slice begins.
+pub(crate) type Ticket<T> = Arc<OnceLock<T>>;
+
+/// Some lookups, each with where to resume it.
+type Round = Vec<(Lookup, Option<Bytes>)>;
+
+/// What the cursors of one evaluation share.
+pub(crate) struct Run<'a> {
+    pub scope: &'a Scope,
+    now: i64,
+    /// The fuel of this slice.
+    meter: Meter,
+    /// Equal ranges are asked for once.
+    ranges: HashMap<Range, Ticket<Prefix>>,
+    rounds: Vec<(Round, Ticket<Vec<Page>>)>,
+    system_tables: Vec<(TableId, Ticket<Vec<Row>>)>,
+    draws: BTreeMap<SequenceId, usize>,
+}
+
+impl Run<'_> {
+    /// Counts the handling of one row, and says whether the slice is spent. Every loop that can give or
+    /// drop rows without asking its input must call this.
+    pub fn must_yield(&self) -> bool {
+        fuel::count(ROW_FUEL);
+        self.is_spent()
+    }
+
+    /// Whether the slice is spent. Otherwise a cursor that is pending waits for a request.
+    pub fn is_spent(&self) -> bool {
+        self.meter.spent() >= fuel::SLICE
+    }
+
+    pub fn context<'c>(&'c self, params: &'c [Value]) -> Context<'c> {
+        Context { params, now: self.now, effects: Some(self.scope) }
+    }
+
+    /// A share of the statement's memory, empty at first.
+    pub fn lease(&self) -> Lease {
+        self.scope.shared.budget.lease()
+    }
+
+    /// A lease for `bytes`, unless they are too few to matter.
+    pub fn charge(&self, bytes: usize) -> Result<Option<Lease>> {
+        (bytes > UNCHARGED_BYTES).then(|| self.scope.shared.budget.charge(bytes)).transpose()
+    }
+
+    /// Whether `row` passes each of `tests` in turn.
+    pub fn passes(&self, tests: &[Expr], row: &[Value], params: &[Value]) -> Result<bool> {
+        let context = self.context(params);
+        fuel::for_row(|| {
+            for test in tests {
+                if !test.holds(row, &context)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
+    /// What `exprs` compute from `row`, and a lease for that if it is large and new.
+    pub fn project(
+        &self,
+        exprs: &[Expr],
+        row: &[Value],
+        params: &[Value],
+    ) -> Result<(Row, Option<Lease>)> {
+        let meter = Meter::start();
+        let row = evaluate(exprs, row, &self.context(params))?;
+        // Values that are only passed on have their own lease. A byte that is new has cost fuel.
+        let new_bytes = match meter.spent() as usize {
+            spent @ ..=UNCHARGED_BYTES => spent,
+            spent => spent.min(row.heap_size()),
+        };
+        Ok((row, self.charge(new_bytes)?))
+    }
+
+    pub fn request_range(&mut self, range: Range) -> Ticket<Prefix> {
+        self.ranges.entry(range).or_default().clone()
+    }
+
+    pub fn request_pages(&mut self, round: Round) -> Ticket<Vec<Page>> {
+        self.rounds.push_mut((round, Ticket::default())).1.clone()
+    }
+
+    pub fn request_system_rows(&mut self, table: TableId) -> Ticket<Vec<Row>> {
+        self.system_tables.push_mut((table, Ticket::default())).1.clone()
+    }
+
+    /// Whether there are enough draws in stock to evaluate `exprs` for `rows` rows. If not, asks for
+    /// enough for `expected` rows.
+    pub fn has_stock(&mut self, exprs: &[Expr], rows: usize, expected: usize) -> bool {
+        let (wanted, mut has_stock) = (effects::draws_of(exprs, self.scope), true);
+        for (sequence, each) in wanted {
+            if self.scope.in_stock(sequence) < each * rows {
+                *self.draws.entry(sequence).or_default() += each * expected;
+                has_stock = false;
+            }
+        }
+        has_stock
+    }
+
+    fn has_requests(&self) -> bool {
+        !(self.ranges.is_empty() && self.rounds.is_empty())
+            || !(self.system_tables.is_empty() && self.draws.is_empty())
+    }
+
+    async fn make_requests(&mut self) -> Result<()> {
+        let (snapshot, catalog) = (&self.scope.shared.snapshot, &self.scope.catalog);
+        if !self.ranges.is_empty() {
+            let (ranges, tickets): (Vec<_>, Vec<_>) = self.ranges.drain().unzip();
+            let answers = snapshot.ranges(ranges).await?;
+            tickets.iter().zip(answers).for_each(|(ticket, answer)| _ = ticket.set(answer));
+        }
+        if !self.rounds.is_empty() {
+            let all = self.rounds.iter().flat_map(|(round, _)| round.iter().cloned()).collect();
+            let mut pages = snapshot.pages(all).await?.into_iter();
+            for (round, ticket) in self.rounds.drain(..) {
+                let _ = ticket.set(pages.by_ref().take(round.len()).collect());
+            }
+        }
+        for (table, ticket) in std::mem::take(&mut self.system_tables) {
+            let _ = ticket.set(snapshot.system_rows(table, catalog).await?);
+        }
+        for (sequence, count) in std::mem::take(&mut self.draws) {
+            self.scope.stock_up(sequence, count).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A step that is being run.
+pub(crate) struct Evaluation<'a> {
+    /// Absent once it has ended.
+    cursor: Option<BoxCursor<'a>>,
+    run: Run<'a>,
+    /// Whether the last slice was spent.
+    must_yield: bool,
+}
+
+impl<'a> Evaluation<'a> {
+    pub fn new(step: &'a Step, scope: &'a Scope, params: &Row, now: i64) -> Evaluation<'a> {
+        let (ranges, rounds, system_tables, draws) = Default::default();
+        let run = Run { scope, now, meter: Meter::start(), ranges, rounds, system_tables, draws };
+        Evaluation { cursor: Some(open(step, params)), run, must_yield: false }
+    }
+
+    /// Some more rows, unless there are none.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<Row>>> {
+        let snapshot = &self.run.scope.shared.snapshot;
+        while self.cursor.is_some() {
+            if self.must_yield {
+                snapshot.pause().await?;
+            }
+            if self.run.has_requests() {
+                Box::pin(self.run.make_requests()).await?;
+            }
+            let budget = &self.run.scope.shared.budget;
+            let rows = fuel::on_lease(budget, || self.slice())?.0?;
+            if !rows.is_empty() {
+                return Ok(Some(rows));
+            }
+        }
+        Ok(None)
+    }
+
+    /// All its rows, whose memory goes on `lease`.
+    pub async fn collect(mut self, lease: &mut Lease) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
+        while let Some(batch) = self.next_batch().await? {
+            lease.hold(&batch)?;
+            if rows.is_empty() { rows = batch } else { rows.extend(batch) }
+        }
+        Ok(rows)
+    }
+
+    fn slice(&mut self) -> Result<Vec<Row>> {
+        let (mut cursor, mut rows) = (self.cursor.take().expect("it has not ended"), Vec::new());
+        self.run.meter = Meter::start();
+        // Rows that took much fuel may be large, so a batch ends with the slice.
+        while rows.len() < BATCH_ROWS && (rows.is_empty() || !self.run.is_spent()) {
+            match cursor.next(&mut self.run)? {
+                Next::Row(row) => rows.push(row),
+                Next::End => return Ok(rows),
+                Next::Pending => {
+                    assert!(self.run.is_spent() || self.run.has_requests(), "it waits for nothing");
+                    break;
+                }
+            }
+        }
+        self.must_yield = self.run.is_spent() || rows.len() == BATCH_ROWS;
+        self.cursor = Some(cursor);
+        Ok(rows)
+    }
+}

@@ -1,0 +1,261 @@
+//! Runs a [`Step`] as a tree of cursors, each of which gives its next row when it is asked.
+//!
+//! Nothing is read until it is needed, so a limit at the top stops the work at the bottom. Cursors do no
+//! I/O and never wait. One that lacks rows leaves a request with the [`Run`] and says
+//! [`Pending`](Next::Pending), as does one whose slice of fuel is spent. Its parent may go on to other
+//! inputs, so that their requests share a round trip. The [`Evaluation`] then makes the requests, or
+//! lets other tasks run, and asks again.
+
+mod aggregate;
+mod evaluation;
+mod join;
+mod merge;
+mod pushdown;
+mod scan;
+mod sort;
+
+use weir_expr::{Expr, evaluate};
+use weir_plan::TableFunction;
+use weir_types::{Lease, Result, Row, Value};
+
+pub(crate) use self::evaluation::{Evaluation, Run, Ticket};
+pub(crate) use self::pushdown::in_turn;
+use crate::limits::BATCH_ROWS;
+use crate::step::Step;
+
+/// What a cursor has to say. After [`End`](Next::End) or an error it is not asked again.
+pub(crate) enum Next {
+    Row(Row),
+    End,
+    /// It must be asked again, once the run's requests are answered and a new slice has begun.
+    Pending,
+}
+
+pub(crate) trait Cursor: Send {
+    fn next(&mut self, run: &mut Run) -> Result<Next>;
+}
+
+pub(crate) type BoxCursor<'a> = Box<dyn Cursor + 'a>;
+
+/// The next row of a cursor. If there is none, the caller returns what the cursor said instead.
+macro_rules! pull {
+    ($cursor:expr, $run:expr) => {
+        match $cursor.next($run)? {
+            Next::Row(row) => row,
+            other => return Ok(other),
+        }
+    };
+}
+use pull;
+
+/// A cursor at the start of `step`. It does no work until it is asked for a row.
+pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
+    let own = || params.clone();
+    match step {
+        Step::Scan(scan) => Box::new(scan::ScanCursor::new(scan, own())),
+        Step::Pushdown(pushdown) => Box::new(pushdown::PushdownCursor::new(pushdown, None, own())),
+        Step::System(table) => Box::new(System { table: *table, ticket: None, rows: None }),
+        Step::Values(rows) => Box::new(Values { rows: rows.iter(), params: own() }),
+        Step::Filter { input, tests } => {
+            Box::new(Filter { input: open(input, params), tests, params: own() })
+        }
+        Step::Project { input, exprs } if exprs.iter().any(draws) => Box::new(Drawing {
+            input: Some(open(input, params)),
+            exprs,
+            params: own(),
+            rows: Default::default(),
+            is_stocked: false,
+            lease: None,
+        }),
+        Step::Project { input, exprs } => {
+            Box::new(Project { input: open(input, params), exprs, params: own(), lease: None })
+        }
+        Step::Join(join) => join::open(join, params),
+        Step::Aggregate(grouping) => Box::new(aggregate::Groups::new(grouping, params)),
+        Step::Sort(sort) => Box::new(sort::Sorter::new(sort, params)),
+        Step::Limit { input, limit } => {
+            Box::new(sort::Limiter::new(open(input, params), limit, own()))
+        }
+        Step::Union { inputs, order } if order.is_empty() => {
+            Box::new(Chain { inputs: inputs.iter(), current: None, params: own() })
+        }
+        Step::Union { inputs, order } => {
+            let mut merge = merge::Merge::new(order);
+            inputs.iter().for_each(|input| merge.add(open(input, params)));
+            Box::new(merge)
+        }
+        Step::FlatMap { input, function } => {
+            Box::new(FlatMap { input: open(input, params), function, params: own(), current: None })
+        }
+    }
+}
+
+fn draws(expr: &Expr) -> bool {
+    !matches!(expr, Expr::Column(_) | Expr::Literal(_))
+        && expr.contains(&|node| matches!(node, Expr::NextValue(_)))
+}
+
+/// `left ++ right`.
+fn concat(left: &[Value], right: &[Value]) -> Row {
+    left.iter().chain(right).cloned().collect()
+}
+
+struct System {
+    table: weir_types::TableId,
+    ticket: Option<Ticket<Vec<Row>>>,
+    rows: Option<std::vec::IntoIter<Row>>,
+}
+
+impl Cursor for System {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        if self.rows.is_none() {
+            let ticket = self.ticket.get_or_insert_with(|| run.request_system_rows(self.table));
+            self.rows = ticket.get().cloned().map(Vec::into_iter);
+        }
+        match &mut self.rows {
+            Some(rows) if !run.must_yield() => Ok(rows.next().map_or(Next::End, Next::Row)),
+            _ => Ok(Next::Pending),
+        }
+    }
+}
+
+struct Values<'a> {
+    rows: std::slice::Iter<'a, Vec<Expr>>,
+    params: Row,
+}
+
+impl Cursor for Values<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        let Some(exprs) = self.rows.as_slice().first() else { return Ok(Next::End) };
+        if run.must_yield() || exprs.iter().any(draws) && !run.has_stock(exprs, 1, self.rows.len())
+        {
+            return Ok(Next::Pending);
+        }
+        self.rows.next();
+        evaluate(exprs, &[], &run.context(&self.params)).map(Next::Row)
+    }
+}
+
+struct Filter<'a> {
+    input: BoxCursor<'a>,
+    tests: &'a [Expr],
+    params: Row,
+}
+
+impl Cursor for Filter<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        loop {
+            let row = pull!(self.input, run);
+            if run.passes(self.tests, &row, &self.params)? {
+                return Ok(Next::Row(row));
+            }
+        }
+    }
+}
+
+struct Project<'a> {
+    input: BoxCursor<'a>,
+    exprs: &'a [Expr],
+    params: Row,
+    /// For the last row, if that was large: a short row can make a very long one.
+    lease: Option<Lease>,
+}
+
+impl Cursor for Project<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        self.lease = None;
+        let row = pull!(self.input, run);
+        let (row, lease) = run.project(self.exprs, &row, &self.params)?;
+        self.lease = lease;
+        Ok(Next::Row(row))
+    }
+}
+
+/// A projection that draws from sequences. It gathers rows, so as to draw for many at once.
+struct Drawing<'a> {
+    input: Option<BoxCursor<'a>>,
+    exprs: &'a [Expr],
+    params: Row,
+    rows: std::collections::VecDeque<Row>,
+    /// Whether the rows are being given out, rather than gathered.
+    is_stocked: bool,
+    lease: Option<Lease>,
+}
+
+impl Cursor for Drawing<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        if self.rows.is_empty() {
+            (self.is_stocked, self.lease) = (false, Some(run.lease()));
+        }
+        while !self.is_stocked
+            && self.rows.len() < BATCH_ROWS
+            && let Some(input) = &mut self.input
+        {
+            match input.next(run)? {
+                Next::Row(row) => {
+                    self.lease.as_mut().expect("set above").hold(std::slice::from_ref(&row))?;
+                    self.rows.push_back(row);
+                }
+                Next::End => self.input = None,
+                Next::Pending => return Ok(Next::Pending),
+            }
+        }
+        self.is_stocked = true;
+        if self.rows.is_empty() {
+            return Ok(Next::End);
+        }
+        if run.must_yield() || !run.has_stock(self.exprs, 1, self.rows.len()) {
+            return Ok(Next::Pending);
+        }
+        let row = self.rows.pop_front().expect("there is one");
+        evaluate(self.exprs, &row, &run.context(&self.params)).map(Next::Row)
+    }
+}
+
+/// The rows of one input after another.
+struct Chain<'a> {
+    inputs: std::slice::Iter<'a, Step>,
+    current: Option<BoxCursor<'a>>,
+    params: Row,
+}
+
+impl Cursor for Chain<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        loop {
+            match self.current.as_mut().map_or(Ok(Next::End), |current| current.next(run))? {
+                Next::End => match self.inputs.next() {
+                    Some(input) => self.current = Some(open(input, &self.params)),
+                    None => return Ok(Next::End),
+                },
+                other => return Ok(other),
+            }
+        }
+    }
+}
+
+struct FlatMap<'a> {
+    input: BoxCursor<'a>,
+    function: &'a TableFunction,
+    params: Row,
+    /// An input row, and what the function has yet to yield for it.
+    current: Option<(Row, Box<dyn Iterator<Item = Vec<Value>> + Send>)>,
+}
+
+impl Cursor for FlatMap<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        loop {
+            if run.must_yield() {
+                return Ok(Next::Pending);
+            }
+            if let Some((row, added)) = &mut self.current
+                && let Some(values) = added.next()
+            {
+                return Ok(Next::Row(concat(row, &values)));
+            }
+            self.current = None;
+            let row = pull!(self.input, run);
+            let added = self.function.rows(&row, &run.context(&self.params))?;
+            self.current = Some((row, Box::new(added)));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Has the store read an index, and send only what is left after a filter, a projection and a reduction.
+//!
+//! Pages are asked for in rounds, which grow while they bring little. So few rows cost few pages, and
+//! many shards few round trips. Rows come in an order that depends only on the data.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_expr::{Context, Expr};
+use weir_plan::{Found, Lookup, Reduce, Selection, Target};
+use weir_types::{Lease, PackedRow, Result, Row, ShardId, Value};
+
+use super::scan::key_of;
+use super::{Cursor, Next, Run, Ticket};
+use crate::Page;
+use crate::limits::{
+    FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
+    TINY_PAGE_BYTES,
+};
+use crate::overlay::fit;
+use crate::step::{Grouping, Pushdown};
+
+pub(super) struct PushdownCursor<'a> {
+    pushdown: &'a Pushdown,
+    /// The step above, if it takes partial groups.
+    grouping: Option<&'a Grouping>,
+    params: Row,
+    /// The lookups that have pages left, each with where to resume it. Absent until the first is wanted.
+    unread: Option<VecDeque<(Lookup, Option<Bytes>)>>,
+    asked: Option<(Vec<Lookup>, Ticket<Vec<Page>>)>,
+    at_once: usize,
+    /// The transaction's own rows, if it has written to the table. The store then only sends rows whole.
+    own: Option<Vec<Row>>,
+    rows: std::vec::IntoIter<Row>,
+    lease: Option<Lease>,
+}
+
+/// What the store has sent.
+pub(super) enum Sent {
+    Some(Found),
+    End,
+    Pending,
+}
+
+impl<'a> PushdownCursor<'a> {
+    pub fn new(pushdown: &'a Pushdown, grouping: Option<&'a Grouping>, params: Row) -> Self {
+        let (unread, asked, own, rows, lease) = Default::default();
+        PushdownCursor {
+            pushdown,
+            grouping,
+            params,
+            unread,
+            asked,
+            at_once: FIRST_SHARDS,
+            own,
+            rows,
+            lease,
+        }
+    }
+
+    fn start(&mut self, run: &Run) -> Result<Vec<Lookup>> {
+        let (access, scope) = (&self.pushdown.access, run.scope);
+        let Some(key) = key_of(access, run, &self.params)? else { return Ok(Vec::new()) };
+        let selection = match scope.is_pristine(scope.table(access.table)?) {
+            true => Arc::new(self.selection(&run.context(&self.params))?),
+            false => {
+                assert!(self.pushdown.tests.is_empty() && self.grouping.is_none());
+                let index = scope.catalog.index(access.index).expect("it was planned with this");
+                self.own = Some(scope.overlay.rows(&scope.catalog, index, &key));
+                Arc::default()
+            }
+        };
+        let lookup = |target| Lookup { index: access.index, target, selection: selection.clone() };
+        let shards = (0..scope.shared.snapshot.shard_count()).map(ShardId);
+        Ok(match scope.record_read(access, &key) {
+            false => Vec::new(),
+            true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
+            true => vec![lookup(Target::Key(key))],
+        })
+    }
+
+    fn selection(&self, context: &Context) -> Result<Selection> {
+        let Pushdown { tests, project, first, .. } = self.pushdown;
+        let close = |expr: &Expr| closed(expr, context);
+        let reduce = match (self.grouping, first) {
+            (Some(Grouping { group, aggregates, .. }), _) => {
+                let mut aggregates = aggregates.clone();
+                aggregates.iter_mut().flat_map(|a| a.exprs_mut()).for_each(|e| *e = close(e));
+                Reduce::Aggregate { group: group.clone(), aggregates }
+            }
+            (None, Some(first)) => match first.end(context)?.filter(|&end| end <= MAX_FIRST_ROWS) {
+                Some(limit) => Reduce::First { order: first.order.clone(), limit },
+                None => Reduce::Rows,
+            },
+            (None, None) => Reduce::Rows,
+        };
+        let filter = in_turn(tests.iter().map(close).collect());
+        Ok(Selection { filter, project: Some(project.iter().map(close).collect()), reduce })
+    }
+
+    /// The answers of the next round.
+    pub fn next_found(&mut self, run: &mut Run) -> Result<Sent> {
+        if self.unread.is_none() {
+            self.unread = Some(self.start(run)?.into_iter().map(|lookup| (lookup, None)).collect());
+        }
+        let unread = self.unread.as_mut().expect("it has started");
+        let Some((lookups, ticket)) = self.asked.take_if(|(_, ticket)| ticket.get().is_some())
+        else {
+            if self.asked.is_none() {
+                let round = Vec::from_iter(unread.drain(..self.at_once.min(unread.len())));
+                if round.is_empty() {
+                    return Ok(Sent::End);
+                }
+                let lookups = round.iter().map(|(lookup, _)| lookup.clone()).collect();
+                self.asked = Some((lookups, run.request_pages(round)));
+            }
+            return Ok(Sent::Pending);
+        };
+        let pages = Arc::into_inner(ticket).and_then(|pages| pages.into_inner());
+        let (mut all, count) = (Found::default(), lookups.len());
+        for (lookup, Page { mut found, resume }) in
+            lookups.into_iter().zip(pages.expect("ours alone"))
+        {
+            if let Some((error, _)) = found.errors.pop() {
+                return Err(error);
+            }
+            if resume.is_some() {
+                unread.push_front((lookup, resume));
+            }
+            all.rows.append(&mut found.rows);
+            all.groups.append(&mut found.groups);
+        }
+        let bytes = all.heap_size();
+        let has_ended_each = unread.front().is_none_or(|(_, resume)| resume.is_none());
+        self.at_once = match bytes {
+            _ if has_ended_each && bytes < count * TINY_PAGE_BYTES => {
+                MAX_TINY_PAGES.min(8 * self.at_once)
+            }
+            ..ROUND_BYTES => MAX_PAGES.min(2 * self.at_once),
+            _ => FIRST_SHARDS.max(self.at_once / 2),
+        };
+        self.lease = None;
+        self.lease = run.charge(bytes)?;
+        Ok(Sent::Some(all))
+    }
+
+    /// What the projection makes of a whole row of the table.
+    fn project(&self, mut row: Row, run: &Run) -> Result<Next> {
+        fit(&mut row, &run.scope.table(self.pushdown.access.table)?.columns);
+        Ok(Next::Row(run.project(&self.pushdown.project, &row, &self.params)?.0))
+    }
+}
+
+impl Cursor for PushdownCursor<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        let table = self.pushdown.access.table;
+        while !run.must_yield() {
+            match self.rows.next() {
+                Some(row) if self.own.is_none() => return Ok(Next::Row(row)),
+                Some(row) if run.scope.hides(table, PackedRow::pack(&row).as_bytes()) => {}
+                Some(row) => return self.project(row, run),
+                None => match self.next_found(run)? {
+                    Sent::Some(found) => self.rows = found.rows.into_iter(),
+                    Sent::Pending => break,
+                    Sent::End => {
+                        let own = self.own.as_mut().and_then(Vec::pop);
+                        return own.map_or(Ok(Next::End), |row| self.project(row, run));
+                    }
+                },
+            }
+        }
+        Ok(Next::Pending)
+    }
+}
+
+/// `expr` with its parameters and the time written in. What is constant is computed here, unless that
+/// would make it too large to be sent with the request for every page.
+fn closed(expr: &Expr, context: &Context) -> Expr {
+    let (folded, mut bytes) = (expr.bind(context), 0);
+    folded.visit(&mut |node| bytes += node.as_literal().map_or(0, Value::heap_size));
+    if bytes <= MAX_SENT_BYTES {
+        return folded;
+    }
+    let mut unfolded = expr.clone();
+    unfolded.visit_mut(&mut |node| {
+        if matches!(node, Expr::Param(_) | Expr::Now) {
+            *node = node.bind(context);
+        }
+    });
+    unfolded
+}
+
+/// One condition that passes what each of `tests` does in turn. An earlier test may be a view's, so a
+/// later one must not fail on a row that it drops, as it could under `AND` if the earlier were NULL.
+pub(crate) fn in_turn(tests: Vec<Expr>) -> Option<Expr> {
+    let mut plain = tests.clone();
+    if tests.len() <= 1 || Expr::keep_leakproof(&mut plain).is_empty() {
+        return (!tests.is_empty()).then(|| Expr::and(tests));
+    }
+    let branches = tests.into_iter().map(|test| (!test.is_true(), Expr::FALSE)).collect();
+    // The store narrows its range by the conjuncts that it can see.
+    plain.push(Expr::Case { branches, otherwise: Box::new(Expr::TRUE) });
+    Some(Expr::and(plain))
+}

@@ -1,0 +1,223 @@
+//! Reads an index in order, with the transaction's writes laid over it.
+//!
+//! A scan starts with the *head* of its key: the first few rows, which the worker caches. If more are
+//! wanted it asks for a longer head, and past the longest for the rows after the last that it has seen.
+//! A read is recorded before it is made.
+
+use std::iter::Peekable;
+
+use weir_plan::{Prefix, Range};
+use weir_types::{Key, Lease, PackedRow, Result, Row};
+
+use super::{Cursor, Next, Run, Ticket};
+use crate::limits::{HEAD_GROWTH, MAX_HEAD_ROWS, PAGE_ROWS};
+use crate::step::{Access, Bounds, Scan};
+
+pub(super) struct ScanCursor<'a> {
+    scan: &'a Scan,
+    params: Row,
+    /// Absent until the first row is asked for.
+    reading: Option<Reading>,
+}
+
+struct Reading {
+    /// What was last asked for.
+    range: Range,
+    ticket: Option<Ticket<Prefix>>,
+    /// What came, how far it has been read, and where its last row that was read starts.
+    prefix: Prefix,
+    offset: usize,
+    last_offset: usize,
+    _lease: Option<Lease>,
+    /// The sort keys that the bounds allow: from the first, and below the second.
+    span: Option<(Key, Key)>,
+    /// Whether a row within that span has been seen.
+    has_entered: bool,
+    /// The transaction's own rows that are yet to be given, if it has written to the table.
+    own: Option<Peekable<std::vec::IntoIter<(Key, PackedRow)>>>,
+}
+
+impl<'a> ScanCursor<'a> {
+    pub fn new(scan: &'a Scan, params: Row) -> Self {
+        ScanCursor { scan, params, reading: None }
+    }
+
+    /// Begins to read, unless no row can have the key.
+    fn start(&self, run: &mut Run) -> Result<Option<Reading>> {
+        let Scan { access, order, reverse, bounds, first_rows, .. } = self.scan;
+        let Some(key) = key_of(access, run, &self.params)? else { return Ok(None) };
+        let span = match bounds {
+            Some(bounds) => match self.span(bounds, &key, run)? {
+                None => return Ok(None),
+                span => span,
+            },
+            None => None,
+        };
+        let own = run.scope.overlay.touches(access.table).then(|| {
+            let index = run.scope.catalog.index(access.index).expect("it was planned with this");
+            let rows = run.scope.overlay.rows(&run.scope.catalog, index, &key).into_iter();
+            let packed = rows.map(|row| PackedRow::pack(&row));
+            let mut own = Vec::from_iter(packed.map(|row| (order.key(row.as_bytes()), row)));
+            own.sort_unstable_by(|(a, _), (b, _)| if *reverse { b.cmp(a) } else { a.cmp(b) });
+            own.into_iter().peekable()
+        });
+        let range =
+            Range { index: access.index, key, reverse: *reverse, bounds: None, rows: *first_rows };
+        let mut reading = Reading {
+            range,
+            ticket: None,
+            prefix: Prefix { is_complete: true, ..Prefix::default() },
+            offset: 0,
+            last_offset: 0,
+            _lease: None,
+            span,
+            has_entered: false,
+            own,
+        };
+        // A table that the transaction itself made has no other rows.
+        if run.scope.record_read(access, &reading.range.key) {
+            reading.ask(run)?;
+        }
+        Ok(Some(reading))
+    }
+
+    /// The sort keys that `bounds` allow among those that start with `key`, unless they allow none.
+    fn span(&self, bounds: &Bounds, key: &Key, run: &Run) -> Result<Option<(Key, Key)>> {
+        let by = self.scan.order.columns[self.scan.access.key.len()];
+        let (mut start, mut end) = key.span_of_values();
+        for (bound, is_least) in [(&bounds.least, true), (&bounds.most, false)] {
+            let Some((value, is_included)) = bound else { continue };
+            let value = value.eval(&[], &run.context(&self.params))?;
+            if value.is_null() {
+                return Ok(None);
+            }
+            let mut edge = key.clone();
+            edge.push_sorted(&value, by.descending, by.nulls_first);
+            match (is_least != by.descending, is_included) {
+                (true, true) => start = edge,
+                (true, false) => start = edge.past(),
+                (false, true) => end = edge.past(),
+                (false, false) => end = edge,
+            }
+        }
+        Ok((start < end).then_some((start, end)))
+    }
+}
+
+/// The key that `access` reads, unless it has a NULL that matches nothing.
+pub(super) fn key_of(access: &Access, run: &Run, params: &Row) -> Result<Option<Key>> {
+    let (mut key, context) = (Key::EMPTY, run.context(params));
+    for (expr, null_safe) in &access.key {
+        let value = expr.eval(&[], &context)?;
+        if value.is_null() && !null_safe {
+            return Ok(None);
+        }
+        key.push(&value);
+    }
+    Ok(Some(key))
+}
+
+impl Reading {
+    /// Asks for `self.range`.
+    fn ask(&mut self, run: &mut Run) -> Result<()> {
+        match run.scope.shared.snapshot.at_hand(&self.range) {
+            Some(prefix) => return self.receive(prefix, run),
+            None => self.ticket = Some(run.request_range(self.range.clone())),
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, prefix: Prefix, run: &Run) -> Result<()> {
+        self._lease = None;
+        self._lease = run.charge(prefix.rows.heap_size() + self.range.key.heap_size())?;
+        // A longer head starts with the same bytes as the shorter one, so reading goes on where it was.
+        // It can be no longer after all, if its rows are large.
+        let is_longer_head = self.range.bounds.is_none();
+        if is_longer_head && prefix.rows.len() <= self.prefix.rows.len() && !prefix.is_complete {
+            self.range.rows = MAX_HEAD_ROWS;
+            return Ok(());
+        }
+        self.offset = if is_longer_head { self.offset } else { 0 };
+        self.prefix = prefix;
+        Ok(())
+    }
+
+    /// Asks for the rows after those that have come, all of which have been read.
+    fn ask_for_more(&mut self, scan: &Scan, run: &mut Run) -> Result<()> {
+        let has_started = self.span.is_none() || self.has_entered;
+        let rows = self.prefix.rows.len().max(self.range.rows) * HEAD_GROWTH;
+        if self.range.bounds.is_none() && has_started && self.range.rows < MAX_HEAD_ROWS {
+            self.range.rows = rows.min(MAX_HEAD_ROWS);
+        } else {
+            self.range.bounds = self.span.clone().map(Box::new);
+            if has_started {
+                let last = self.prefix.rows.next_at(&mut { self.last_offset }).expect("one came");
+                self.range = self.range.after(&scan.order.key(last));
+                self.range.rows = rows.min(PAGE_ROWS);
+            }
+        }
+        self.ask(run)
+    }
+
+    /// Moves up to the next row of the snapshot that is within the span. Says whether there is one, or
+    /// `None` if that cannot be told yet.
+    fn seek(&mut self, scan: &Scan, run: &mut Run) -> Result<Option<bool>> {
+        loop {
+            if let Some(ticket) = &self.ticket {
+                let Some(prefix) = ticket.get().cloned() else { return Ok(None) };
+                self.ticket = None;
+                self.receive(prefix, run)?;
+            }
+            if run.must_yield() {
+                return Ok(None);
+            }
+            let mut next = self.offset;
+            let Some(row) = self.prefix.rows.next_at(&mut next) else {
+                if self.prefix.is_complete {
+                    return Ok(Some(false));
+                }
+                self.ask_for_more(scan, run)?;
+                continue;
+            };
+            let mut is_wanted = true;
+            if let Some((start, end)) = &self.span {
+                let key = scan.order.prefix(row, scan.access.key.len() + 1);
+                let (is_below, is_above) = (key < *start, key >= *end);
+                if if scan.reverse { is_below } else { is_above } {
+                    return Ok(Some(false));
+                }
+                is_wanted = !is_below && !is_above;
+                self.has_entered |= is_wanted;
+            }
+            if is_wanted && !(self.own.is_some() && run.scope.hides(scan.access.table, row)) {
+                return Ok(Some(true));
+            }
+            (self.last_offset, self.offset) = (self.offset, next);
+        }
+    }
+}
+
+impl Cursor for ScanCursor<'_> {
+    fn next(&mut self, run: &mut Run) -> Result<Next> {
+        if self.reading.is_none() {
+            if run.must_yield() {
+                return Ok(Next::Pending);
+            }
+            self.reading = self.start(run)?;
+        }
+        let (Some(reading), scan) = (&mut self.reading, self.scan) else { return Ok(Next::End) };
+        let Some(has_row) = reading.seek(scan, run)? else { return Ok(Next::Pending) };
+        let mut next = reading.offset;
+        let stored = reading.prefix.rows.next_at(&mut next).filter(|_| has_row);
+        let pick = |row: &[u8]| Next::Row(PackedRow::pick(row, &scan.columns, &scan.order.missing));
+        let comes_first = |(key, _): &(Key, PackedRow)| {
+            stored.is_none_or(|stored| (*key < scan.order.key(stored)) != scan.reverse)
+        };
+        if let Some((_, row)) = reading.own.as_mut().and_then(|own| own.next_if(comes_first)) {
+            return Ok(pick(row.as_bytes()));
+        }
+        let Some(row) = stored.map(pick) else { return Ok(Next::End) };
+        (reading.last_offset, reading.offset) = (reading.offset, next);
+        Ok(row)
+    }
+}

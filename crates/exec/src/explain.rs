@@ -1,0 +1,321 @@
+//! Physical plans as text, and the reasons why one would cost more than its answer.
+
+use std::fmt::Write;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use weir_expr::{Expr, SortKey};
+use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View};
+use weir_types::{Result, TableId};
+
+use crate::planner::{Planner, read_of};
+use crate::step::{Access, Limit, Method, Step};
+
+/// How a plan would be run.
+pub struct Explanation {
+    /// One step to a line, its inputs indented below it.
+    pub steps: String,
+    /// The stored tables that it reads, and those beneath them, oldest first.
+    pub stored: Vec<TableId>,
+    /// Why it would cost more than its answer.
+    pub caveats: Vec<String>,
+}
+
+impl Explanation {
+    /// That of `plan`, whose rows are to come in `order`.
+    pub fn of(plan: &Plan, order: &[SortKey], catalog: &Catalog) -> Result<Explanation> {
+        let compiled = Planner::new(catalog, None).compile(plan.clone(), order)?;
+        let mut steps = String::new();
+        for (constant, number) in compiled.constants.iter().zip(compiled.params..) {
+            writeln!(steps, "Let {} = {}", Expr::Param(number), constant.expr)
+                .expect("strings grow");
+        }
+        write_step(&mut steps, &compiled.step, catalog, 0);
+        let stored = stored_beneath(&compiled.step, catalog);
+        let reads_view = plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
+        let caveats = if reads_view { caveats(&compiled.step, catalog, false) } else { Vec::new() };
+        Ok(Explanation { steps, stored, caveats })
+    }
+
+    /// That of a read of one key of `view`.
+    pub fn of_reader(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Explanation> {
+        Explanation::of(&read_of(view, reader, &view.query.order), &[], catalog)
+    }
+}
+
+/// One step or stored table of a diagram.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vertex {
+    /// What it is, in a word.
+    pub title: String,
+    /// The rest of its line in `EXPLAIN`.
+    pub detail: String,
+    /// Whether it is a stored table, and so covers all rows rather than only the keys that are read.
+    pub whole: bool,
+    /// The other views that use it.
+    pub shared_with: Vec<String>,
+    /// The places of its inputs in the diagram.
+    pub inputs: Vec<usize>,
+}
+
+/// How one key of `view` is computed: its stored tables and then its steps, each after its inputs.
+pub fn diagram(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Vec<Vertex>> {
+    fn draw(
+        step: &Step,
+        (stored, catalog): (&[TableId], &Catalog),
+        all: &mut Vec<Vertex>,
+    ) -> usize {
+        let mut inputs = step
+            .inputs()
+            .into_iter()
+            .map(|input| draw(input, (stored, catalog), all))
+            .collect_vec();
+        inputs.extend(
+            step.access().and_then(|access| stored.iter().position(|&id| id == access.table)),
+        );
+        let line = describe_step(step, catalog);
+        let (title, detail) = line.split_once(' ').unwrap_or((&line, ""));
+        all.push(Vertex {
+            title: title.into(),
+            detail: detail.into(),
+            whole: false,
+            shared_with: Vec::new(),
+            inputs,
+        });
+        all.len() - 1
+    }
+    let step =
+        Planner::new(catalog, None).compile(read_of(view, reader, &view.query.order), &[])?.step;
+    let stored = stored_beneath(&step, catalog);
+    let vertex = |table: &std::sync::Arc<Table>| {
+        let uses = |other: &&std::sync::Arc<View>| {
+            other.id != view.id && other.readers.iter().any(|r| r.indexes.contains(&table.primary))
+        };
+        let sources = table.derivation.iter().flat_map(|derivation| derivation.sources());
+        Vertex {
+            title: "Stored".to_owned(),
+            detail: describe_stored(table, catalog),
+            whole: true,
+            shared_with: catalog.views().filter(uses).map(|other| other.name.clone()).collect(),
+            inputs: sources
+                .filter_map(|source| stored.iter().position(|&id| id == source))
+                .collect(),
+        }
+    };
+    let mut all = stored.iter().filter_map(|&id| catalog.table(id)).map(vertex).collect();
+    draw(&step, (&stored, catalog), &mut all);
+    Ok(all)
+}
+
+fn stored_beneath(step: &Step, catalog: &Catalog) -> Vec<TableId> {
+    let read = step.all().filter_map(|step| Some(step.access()?.table));
+    let is_stored =
+        |&id: &TableId| catalog.table(id).is_some_and(|table| table.derivation.is_some());
+    read.flat_map(|id| catalog.beneath(id)).filter(is_stored).sorted().dedup().collect()
+}
+
+fn write_step(out: &mut String, step: &Step, catalog: &Catalog, depth: usize) {
+    writeln!(out, "{:1$}{2}", "", 2 * depth, describe_step(step, catalog)).expect("strings grow");
+    step.inputs().into_iter().for_each(|input| write_step(out, input, catalog, depth + 1));
+}
+
+fn describe_step(step: &Step, catalog: &Catalog) -> String {
+    match step {
+        Step::Scan(scan) => {
+            let bounds =
+                scan.bounds.iter().flat_map(|bounds| [(">", &bounds.least), ("<", &bounds.most)]);
+            let bound = |(sign, edge): (&str, &Option<(Expr, bool)>)| {
+                edge.as_ref().map(|(value, is_in)| {
+                    format!("{sign}{} {value}", if *is_in { "=" } else { "" })
+                })
+            };
+            let direction = if scan.reverse { " backwards" } else { "" };
+            let (source, range) =
+                (access(&scan.access, catalog), clause("then", bounds.filter_map(bound)));
+            let names = scan.columns.iter().map(|&c| column_name(scan.access.table, c, catalog));
+            format!("Scan {source}{range}{direction}{}", clause("giving", names))
+        }
+        Step::Pushdown(pushdown) => format!(
+            "Pushdown to {}{}{}{}",
+            access(&pushdown.access, catalog),
+            clause("where", &pushdown.tests),
+            clause("giving", &pushdown.project),
+            pushdown.first.iter().map(limit).join(""),
+        ),
+        Step::System(_) => "System table".to_owned(),
+        Step::Values(rows) => format!(
+            "Values{}",
+            rows.iter().map(|row| format!(" ({})", row.iter().join(", "))).join(",")
+        ),
+        Step::Filter { tests, .. } => format!("Filter {}", tests.iter().join(", ")),
+        Step::Project { exprs, .. } => format!("Project ({})", exprs.iter().join(", ")),
+        Step::Join(join) => {
+            let method = match &join.method {
+                Method::Probe(arguments) => format!("by lookups{}", clause("of", arguments)),
+                Method::Merge(arguments, order) => {
+                    format!(
+                        "by merging lists{}{}",
+                        clause("of", arguments),
+                        clause("in order", order.iter().map(sort_key))
+                    )
+                }
+                Method::Hash(keys) => {
+                    format!(
+                        "by hashing{}",
+                        clause(
+                            "on",
+                            keys.iter()
+                                .map(|key| format!("left {} = right {}", key.left, key.right))
+                        )
+                    )
+                }
+            };
+            format!(
+                "Join ({}) {method}{}",
+                format!("{:?}", join.kind).to_lowercase(),
+                clause("where", &join.residual)
+            )
+        }
+        Step::Aggregate(grouping) => {
+            let group = clause("by", grouping.group.iter().copied().map(Expr::Column));
+            format!("Aggregate ({}){group}", grouping.aggregates.iter().join(", "))
+        }
+        Step::Sort(sort) => {
+            let (given, rest) = sort.limit.order.split_at(sort.presorted);
+            let ties = clause("among ties in", given.iter().map(sort_key));
+            format!("Sort{}{ties}", clause("by", rest.iter().map(sort_key)))
+        }
+        Step::Limit { limit: kept, .. } => format!("Take{}", limit(kept)),
+        Step::Union { order, .. } => {
+            format!("Union{}", clause("merged by", order.iter().map(sort_key)))
+        }
+        Step::FlatMap { function, .. } => {
+            format!("FlatMap {}({})", function.kind.name(), function.args.iter().join(", "))
+        }
+    }
+}
+
+fn clause(keyword: &str, items: impl IntoIterator<Item: ToString>) -> String {
+    let items = items.into_iter().map(|item| item.to_string()).join(", ");
+    if items.is_empty() { items } else { format!(" {keyword} {items}") }
+}
+
+fn limit(limit: &Limit) -> String {
+    let partition = clause("per", limit.partition.iter().copied().map(Expr::Column));
+    let numbering =
+        clause("numbered by", limit.numbering.map(|numbering| format!("{numbering:?}")));
+    let ties = if limit.with_ties { " with ties" } else { "" };
+    format!(
+        "{}{}{ties}{partition}{numbering}",
+        clause("first", &limit.count),
+        clause("after", &limit.offset)
+    )
+}
+
+fn sort_key(key: &SortKey) -> String {
+    format!("#{}{}", key.column, direction(key))
+}
+
+fn direction(key: &SortKey) -> &'static str {
+    match (key.descending, key.nulls_first) {
+        (false, false) => "",
+        (false, true) => " nulls first",
+        (true, true) => " desc",
+        (true, false) => " desc nulls last",
+    }
+}
+
+fn table_name(id: TableId, catalog: &Catalog) -> &str {
+    catalog.table(id).map_or("?", |table| &table.name)
+}
+
+fn column_name(table: TableId, column: usize, catalog: &Catalog) -> &str {
+    catalog.table(table).map_or("?", |table| &table.columns[column].name)
+}
+
+/// An index as `table (column, ...)`.
+pub fn describe_index(index: &Index, catalog: &Catalog) -> String {
+    let column = |&c: &usize| {
+        format!("{}{}", column_name(index.table, c, catalog), direction(&index.sort_key(c)))
+    };
+    format!(
+        "{} ({})",
+        table_name(index.table, catalog),
+        index.columns.iter().map(column).join(", ")
+    )
+}
+
+fn access(access: &Access, catalog: &Catalog) -> String {
+    let index = catalog.index(access.index).expect("it was planned with this");
+    format!(
+        "{}{}",
+        describe_index(index, catalog),
+        clause("at", access.key.iter().map(|(value, _)| value))
+    )
+}
+
+/// What a stored table holds, in one line.
+pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
+    let what = match table.derivation.as_deref().expect("it is a stored table") {
+        Derivation::Groups(groups) => {
+            let key = groups.key.iter().map(|expr| match expr.as_column() {
+                Some(column) => column_name(groups.source, column, catalog).to_owned(),
+                None => expr.to_string(),
+            });
+            let (source, filter) =
+                (table_name(groups.source, catalog), clause("where", &groups.filter));
+            format!(
+                "groups of {source}{filter}{}{}",
+                clause("by", key),
+                clause("with", &groups.aggregates)
+            )
+        }
+        Derivation::Join(join) => {
+            let parts = join.parts.iter().map(|part| table_name(part.table, catalog));
+            format!("rows of {}{}", { parts }.join(" joined to "), clause("with", &join.computed))
+        }
+    };
+    let state = match catalog.stale().get(&table.id) {
+        None => "",
+        Some(Staleness::Pending | Staleness::Building(_)) => " (being built)",
+        Some(Staleness::Suspended) => " (suspended)",
+    };
+    format!("{}: {what}{state}", table.name)
+}
+
+pub(crate) fn sorts_for_limit(step: &Step) -> bool {
+    matches!(step, Step::Sort(sort) if sort.presorted == 0 && sort.limit.count.is_some())
+}
+
+/// Why a read of a view by `step` would cost more than its answer. It `is_keyed` if that should be short.
+pub(crate) fn caveats(step: &Step, catalog: &Catalog, is_keyed: bool) -> Vec<String> {
+    let tables = |step: &Step| {
+        let read = step.all().filter_map(|step| Some(table_name(step.access()?.table, catalog)));
+        read.unique().join(", ")
+    };
+    let is_short = |step: &Step| {
+        step.all().all(|step| step.access().is_none()) || matches!(step, Step::Limit { .. })
+    };
+    let caveat = |step: &Step| match step {
+        Step::Pushdown(pushdown) if is_keyed && pushdown.access.key.is_empty() => Some(format!(
+            "a miss scans {}, because the key does not lead to an index of it",
+            tables(step)
+        )),
+        Step::Aggregate(grouping) if !is_short(&grouping.input) => {
+            let reduces =
+                grouping.aggregates.iter().any(|aggregate| !aggregate.function.is_ordered());
+            let is_of_firsts = matches!(&grouping.input, Step::Union { inputs, .. } if inputs.iter().all(is_short));
+            let why = "an aggregate can be stored only if it does not read the time, and each of its rows is one row of a table and what that refers to";
+            (reduces && !is_of_firsts)
+                .then(|| format!("a miss aggregates rows of {}: {why}", tables(step)))
+        }
+        _ if sorts_for_limit(step) && step.all().any(|step| step.access().is_some()) => {
+            Some(format!(
+                "a miss sorts rows of {}, because no index can hold them in that order",
+                tables(step)
+            ))
+        }
+        _ => None,
+    };
+    step.all().filter_map(caveat).unique().collect()
+}

@@ -1,0 +1,69 @@
+//! The sizes and bounds of planning and running a query.
+
+use weir_types::fuel;
+
+/// The rows in a batch of results.
+pub const BATCH_ROWS: usize = 1024;
+/// What handling a row costs a cursor, apart from its expressions.
+pub const ROW_FUEL: u64 = 128;
+/// What a cursor may hold without a lease. Each takes about [`CURSOR_BYTES`] besides.
+pub const UNCHARGED_BYTES: usize = 16 << 10;
+pub const CURSOR_BYTES: usize = 1024;
+
+/// How many rows a scan asks for at first, if nothing says how many are wanted.
+pub const FIRST_ROWS: usize = 64;
+/// If a limit does, it asks for so many more. That leaves a cached head some rows to lose.
+pub const SPARE_ROWS: usize = 12;
+/// Each time that a scan wants more, it asks for this many times as much.
+pub const HEAD_GROWTH: usize = 4;
+/// The longest head of a list that a scan asks for, and so that is cached.
+pub const MAX_HEAD_ROWS: usize = 1024;
+/// The most rows that it asks for at a time after that.
+pub const PAGE_ROWS: usize = 4096;
+
+/// How many probes a join starts together at first, and what the rows that wait for theirs may take.
+pub const FIRST_LOOKAHEAD: usize = 24;
+pub const LOOKAHEAD_BYTES: usize = 2 << 20;
+
+/// The most rows that are sorted without letting other tasks run.
+pub const SORTED_RUN_ROWS: usize = 4096;
+
+/// The most first rows that the store is asked to keep.
+pub const MAX_FIRST_ROWS: usize = 10_000;
+/// The most that the constants of an expression may take, if it is left to the store.
+pub const MAX_SENT_BYTES: usize = 1 << 20;
+/// The pages of a whole table that are asked for at once, before anything is known of their size.
+pub const FIRST_SHARDS: usize = 2;
+/// A round of pages that brings more than this is followed by a smaller one.
+pub const ROUND_BYTES: usize = 1 << 20;
+/// The most pages in a round, and the most if each has been a whole shard of under so many bytes.
+pub const MAX_PAGES: usize = 128;
+pub const MAX_TINY_PAGES: usize = 1024;
+pub const TINY_PAGE_BYTES: usize = 256;
+
+/// Comparing ways to join can take exponential time, so it stops after this many operators.
+pub const MAX_OPERATORS_TRIED: usize = 5_000;
+/// The most joins that are reordered together, and the most sources that are tried as the first.
+pub const MAX_BLOCK_JOINS: usize = 100;
+pub const MAX_STARTS_TRIED: usize = 6;
+/// The most other forms of a block that are tried, and the most branches of an `OR` that are read apart.
+pub const MAX_VARIANTS: usize = 4;
+pub const MAX_BRANCHES: usize = 8;
+/// The most keys of an order that an index is made for.
+pub const MAX_ORDER_COLUMNS: usize = 4;
+/// An aggregate is moved below each join in two ways, so the search doubles with every one.
+pub const MAX_JOINS_BELOW_AGGREGATE: usize = 10;
+/// The largest expression that a stored table may have.
+pub const MAX_STORED_NODES: usize = 1024;
+/// The bounds on a plan with its views written out.
+pub const MAX_PLAN_DEPTH: usize = 1000;
+pub const MAX_PLAN_OPERATORS: usize = 50_000;
+/// The most that an expression may grow by when a projection beneath it is written into it.
+pub const MAX_INLINED_NODES: usize = 256;
+/// The bytes, or the fuel, of all the constants in a test. It is less than a row may hold or spend.
+pub const MAX_TEST_CONSTANTS: u64 = 96 << 20;
+
+const _: () = assert!(ROW_FUEL * SORTED_RUN_ROWS as u64 <= fuel::SLICE);
+const _: () = assert!(MAX_BLOCK_JOINS + MAX_VARIANTS + 1 < u128::BITS as usize);
+const _: () = assert!(FIRST_ROWS < MAX_HEAD_ROWS && MAX_HEAD_ROWS <= PAGE_ROWS);
+const _: () = assert!(MAX_TINY_PAGES * TINY_PAGE_BYTES <= ROUND_BYTES);

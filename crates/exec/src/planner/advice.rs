@@ -1,0 +1,230 @@
+//! Says which indexes and stored tables a view needs, by planning its reads as if any could be had.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use weir_expr::{Aggregate, Context, Expr, SortKey};
+use weir_plan::{
+    Advice, Catalog, Column, Derivation, Edit, Groups, Index, Object, Plan, Reader, Table, Top,
+    View,
+};
+use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type, Value};
+
+use super::Planner;
+use super::estimate::PAGE_ROWS;
+use crate::explain::caveats;
+use crate::step::Step;
+
+pub(super) struct Advisor<'a> {
+    fresh_id: &'a mut dyn FnMut() -> u32,
+    /// Whether indexes may be made for orders, as well as for keys.
+    pub advises_orders: bool,
+    /// What has been made, whether or not it came to be used.
+    made: Vec<Object>,
+}
+
+impl Advisor<'_> {
+    pub fn has_made(&self, id: IndexId) -> bool {
+        self.made.iter().any(|object| matches!(object, Object::Index(index) if index.id == id))
+    }
+}
+
+/// What `reader` needs, which is a way to read `view`. Fails if the view cannot be kept at all.
+pub fn advise(
+    view: &View,
+    reader: &Reader,
+    catalog: &Catalog,
+    fresh_id: &mut dyn FnMut() -> u32,
+) -> Result<Advice> {
+    admit(&view.query.plan)?;
+    let mut planner = Planner::new(catalog, None);
+    planner.catalog.apply(&[View { readers: vec![reader.clone()], ..view.clone() }.into()]);
+    planner.advisor = Some(Advisor { fresh_id, advises_orders: true, made: Vec::new() });
+    let is_keyed_elsewhere =
+        reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
+
+    let mut steps = vec![planner.compile(read_of(view, reader, &view.query.order), &[])?.step];
+    let notices = caveats(&steps[0], &planner.catalog, !reader.key.is_empty());
+    // A view that is indexed is probably never read whole, unless its own limit makes that short.
+    if is_keyed_elsewhere && !has_outer_limit(&view.query.plan) {
+        steps.clear();
+    }
+    for order in &reader.orders {
+        steps.push(planner.compile(read_of(view, reader, order), &[])?.step);
+    }
+    // A transaction that has written beneath a stored table must still be able to look the key up.
+    planner.advisor.as_mut().expect("set above").advises_orders = false;
+    if !reader.key.is_empty() {
+        planner.uses_stored = false;
+        steps.push(planner.compile(read_of(view, reader, &[]), &[])?.step);
+    }
+    planner.advisor.as_mut().expect("set above").advises_orders = true;
+
+    let used =
+        |step: &Step| step.all().filter_map(Step::access).map(|access| access.index).collect_vec();
+    let mut indexes = BTreeSet::from_iter(steps.iter().flat_map(used));
+    let tables =
+        indexes.iter().filter_map(|&id| planner.catalog.index(id)).map(|index| index.table);
+    let tables = BTreeSet::from_iter(tables.flat_map(|table| planner.catalog.beneath(table)));
+    for &id in &tables {
+        let table = planner.table(id)?.clone();
+        indexes.insert(table.primary);
+        for lookup in upkeep_of(&table, &planner.catalog) {
+            planner.reads_views = false;
+            indexes.extend(used(&planner.compile(lookup, &[])?.step));
+        }
+    }
+    let mut made = planner.advisor.take().expect("set above").made;
+    made.retain(|object| match object {
+        Object::Table(table) => tables.contains(&table.id),
+        Object::Index(index) => indexes.contains(&index.id),
+        _ => false,
+    });
+    let notices = notices.into_iter().map(Notice::new).collect();
+    Ok(Advice { made, indexes: indexes.into_iter().collect(), notices })
+}
+
+fn has_outer_limit(plan: &Plan) -> bool {
+    match plan {
+        Plan::Project { input, .. } | Plan::Filter { input, .. } => has_outer_limit(input),
+        Plan::TopK { top, .. } => top.partition.is_empty() && top.limit.is_some(),
+        _ => false,
+    }
+}
+
+/// A read of one key. If there is an `order`, it is of the first page in that.
+pub(crate) fn read_of(view: &View, reader: &Reader, order: &[SortKey]) -> Plan {
+    let rows = Plan::View { id: view.id, width: view.query.plan.width() };
+    let pins = reader
+        .key
+        .iter()
+        .enumerate()
+        .map(|(at, &column)| Expr::Column(column).equals(Expr::Param(at)));
+    let (rows, limit) = (rows.filter(Expr::and(pins)), Some(Expr::literal(PAGE_ROWS as i64)));
+    if order.is_empty() {
+        rows
+    } else {
+        rows.top_k(Top { order: order.to_vec(), limit, ..Top::default() })
+    }
+}
+
+/// The lookups that building a stored table and keeping it up to date make, other than by a primary key.
+fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
+    let rows =
+        |id| Plan::Table { id, width: catalog.table(id).expect("a source exists").columns.len() };
+    let pinned = |id, key: &[usize]| {
+        let pins = key
+            .iter()
+            .enumerate()
+            .map(|(at, &column)| Expr::Column(column).not_distinct(Expr::Param(at)));
+        rows(id).filter(Expr::and(pins))
+    };
+    match table.derivation.as_deref() {
+        None => Vec::new(),
+        Some(Derivation::Groups(groups)) => {
+            let key = groups.key_columns();
+            let extremes =
+                groups.aggregates.iter().filter(|aggregate| Groups::is_extreme(aggregate));
+            let extreme = |of: &Aggregate| {
+                pinned(groups.source, &key).aggregate(Vec::new(), vec![of.clone()])
+            };
+            let first = key.get(..1).map(|first| pinned(groups.source, first));
+            extremes.map(extreme).chain(first).collect()
+        }
+        Some(Derivation::Join(join)) => {
+            join.parts[1..].iter().map(|part| pinned(table.id, &part.key)).collect()
+        }
+    }
+}
+
+impl Planner<'_> {
+    /// Makes an index. There must be an advisor.
+    pub(super) fn add_index(&mut self, table: TableId, order: &[SortKey]) -> Arc<Index> {
+        let advisor = self.advisor.as_mut().expect("only an advisor makes indexes");
+        let columns = order.iter().map(|key| key.column).collect();
+        let reordered =
+            order.iter().copied().filter(|key| *key != SortKey::ascending(key.column)).collect();
+        let index = Index::new(IndexId((advisor.fresh_id)()), table, columns);
+        let index = Arc::new(Index { reordered, implicit: true, ..index });
+        self.make(Object::Index(index.clone()));
+        index
+    }
+
+    /// Makes a stored table, if there is an advisor.
+    pub(super) fn add_stored(&mut self, derivation: Derivation) -> Option<TableId> {
+        let advisor = self.advisor.as_mut()?;
+        let (id, primary) = (TableId((advisor.fresh_id)()), IndexId((advisor.fresh_id)()));
+        let (key, columns) = columns_of(&derivation, &self.catalog);
+        let index =
+            Index { unique: true, implicit: true, ..Index::new(primary, id, (0..key).collect()) };
+        let (checks, foreign_keys, comment) = Default::default();
+        let (name, derivation) = (format!("stored_{}", id.0), Some(Arc::new(derivation)));
+        let table = Table { id, name, columns, primary, checks, foreign_keys, comment, derivation };
+        self.make(Object::Table(Arc::new(table)));
+        self.make(Object::Index(Arc::new(index)));
+        Some(id)
+    }
+
+    fn make(&mut self, object: Object) {
+        self.catalog.apply(&[Edit::Put(object.clone())]);
+        self.advisor.as_mut().expect("only an advisor makes things").made.push(object);
+    }
+}
+
+/// How many columns the primary key of a stored table has, and all its columns. Their names are for
+/// `EXPLAIN`. Nothing that reads them needs a type.
+fn columns_of(derivation: &Derivation, catalog: &Catalog) -> (usize, Vec<Column>) {
+    let named = |name: &str| Column::new(name, Type::Unknown);
+    let copied = |columns: &[Column], expr: &Expr| {
+        named(expr.columns().first().map_or("constant", |&c| &columns[c].name))
+    };
+    let table = |id| catalog.table(id).expect("a source exists");
+    let mut columns = Vec::new();
+    let key = match derivation {
+        Derivation::Groups(groups) => {
+            columns
+                .extend(groups.key.iter().map(|expr| copied(&table(groups.source).columns, expr)));
+            columns
+                .extend(groups.aggregates.iter().map(|aggregate| named(aggregate.function.name())));
+            columns.push(named("state"));
+            groups.key.len()
+        }
+        Derivation::Join(join) => {
+            for part in &join.parts {
+                columns.extend(
+                    part.columns.iter().map(|expr| copied(&table(part.table).columns, expr)),
+                );
+            }
+            let computed = join.computed.iter().map(|expr| copied(&columns, expr)).collect_vec();
+            columns.extend(computed);
+            catalog.primary_key(table(join.parts[0].table)).columns.len()
+        }
+    };
+    (key, columns)
+}
+
+/// Refuses a plan that would not give the same rows each time that it was run at one position.
+fn admit(plan: &Plan) -> Result<()> {
+    for operator in plan.operators() {
+        if operator.exprs().into_iter().any(Expr::is_volatile) {
+            return Err(Error::unsupported("a volatile function in a materialized view"));
+        }
+        if operator.exprs().iter().any(|expr| expr.contains(&|node| matches!(node, Expr::Param(_))))
+        {
+            return Err(Error::unsupported("a parameter in a materialized view"));
+        }
+        let Plan::TopK { top, .. } = operator else { continue };
+        let offset = (&top.offset, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+        for (count, clause, code) in
+            [offset, (&top.limit, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE)]
+        {
+            let count =
+                count.as_ref().map(|count| count.eval(&[], &Context::default())).transpose()?;
+            if let Some(Value::Int(..0)) = count {
+                return Err(Error::new(code, format!("{clause} must not be negative")));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! Plans an aggregate that is not [stored](super::stored).
+
+use weir_expr::{Aggregate, AggregateFunction, Expr, SortKey};
+use weir_plan::{Groups, Plan};
+use weir_types::Result;
+
+use super::estimate::{FILTER_SHARE, Planned, Want};
+use super::facts::{carry, is_fixed, pins};
+use super::{Planner, can_send, union};
+use crate::step::{Grouping, Limit, Step};
+
+impl Planner<'_> {
+    pub(super) fn aggregate(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+        tests: Vec<Expr>,
+        want: &Want,
+    ) -> Result<Planned> {
+        // With no group columns there is a row even for no input, so no test may move below.
+        let (below, above) = match group {
+            [] => (Vec::new(), tests),
+            _ => carry(tests, |column| group.get(column).copied()),
+        };
+        let is_single = group.iter().all(|&column| pins(&below, column) || is_fixed(input, column));
+        let of_input = |key: &SortKey| Some(SortKey { column: *group.get(key.column)?, ..*key });
+        let is_lazy = want.rows.is_some() && !is_single;
+        let order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
+        let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
+
+        let extremes =
+            if is_single { self.extremes(input, group, aggregates, &below)? } else { None };
+        let rows = want.rows.filter(|_| !order.is_empty());
+        let wanted = Want { order, rows, is_reduced };
+        let planned = extremes.map_or_else(|| self.plan(input, below, &wanted), Ok)?;
+
+        let ordered = planned.ordered.min(wanted.order.len());
+        let is_whole_table = |step: &Step| match step {
+            Step::Pushdown(pushdown) => {
+                pushdown.first.is_none() && self.is_pristine(pushdown.access.table)
+            }
+            _ => false,
+        };
+        let grouping = Grouping {
+            is_partial: is_reduced && is_whole_table(&planned.step),
+            input: planned.step,
+            group: group.to_vec(),
+            aggregates: aggregates.to_vec(),
+            sorted_by: wanted.order[..ordered].iter().map(|key| key.column).collect(),
+        };
+        let planned = Planned {
+            step: Step::Aggregate(Box::new(grouping)),
+            rows: if is_single { 1.0 } else { (planned.rows * FILTER_SHARE).max(1.0) },
+            startup: if ordered > 0 { planned.startup + 1.0 } else { planned.cost },
+            cost: planned.cost,
+            ordered: if is_single { want.order.len() } else { ordered },
+            is_single: is_single || planned.is_single,
+        };
+        Ok(planned.filter(above))
+    }
+
+    /// If the aggregates of one group are all a `min` or a `max`, a row that has each, if indexes can find
+    /// those. If there are no aggregates, any row.
+    fn extremes(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+        tests: &[Expr],
+    ) -> Result<Option<Planned>> {
+        let order_for = |aggregate: &Aggregate| {
+            let is_plain = Groups::is_extreme(aggregate) && aggregate.filter.is_none();
+            let column = aggregate.args.first()?.as_column().filter(|_| is_plain)?;
+            let descending = aggregate.function == AggregateFunction::Max;
+            Some(vec![SortKey { column, descending, nulls_first: false }])
+        };
+        let orders = aggregates.iter().map(order_for).collect::<Option<Vec<_>>>();
+        let Some(mut orders) = orders.filter(|_| !self.is_volatile(input)) else { return Ok(None) };
+        orders.resize(orders.len().max(1), Vec::new());
+        let mut firsts = Vec::new();
+        for order in orders {
+            // Without its NULLs any index of the column will do, but a group needs a row even if that is NULL.
+            let counted = order.iter().filter(|_| group.is_empty());
+            let counted = counted.map(|key| !Expr::Column(key.column).is_null());
+            let tests = tests.iter().cloned().chain(counted).collect();
+            let want = Want { order, rows: Some(1.0), is_reduced: false };
+            let planned = self.plan(input, tests, &want)?;
+            if planned.ordered < want.order.len() {
+                return Ok(None);
+            }
+            let (cost, count) = (planned.effort(&want), Some(Expr::literal(1_i64)));
+            let limit = Box::new(Limit { count, ..Limit::default() });
+            firsts.push(Planned {
+                cost,
+                rows: 1.0,
+                ..planned.wrap(|input| Step::Limit { input, limit })
+            });
+        }
+        Ok(Some(union(firsts, &Want::default())))
+    }
+}

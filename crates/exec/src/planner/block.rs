@@ -1,0 +1,299 @@
+//! A tree of joins, filters and projections, flattened so that its inputs can be joined in any order.
+//!
+//! The inputs are its *sources*, whose columns are numbered one after another. The right side of an
+//! outer, semi or anti join is always one source.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use weir_expr::{Expr, SortKey};
+use weir_plan::{JoinKind, Plan};
+use weir_types::Result;
+
+use super::check_constants;
+use super::facts::{as_equality, as_pin, equality, nodes};
+use crate::limits::{MAX_BLOCK_JOINS, MAX_INLINED_NODES};
+
+/// A set of sources, with a bit for each.
+pub(super) type Sources = u128;
+
+#[derive(Clone, Default)]
+pub(super) struct Block<'p> {
+    pub sources: Vec<Source<'p>>,
+    /// In the order in which they were written, innermost first.
+    pub tests: Vec<Test>,
+    pub classes: Vec<Class>,
+    pub outputs: Vec<Expr>,
+    /// The wanted order: what each key sorts by, and how.
+    pub order: Vec<(Expr, SortKey)>,
+    joins: usize,
+}
+
+#[derive(Clone)]
+pub(super) struct Source<'p> {
+    pub plan: Cow<'p, Plan>,
+    pub columns: Range<usize>,
+    /// How it is joined to those before it.
+    pub kind: JoinKind,
+}
+
+#[derive(Clone)]
+pub(super) struct Test {
+    pub expr: Expr,
+    /// The sources that must have been joined before it is tried. If it can fail, those are all that
+    /// it was written above, and so it comes after their tests.
+    pub after: Sources,
+    /// The source whose rows it matches, if that is not joined by an inner join.
+    pub owner: Option<usize>,
+    pub is_leakproof: bool,
+}
+
+/// Columns of inner sources that are all equal. It stands for the tests that say so.
+#[derive(Clone)]
+pub(super) struct Class {
+    pub columns: Vec<usize>,
+    /// What they equal, if that is known.
+    pub value: Option<Expr>,
+    /// Whether they may all be NULL.
+    pub null_safe: bool,
+}
+
+/// What is above an operator that is being flattened.
+#[derive(Clone, Copy)]
+struct Above {
+    has_join: bool,
+    /// By how much writing projections into it has made an expression grow.
+    growth: usize,
+}
+
+impl<'p> Block<'p> {
+    /// The block for the rows of `plan` that pass `tests`, unless it is a projection that must stay as it is.
+    pub fn of(plan: &'p Plan, tests: &[Expr], order: &[SortKey]) -> Result<Option<Block<'p>>> {
+        let (mut block, above) = (Block::default(), Above { has_join: false, growth: 1 });
+        let (outputs, scope) = match plan {
+            Plan::Project { input, exprs } => {
+                let is_large = |column: usize| nodes(&exprs[column]) > MAX_INLINED_NODES;
+                if exprs.iter().any(Expr::is_volatile)
+                    || tests.iter().flat_map(Expr::columns).any(is_large)
+                {
+                    return Ok(None);
+                }
+                let (below, scope) = block.flatten(input, above)?;
+                (exprs.iter().map(|expr| expr.substitute(&below)).collect(), scope)
+            }
+            _ => block.flatten(plan, above)?,
+        };
+        for test in tests {
+            block.add_test(test.substitute(&outputs), scope, None)?;
+        }
+        block.order = order.iter().map(|&key| (outputs[key.column].clone(), key)).collect();
+        block.outputs = outputs;
+        block.settle();
+        Ok(Some(block))
+    }
+
+    /// Adds the sources and tests of `plan`. Gives its columns, and those sources.
+    fn flatten(&mut self, plan: &'p Plan, above: Above) -> Result<(Vec<Expr>, Sources)> {
+        match plan {
+            Plan::Filter { input, predicate } if !(above.has_join && predicate.is_volatile()) => {
+                let (columns, scope) = self.flatten(input, above)?;
+                self.add_test(predicate.substitute(&columns), scope, None)?;
+                return Ok((columns, scope));
+            }
+            Plan::Project { input, exprs } => {
+                let growth = above.growth * exprs.iter().map(nodes).max().unwrap_or(1);
+                // A join could not use a value as its key if computing that might fail.
+                let must_stay =
+                    |expr: &Expr| expr.is_volatile() || above.has_join && expr.can_fail();
+                if growth <= MAX_INLINED_NODES && !exprs.iter().any(must_stay) {
+                    let (below, scope) = self.flatten(input, Above { growth, ..above })?;
+                    return Ok((exprs.iter().map(|expr| expr.substitute(&below)).collect(), scope));
+                }
+            }
+            Plan::Join { kind, left, right, on, residual }
+                if self.joins < MAX_BLOCK_JOINS
+                    && !(above.has_join && residual.as_ref().is_some_and(Expr::is_volatile)) =>
+            {
+                self.joins += 1;
+                let above = Above { has_join: true, ..above };
+                let (mut columns, of_left) = self.flatten(left, above)?;
+                let ((mut others, of_right), owner) = match kind {
+                    JoinKind::Inner => (self.flatten(right, above)?, None),
+                    _ => (self.add_leaf(right, *kind), Some(self.sources.len() - 1)),
+                };
+                let (scope, width) = (of_left | of_right, columns.len());
+                for key in on {
+                    let (a, b) = (columns[key.left].clone(), others[key.right].clone());
+                    self.add_test(equality(a, b, key.null_safe), scope, owner)?;
+                }
+                columns.append(&mut others);
+                if let Some(residual) = residual {
+                    self.add_test(residual.substitute(&columns), scope, owner)?;
+                }
+                columns.truncate(if kind.keeps_right() { columns.len() } else { width });
+                return Ok((columns, scope));
+            }
+            _ => {}
+        }
+        Ok(self.add_leaf(plan, JoinKind::Inner))
+    }
+
+    fn add_leaf(&mut self, plan: &'p Plan, kind: JoinKind) -> (Vec<Expr>, Sources) {
+        let columns = self.add_source(Cow::Borrowed(plan), kind);
+        (columns.map(Expr::Column).collect(), 1 << (self.sources.len() - 1))
+    }
+
+    /// Adds a source, and gives its columns.
+    pub fn add_source(&mut self, plan: Cow<'p, Plan>, kind: JoinKind) -> Range<usize> {
+        assert!(self.sources.len() < Sources::BITS as usize);
+        let start = self.sources.last().map_or(0, |last| last.columns.end);
+        let columns = start..start + plan.width();
+        self.sources.push(Source { plan, columns: columns.clone(), kind });
+        columns
+    }
+
+    /// Adds a condition that was written above the sources in `scope`.
+    pub fn add_test(
+        &mut self,
+        condition: Expr,
+        scope: Sources,
+        owner: Option<usize>,
+    ) -> Result<()> {
+        check_constants(&condition)?;
+        let mut leakproof = condition.into_conjuncts();
+        let risky = Expr::keep_leakproof(&mut leakproof);
+        for expr in leakproof {
+            let after = self.sources_of(&expr);
+            self.tests.push(Test { expr, after, owner, is_leakproof: true });
+        }
+        // These stay one test, because under `AND` a false operand outweighs a failing one.
+        if !risky.is_empty() {
+            self.tests.push(Test {
+                expr: Expr::and(risky),
+                after: scope,
+                owner,
+                is_leakproof: false,
+            });
+        }
+        Ok(())
+    }
+
+    /// Makes inner joins of the outer ones whose padded rows would be dropped, and gathers the classes.
+    pub fn settle(&mut self) {
+        for nth in (0..self.sources.len()).rev() {
+            let is_padding = |column: usize| self.sources[nth].columns.contains(&column);
+            let rejects = |test: &Test| {
+                test.owner.is_none()
+                    && test.after >> nth & 1 == 1
+                    && test.expr.is_null_rejecting(&is_padding)
+            };
+            if self.sources[nth].kind == JoinKind::Left && self.tests.iter().any(rejects) {
+                self.make_inner(nth);
+            }
+        }
+        for test in std::mem::take(&mut self.tests) {
+            let is_inner = |nth: usize| self.sources[nth].kind == JoinKind::Inner;
+            let is_plain =
+                test.owner.is_none() && test.is_leakproof && members(test.after).all(is_inner);
+            if !(is_plain && self.absorb(&test.expr)) {
+                self.tests.push(test);
+            }
+        }
+    }
+
+    pub fn make_inner(&mut self, nth: usize) {
+        self.sources[nth].kind = JoinKind::Inner;
+        self.tests.iter_mut().for_each(|test| _ = test.owner.take_if(|owner| *owner == nth));
+    }
+
+    /// Makes `test` part of a class if it can be, and says whether it did.
+    fn absorb(&mut self, test: &Expr) -> bool {
+        let (columns, value, null_safe) = match (as_pin(test), as_equality(test)) {
+            (Some(pin), _) => (vec![pin.column], Some(pin.value), pin.null_safe),
+            (_, Some((&Expr::Column(a), &Expr::Column(b), safe))) if a != b => {
+                (vec![a, b], None, safe)
+            }
+            _ => return false,
+        };
+        let meets = |class: &Class| columns.iter().any(|column| class.columns.contains(column));
+        let values =
+            self.classes.iter().filter(|class| meets(class)).flat_map(|class| &class.value);
+        if !itertools::Itertools::all_equal(&mut values.chain(&value)) {
+            return false;
+        }
+        let mut merged = Class { columns: columns.clone(), value, null_safe };
+        for class in self.classes.extract_if(.., |class| meets(class)) {
+            merged.columns.extend(class.columns);
+            merged.value = merged.value.or(class.value);
+            merged.null_safe &= class.null_safe;
+        }
+        merged.columns.sort_unstable();
+        merged.columns.dedup();
+        self.classes.push(merged);
+        true
+    }
+
+    pub fn source_of(&self, column: usize) -> usize {
+        self.sources.partition_point(|source| source.columns.end <= column)
+    }
+
+    pub fn sources_of(&self, expr: &Expr) -> Sources {
+        let mut sources = 0;
+        expr.visit(&mut |node| sources |= node.as_column().map_or(0, |c| 1 << self.source_of(c)));
+        sources
+    }
+
+    pub fn all(&self) -> Sources {
+        (1 << self.sources.len()) - 1
+    }
+
+    pub fn class_of(&self, column: usize) -> Option<&Class> {
+        self.classes.iter().find(|class| class.columns.contains(&column))
+    }
+
+    /// `column`, and the others that equal it.
+    pub fn equals(&self, column: usize) -> impl Iterator<Item = usize> {
+        let others = self.class_of(column).into_iter().flat_map(|class| &class.columns);
+        [column].into_iter().chain(others.copied().filter(move |&other| other != column))
+    }
+
+    /// Whether `expr` is the same for all rows.
+    pub fn is_fixed(&self, expr: &Expr) -> bool {
+        let has_value = |column| self.class_of(column).is_some_and(|class| class.value.is_some());
+        expr.as_column().map_or(expr.is_constant(), has_value)
+    }
+
+    /// The conditions on which a source that is not inner is joined.
+    pub fn conditions(&self, nth: usize) -> impl Iterator<Item = &Test> {
+        self.tests.iter().filter(move |test| test.owner == Some(nth))
+    }
+
+    /// The sources that must be joined before source `nth`.
+    pub fn prerequisites(&self, nth: usize) -> Sources {
+        self.conditions(nth).fold(0, |all, test| all | test.after) & !(1 << nth)
+    }
+
+    /// The columns that are read after their source has been joined, or while it is.
+    pub fn columns_used(&self) -> BTreeSet<usize> {
+        let spanning = self.tests.iter().filter(|test| {
+            let is_inner = |nth: usize| self.sources[nth].kind == JoinKind::Inner;
+            test.owner.is_some()
+                || test.after.count_ones() > 1
+                || !members(test.after).all(is_inner)
+        });
+        let exprs = self.outputs.iter().chain(self.order.iter().map(|(expr, _)| expr));
+        let joined = self.classes.iter().filter(|class| class.value.is_none());
+        let read = exprs.chain(spanning.map(|test| &test.expr)).flat_map(Expr::columns);
+        read.chain(joined.flat_map(|class| class.columns.iter().copied())).collect()
+    }
+}
+
+/// The numbers of some sources, in order.
+pub(super) fn members(mut sources: Sources) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let nth = (sources != 0).then(|| sources.trailing_zeros() as usize)?;
+        sources &= sources - 1;
+        Some(nth)
+    })
+}

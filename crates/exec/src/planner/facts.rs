@@ -1,0 +1,220 @@
+//! What can be told from tests and plans. A "no" may always be too cautious.
+
+use weir_expr::{Comparison, Expr};
+use weir_plan::{Catalog, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind};
+use weir_types::Value;
+
+use crate::step::Bounds;
+
+/// A column that must have a known value.
+#[derive(Clone)]
+pub(super) struct Pin {
+    pub column: usize,
+    pub value: Expr,
+    /// Whether NULL matches NULL.
+    pub null_safe: bool,
+}
+
+/// Whether `expr` can be computed before any row is read.
+pub(super) fn is_known(expr: &Expr) -> bool {
+    expr.is_constant() && !expr.can_fail()
+}
+
+pub(super) fn has_params(expr: &Expr) -> bool {
+    expr.contains(&|node| matches!(node, Expr::Param(_) | Expr::Now))
+}
+
+pub(super) fn nodes(expr: &Expr) -> usize {
+    let mut count = 0;
+    expr.visit(&mut |_| count += 1);
+    count
+}
+
+/// The sides of an equality, and whether NULL matches NULL in it.
+pub(super) fn as_equality(test: &Expr) -> Option<(&Expr, &Expr, bool)> {
+    match test {
+        Expr::Compare(Comparison::Eq, a, b) => Some((a, b, false)),
+        Expr::NotDistinct(a, b) => Some((a, b, true)),
+        _ => None,
+    }
+}
+
+pub(super) fn equality(a: Expr, b: Expr, null_safe: bool) -> Expr {
+    if null_safe { a.not_distinct(b) } else { a.equals(b) }
+}
+
+/// The pin that says exactly what `test` does, if there is one.
+pub(super) fn as_pin(test: &Expr) -> Option<Pin> {
+    let pin = |column: &Expr, value: &Expr, null_safe| {
+        let column = column.as_column().filter(|_| is_known(value))?;
+        Some(Pin { column, value: value.clone(), null_safe })
+    };
+    match test {
+        Expr::Column(_) => pin(test, &Expr::TRUE, false),
+        Expr::Not(operand) => pin(operand, &Expr::FALSE, false),
+        Expr::IsNull(operand) => pin(operand, &Expr::NULL, true),
+        _ => as_equality(test).and_then(|(a, b, safe)| pin(a, b, safe).or_else(|| pin(b, a, safe))),
+    }
+}
+
+/// The columns that `test` limits to one of a few values, each with a plan that lists those once.
+pub(super) fn lists(test: &Expr) -> Vec<(usize, Plan)> {
+    let distinct = |values: Plan| values.aggregate(vec![0], Vec::new());
+    match test {
+        Expr::And(all) => all.iter().flat_map(lists).collect(),
+        Expr::Any(Comparison::Eq, value, array) if is_known(array) => {
+            let (kind, args) = (TableFunctionKind::Unnest, vec![Expr::clone(array)]);
+            let function = TableFunction { kind, args, ordinality: false };
+            let values = distinct(Plan::FlatMap { input: Box::new(Plan::unit()), function });
+            Vec::from_iter(value.as_column().map(|column| (column, values)))
+        }
+        Expr::Or(branches) => {
+            let pins =
+                |branch: &Expr| Vec::from_iter(branch.conjuncts().into_iter().filter_map(as_pin));
+            let pinned: Vec<Vec<Pin>> = branches.iter().map(pins).collect();
+            let list = |&Pin { column, .. }: &Pin| {
+                let row = |pins: &Vec<Pin>| {
+                    Some(vec![pins.iter().find(|pin| pin.column == column)?.value.clone()])
+                };
+                let rows = pinned.iter().map(row).collect::<Option<_>>()?;
+                Some((column, distinct(Plan::Constant { rows, width: 1 })))
+            };
+            pinned.first().into_iter().flatten().filter_map(list).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// What `tests` say of the range of `column`, if they say at least that it is not NULL.
+pub(super) fn bounds<'a>(
+    tests: impl IntoIterator<Item = &'a Expr>,
+    column: usize,
+) -> Option<Bounds> {
+    let first =
+        |a: Bounds, b: Bounds| Bounds { least: a.least.or(b.least), most: a.most.or(b.most) };
+    tests.into_iter().filter_map(|test| bounds_of_test(test, column)).reduce(first)
+}
+
+fn bounds_of_test(test: &Expr, column: usize) -> Option<Bounds> {
+    let is_column = |expr: &Expr| expr.as_column() == Some(column);
+    let (comparison, value) = match test {
+        Expr::And(all) => return bounds(all, column),
+        // This is what `(a, b) < (x, y)` becomes.
+        Expr::Or(branches) => {
+            let wider = |a: Option<(Expr, bool)>, b: Option<(Expr, bool)>| {
+                a.zip(b).filter(|(a, b)| a.0 == b.0).map(|(a, b)| (a.0, a.1 || b.1))
+            };
+            let either = |a: Option<Bounds>, b: Option<Bounds>| {
+                let (a, b) = a.zip(b)?;
+                Some(Bounds { least: wider(a.least, b.least), most: wider(a.most, b.most) })
+            };
+            return branches.iter().map(|branch| bounds_of_test(branch, column)).reduce(either)?;
+        }
+        Expr::Compare(comparison, a, b) if is_column(a) && is_known(b) => (*comparison, b),
+        Expr::Compare(comparison, a, b) if is_column(b) && is_known(a) => (comparison.flipped(), a),
+        _ => {
+            let rejects = test.is_null_rejecting(&|other| other == column);
+            return rejects.then(Bounds::default);
+        }
+    };
+    let edge = |is_included| Some((Expr::clone(value), is_included));
+    let (least, most) = match comparison {
+        Comparison::Eq => (edge(true), edge(true)),
+        Comparison::Ne => (None, None),
+        Comparison::Gt | Comparison::Ge => (edge(comparison == Comparison::Ge), None),
+        Comparison::Lt | Comparison::Le => (None, edge(comparison == Comparison::Le)),
+    };
+    Some(Bounds { least, most })
+}
+
+/// The tests whose columns all have an `origin`, rewritten to read those, and then the others.
+pub(super) fn carry(
+    tests: Vec<Expr>,
+    origin: impl Fn(usize) -> Option<usize>,
+) -> (Vec<Expr>, Vec<Expr>) {
+    let can_move = |test: &Expr| test.columns().into_iter().all(|c| origin(c).is_some());
+    let (below, above): (Vec<_>, Vec<_>) = tests.into_iter().partition(can_move);
+    let moved = |test: &Expr| test.map_columns(|c| origin(c).expect("it can move"));
+    (below.iter().map(moved).collect(), above)
+}
+
+pub(super) fn pins<'a>(tests: impl IntoIterator<Item = &'a Expr>, column: usize) -> bool {
+    tests.into_iter().filter_map(as_pin).any(|pin| pin.column == column)
+}
+
+/// Whether all the rows of `plan` agree on `column`.
+pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
+    match plan {
+        Plan::Constant { rows, .. } => rows.len() <= 1,
+        Plan::Filter { input, predicate } => {
+            pins(predicate.conjuncts(), column) || is_fixed(input, column)
+        }
+        Plan::Project { input, exprs } => {
+            exprs[column].as_column().map_or(exprs[column].is_constant(), |c| is_fixed(input, c))
+        }
+        Plan::Aggregate { input, group, .. } => {
+            group.get(column).is_some_and(|&c| is_fixed(input, c))
+        }
+        Plan::TopK { input, .. } | Plan::FlatMap { input, .. } => {
+            column < input.width() && is_fixed(input, column)
+        }
+        Plan::Join { kind, left, right, .. } => match column.checked_sub(left.width()) {
+            None => is_fixed(left, column),
+            Some(column) => *kind == JoinKind::Inner && is_fixed(right, column),
+        },
+        Plan::Table { .. } | Plan::View { .. } | Plan::Union(_) => false,
+    }
+}
+
+/// Whether no two rows of `plan` can agree on all of `columns`. Of a table's constraints only the primary
+/// key is trusted, since any other can be dropped under a view.
+pub(super) fn is_unique(plan: &Plan, columns: &[usize], catalog: &Catalog) -> bool {
+    let covers = |needed: &[usize]| needed.iter().all(|column| columns.contains(column));
+    match plan {
+        Plan::Table { id, .. } => {
+            catalog.table(*id).is_some_and(|table| covers(&catalog.primary_key(table).columns))
+        }
+        Plan::View { id, .. } => {
+            catalog.view(*id).is_some_and(|view| is_unique(&view.query.plan, columns, catalog))
+        }
+        Plan::Constant { rows, .. } => rows.len() <= 1,
+        Plan::Filter { input, .. } => is_unique(input, columns, catalog),
+        Plan::Project { input, exprs } => {
+            let sources: Vec<_> = columns.iter().filter_map(|&c| exprs[c].as_column()).collect();
+            is_unique(input, &sources, catalog)
+        }
+        Plan::Aggregate { input, group, .. } => {
+            let sources: Vec<_> = columns.iter().filter_map(|&c| group.get(c).copied()).collect();
+            (0..group.len()).all(|column| columns.contains(&column))
+                || !group.is_empty() && is_unique(input, &sources, catalog)
+        }
+        Plan::TopK { input, top } => {
+            let keeps_one = top.limit == Some(Expr::Literal(Value::Int(1))) && !top.with_ties;
+            keeps_one && covers(&top.partition)
+                || is_unique(input, &split(columns, input).0, catalog)
+        }
+        Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => {
+            is_unique(left, columns, catalog)
+        }
+        Plan::Join { kind, left, right, on, .. } => {
+            let (of_left, of_right) = split(columns, left);
+            // Once one side's row is known, so are the columns that the other is joined on.
+            let joined = |known: &[usize], side: fn(&JoinKey) -> usize| -> Vec<usize> {
+                known.iter().copied().chain(on.iter().map(side)).collect()
+            };
+            if *kind == JoinKind::Inner && is_unique(right, &of_right, catalog) {
+                return is_unique(left, &joined(&of_left, |key| key.left), catalog);
+            }
+            is_unique(right, &joined(&of_right, |key| key.right), catalog)
+                && is_unique(left, &of_left, catalog)
+        }
+        Plan::Union(_) | Plan::FlatMap { .. } => false,
+    }
+}
+
+/// The columns that belong to `first`, and the rest, counted from where `first` ends.
+fn split(columns: &[usize], first: &Plan) -> (Vec<usize>, Vec<usize>) {
+    let width = first.width();
+    let (own, rest): (Vec<_>, Vec<_>) = columns.iter().partition(|&&column| column < width);
+    (own, rest.into_iter().map(|column| column - width).collect())
+}

@@ -1,0 +1,523 @@
+//! Rewrites an aggregate so that it reads stored groups.
+//!
+//! Only an aggregate of one table can be stored. One of a join is moved below the join where that is
+//! possible (Yan and Larson's *eager aggregation*), which turns `stories LEFT JOIN votes GROUP BY
+//! stories.id` into a join with one counted row for each story. Otherwise the join is stored first, if
+//! each of its rows is one row of some table with what that refers to.
+
+use itertools::Itertools;
+use weir_expr::{Aggregate, AggregateFunction, Expr};
+use weir_plan::{Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
+use weir_types::{Row, Value};
+
+use super::{Mapped, columns, is_storable, place};
+use crate::cursor::in_turn;
+use crate::limits::MAX_JOINS_BELOW_AGGREGATE;
+use crate::planner::Planner;
+use crate::planner::block::{Block, members};
+use crate::planner::facts::{as_equality, carry, equality, is_unique};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    Left,
+    Right,
+}
+
+impl Planner<'_> {
+    /// A plan for this aggregate that reads stored groups, if there is one.
+    pub(in crate::planner) fn stored_aggregate(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let joins = input.operators().filter(|plan| matches!(plan, Plan::Join { .. })).count();
+        let is_worthwhile =
+            self.reads_views && self.uses_stored && joins <= MAX_JOINS_BELOW_AGGREGATE;
+        if !is_worthwhile || is_unique(input, group, &self.catalog) {
+            return None;
+        }
+        if let Plan::Project { input, exprs } = input
+            && let Some((group, aggregates)) = through(exprs, group, aggregates)
+        {
+            return self.stored_aggregate(input, &group, &aggregates);
+        }
+        if aggregates.iter().any(counts_distinct)
+            && aggregates.iter().map(class_of).unique().count() > 1
+        {
+            return self.by_class(input, group, aggregates);
+        }
+        if aggregates.iter().any(counts_distinct) {
+            return self.distinct_counts(input, group, aggregates);
+        }
+        if let Some(mapped) = Mapped::of(input) {
+            return self.stored_groups(mapped, group, aggregates);
+        }
+        if let Plan::Union(branches) = input {
+            let stages = Stages::of(aggregates).filter(|_| !aggregates.is_empty())?;
+            let partial =
+                branches.iter().map(|branch| self.stored_aggregate(branch, group, &stages.partial));
+            let (merge, finish) = stages.second(group.len());
+            let all = Plan::Union(partial.collect::<Option<_>>()?);
+            return Some(all.aggregate((0..group.len()).collect(), merge).project(finish));
+        }
+        self.aggregate_early(input, group, aggregates).or_else(|| {
+            let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+            let mapped = self.stored_join(input, &read.collect_vec())?;
+            self.stored_groups(mapped, group, aggregates)
+        })
+    }
+
+    /// Each `count(DISTINCT x)` on its own, and the other aggregates together, joined by their groups.
+    fn by_class(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let (mut joined, mut outputs) = (None::<Plan>, vec![Expr::NULL; aggregates.len()]);
+        for class in aggregates.iter().map(class_of).unique() {
+            let places =
+                aggregates.iter().positions(|other| class_of(other) == class).collect_vec();
+            let own = places.iter().map(|&at| aggregates[at].clone()).collect_vec();
+            let plan = self.stored_aggregate(input, group, &own)?;
+            let start = joined.as_ref().map_or(0, Plan::width) + group.len();
+            places.iter().zip(start..).for_each(|(&at, column)| outputs[at] = Expr::Column(column));
+            let on =
+                (0..group.len()).map(|c| JoinKey { left: c, right: c, null_safe: true }).collect();
+            joined = Some(match joined {
+                Some(joined) => joined.join(JoinKind::Inner, plan, on, None),
+                None => plan,
+            });
+        }
+        Some(joined?.project([columns(0..group.len()), outputs].concat()))
+    }
+
+    /// Aggregates that are all the same `count(DISTINCT x)`: a count of the groups by `x` as well.
+    fn distinct_counts(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let Aggregate { args, filter, .. } = &aggregates[0];
+        let input =
+            without_padding(input, &[group, &Vec::from_iter(aggregates[0].columns())].concat());
+        if let Some(column) = args[0].as_column()
+            && is_unique(&input, &[group, &[column]].concat(), &self.catalog)
+        {
+            let plain = aggregates.iter().map(|a| Aggregate { distinct: false, ..a.clone() });
+            return self.stored_aggregate(&input, group, &plain.collect_vec());
+        }
+        self.aggregate_early(&input, group, aggregates).or_else(|| {
+            let counted = filter
+                .clone()
+                .map_or(args[0].clone(), |f| Expr::when(f, args[0].clone(), Expr::NULL));
+            let pairs =
+                input.clone().project([columns(group.iter().copied()), vec![counted]].concat());
+            let pairs = self.stored_aggregate(&pairs, &(0..=group.len()).collect_vec(), &[])?;
+            let count = Aggregate::new(AggregateFunction::Count, columns([group.len()]));
+            self.stored_aggregate(
+                &pairs,
+                &(0..group.len()).collect_vec(),
+                &vec![count; aggregates.len()],
+            )
+        })
+    }
+
+    fn stored_groups(
+        &mut self,
+        mapped: Mapped,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        // A stored table is sharded and built by its first column, which had best be one of its source's.
+        let keys = group.iter().map(|&column| mapped.columns[column].clone()).collect_vec();
+        let mut key = keys
+            .iter()
+            .unique()
+            .cloned()
+            .sorted_by_key(|expr| expr.as_column().is_none())
+            .collect_vec();
+        key.extend(group.is_empty().then(|| Expr::literal(0_i64)));
+        let is_plain = key.iter().all(|expr| expr.as_column().is_some() || expr.is_constant());
+        let mut wanted = aggregates.to_vec();
+        for aggregate in &mut wanted {
+            aggregate
+                .exprs_mut()
+                .try_for_each(|expr| mapped.compose(expr).map(|new| *expr = new))?;
+            (aggregate.order, aggregate.distinct) =
+                (Vec::new(), aggregate.distinct && !aggregate.is_linear());
+            if Groups::is_extreme(aggregate) {
+                // The next value is looked up among the transaction's own rows, and those of no stored table are.
+                let is_of_table = self.catalog.table(mapped.table)?.derivation.is_none();
+                aggregate.args[0]
+                    .as_column()
+                    .filter(|_| is_plain && is_of_table && aggregate.filter.is_none())?;
+                aggregate.distinct = false;
+            } else if !aggregate.is_linear() {
+                return None;
+            }
+        }
+        // A test of the time can only be left to the reader, and only if a group passes or fails as a whole.
+        let (mut tests, timed): (Vec<_>, Vec<_>) = mapped.tests.into_iter().partition(is_storable);
+        let (timed, stuck) =
+            carry(timed, |column| keys.iter().position(|key| key.as_column() == Some(column)));
+        let mut exprs = key.iter().chain(wanted.iter().flat_map(Aggregate::exprs));
+        if !stuck.is_empty() || !exprs.all(is_storable) || group.is_empty() && !timed.is_empty() {
+            return None;
+        }
+        drop(exprs);
+        tests.dedup();
+        let (source, filter) = (mapped.table, in_turn(tests));
+        let fits = |derivation: &Derivation| {
+            let Derivation::Groups(groups) = derivation else { return None };
+            let has_key =
+                groups.key.len() == key.len() && key.iter().all(|expr| groups.key.contains(expr));
+            let of_keys = keys.iter().map(|expr| groups.key.iter().position(|known| known == expr));
+            let of_values = wanted
+                .iter()
+                .map(|a| Some(key.len() + groups.aggregates.iter().position(|b| a == b)?));
+            of_keys
+                .chain(of_values)
+                .collect::<Option<Vec<_>>>()
+                .filter(|_| has_key && groups.filter == filter)
+        };
+        let (id, places) = self.find_stored(source, fits).or_else(|| {
+            let aggregates = wanted.iter().unique().cloned().collect();
+            let groups = Derivation::Groups(Groups {
+                source,
+                filter: filter.clone(),
+                key: key.clone(),
+                aggregates,
+            });
+            let places = fits(&groups)?;
+            Some((self.add_stored(groups)?, places))
+        })?;
+        let rows = self.stored_rows(id);
+        if !group.is_empty() {
+            return Some(timed.into_iter().fold(rows.select(places), Plan::filter));
+        }
+        // The only group has no row while it is empty.
+        let only = rows.filter(Expr::Column(0).equals(key[0].clone()));
+        let value = |(column, aggregate): (usize, &Aggregate)| match aggregate.function {
+            AggregateFunction::Count => {
+                Expr::Coalesce(vec![Expr::Column(column), Expr::literal(0_i64)])
+            }
+            _ => Expr::Column(column),
+        };
+        let values = places.into_iter().zip(aggregates).map(value).collect();
+        Some(Plan::unit().join(JoinKind::Left, only, Vec::new(), None).project(values))
+    }
+
+    /// An aggregate of a join, with one side of that aggregated first and stored.
+    fn aggregate_early(
+        &mut self,
+        join: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let all = (0..group.len()).collect_vec();
+        [Side::Right, Side::Left].into_iter().find_map(|side| {
+            // First without storing anything, to see whether a second stage is needed.
+            let unstored = &mut |input: &Plan, by: &[usize], of: &[Aggregate]| {
+                Some(input.clone().aggregate(by.to_vec(), of.to_vec()))
+            };
+            let shape = aggregate_side(join, side, (group, aggregates), unstored);
+            let is_final = !group.is_empty()
+                && shape.is_some_and(|plan| is_unique(&plan, &all, &self.catalog));
+            let stored = &mut |input: &Plan, by: &[usize], of: &[Aggregate]| {
+                self.stored_aggregate(input, by, of)
+            };
+            if is_final {
+                return aggregate_side(join, side, (group, aggregates), stored);
+            }
+            let stages = Stages::of(aggregates)?;
+            let (merge, finish) = stages.second(group.len());
+            let joined = aggregate_side(join, side, (group, &stages.partial), stored)?;
+            let merged = self.stored_aggregate(&joined, &all, &merge);
+            Some(merged.unwrap_or_else(|| joined.aggregate(all.clone(), merge)).project(finish))
+        })
+    }
+
+    /// The columns of `join` that are `read`, from a stored join, if it joins the rows of one table to
+    /// what they refer to.
+    fn stored_join(&mut self, join: &Plan, read: &[usize]) -> Option<Mapped> {
+        let mut block = Block::of(join, &[], &[]).ok()??;
+        for (column, output) in block.outputs.iter_mut().enumerate() {
+            *output = if read.contains(&column) { output.clone() } else { Expr::NULL };
+        }
+        let sources = block
+            .sources
+            .iter()
+            .map(|source| Mapped::of(&source.plan))
+            .collect::<Option<Vec<_>>>()?;
+        let mut roots =
+            members(block.all()).filter(|&nth| block.sources[nth].kind == JoinKind::Inner);
+        let (join, tests, columns) =
+            roots.find_map(|root| self.join_from(&block, &sources, root))?;
+        let (source, join) = (join.parts[0].table, Derivation::Join(join));
+        let found = self.find_stored(source, |known| (*known == join).then_some(()));
+        let table = found.map(|(id, ())| id).or_else(|| self.add_stored(join))?;
+        Some(Mapped { table, tests, columns })
+    }
+
+    /// A stored join with this `root`, and the block's tests and outputs in terms of its rows.
+    fn join_from(
+        &self,
+        block: &Block,
+        sources: &[Mapped],
+        root: usize,
+    ) -> Option<(StoredJoin, Vec<Expr>, Vec<Expr>)> {
+        let key_of = |nth: usize| {
+            let table = self.catalog.table(sources[nth].table)?;
+            let key = self.catalog.primary_key(table).columns.iter();
+            key.map(|&c| Some(block.sources[nth].columns.start + sources[nth].place_of(c)?))
+                .collect::<Option<Vec<_>>>()
+        };
+        let mut used = block.columns_used();
+        used.extend(block.tests.iter().flat_map(|test| test.expr.columns()));
+        used.extend(block.classes.iter().flat_map(|class| class.columns.iter().copied()));
+        // Which of the block's columns each stored one is. A partner's marker is none.
+        let (mut layout, mut parts, mut tests) =
+            (Vec::<Option<usize>>::new(), Vec::new(), Vec::new());
+        let (root_key, mut left) = (key_of(root)?, block.all());
+        while left != 0 {
+            let at = |column: usize| layout.iter().position(|&known| known == Some(column));
+            let link = |nth: usize| Some((nth, links(block, nth, &key_of(nth)?, &at)?));
+            let (nth, (key, null_safe)) = if parts.is_empty() {
+                (root, Default::default())
+            } else {
+                members(left).find_map(link)?
+            };
+            let (source, mapped) = (&block.sources[nth], &sources[nth]);
+            // A count that many rows refer to would change them all, with every write beneath it.
+            let is_stored = self.catalog.table(mapped.table)?.derivation.is_some();
+            if nth != root && is_stored && !key.iter().copied().sorted().eq(0..root_key.len()) {
+                return None;
+            }
+            let marker = Expr::Column(layout.len());
+            tests.extend(match source.kind {
+                JoinKind::Inner | JoinKind::Semi if nth != root => Some(marker),
+                JoinKind::Anti => Some(marker.is_null()),
+                _ => None,
+            });
+            let mut own =
+                if nth == root { root_key.iter().copied().map(Some).collect() } else { vec![None] };
+            used.range(source.columns.clone())
+                .for_each(|&column| _ = place(&mut own, Some(column)));
+            let expr = |c: &Option<usize>| {
+                c.map_or(Expr::TRUE, |c| mapped.columns[c - source.columns.start].clone())
+            };
+            let (columns, filter) =
+                (own.iter().map(expr).collect_vec(), in_turn(mapped.tests.clone()));
+            columns.iter().chain(&filter).all(is_storable).then_some(())?;
+            parts.push(Part { table: mapped.table, key, null_safe, filter, columns });
+            layout.extend(own);
+            left &= !(1 << nth);
+        }
+        let placed = |expr: &Expr| {
+            expr.map_columns(|c| layout.iter().position(|&k| k == Some(c)).expect("it is used"))
+        };
+        for class in &block.classes {
+            let others =
+                class.columns[1..].iter().copied().map(Expr::Column).chain(class.value.clone());
+            tests.extend(others.map(|other| {
+                placed(&equality(Expr::Column(class.columns[0]), other, class.null_safe))
+            }));
+        }
+        tests.extend(
+            block.tests.iter().filter(|test| test.owner.is_none()).map(|test| placed(&test.expr)),
+        );
+        Some((
+            StoredJoin { parts, computed: Vec::new() },
+            tests,
+            block.outputs.iter().map(placed).collect(),
+        ))
+    }
+}
+
+/// Where the primary `key` of source `nth` is found among the columns that `at` places, and whether NULL
+/// matches there. If the source is not inner, it must be joined on nothing else.
+pub(super) fn links(
+    block: &Block,
+    nth: usize,
+    key: &[usize],
+    at: &impl Fn(usize) -> Option<usize>,
+) -> Option<(Vec<usize>, bool)> {
+    let link = |&column: &usize| match block.sources[nth].kind {
+        JoinKind::Inner => {
+            Some((block.equals(column).find_map(at)?, block.class_of(column)?.null_safe))
+        }
+        _ => block.conditions(nth).find_map(|test| {
+            let (a, b, null_safe) = as_equality(&test.expr)?;
+            let other =
+                [(a, b), (b, a)].into_iter().find(|(own, _)| own.as_column() == Some(column))?.1;
+            Some((block.equals(other.as_column()?).find_map(at)?, null_safe))
+        }),
+    };
+    let (places, null_safe): (Vec<_>, Vec<_>) = key.iter().map(link).collect::<Option<_>>()?;
+    let is_exact = block.sources[nth].kind == JoinKind::Inner
+        || block.conditions(nth).count() == key.len() && null_safe.iter().all_equal();
+    is_exact.then(|| (places, null_safe.contains(&true)))
+}
+
+fn counts_distinct(aggregate: &Aggregate) -> bool {
+    aggregate.distinct && aggregate.function == AggregateFunction::Count
+}
+
+/// The aggregates of one class can be stored together.
+fn class_of(aggregate: &Aggregate) -> Option<&Aggregate> {
+    counts_distinct(aggregate).then_some(aggregate)
+}
+
+/// An aggregate of a projection as one of its input, if it is grouped by plain columns of that.
+fn through(
+    exprs: &[Expr],
+    group: &[usize],
+    aggregates: &[Aggregate],
+) -> Option<(Vec<usize>, Vec<Aggregate>)> {
+    let group = group.iter().map(|&column| exprs[column].as_column()).collect::<Option<_>>()?;
+    let read = aggregates.iter().flat_map(Aggregate::columns);
+    read.map(|column| &exprs[column]).all(is_storable).then_some(())?;
+    let mut aggregates = aggregates.to_vec();
+    for aggregate in &mut aggregates {
+        (!aggregate.function.is_ordered()).then(|| aggregate.order.clear())?;
+        aggregate.exprs_mut().for_each(|expr| *expr = expr.substitute(exprs));
+    }
+    let are_storable = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable);
+    are_storable.then_some((group, aggregates))
+}
+
+/// `plan` without the outer joins that give none of the columns `read`. They only repeat rows.
+fn without_padding(plan: &Plan, read: &[usize]) -> Plan {
+    let also = |exprs: Vec<&Expr>| {
+        read.iter().copied().chain(exprs.into_iter().flat_map(Expr::columns)).collect_vec()
+    };
+    match plan {
+        Plan::Project { input, exprs } => {
+            let exprs = exprs
+                .iter()
+                .enumerate()
+                .map(|(c, expr)| if read.contains(&c) { expr.clone() } else { Expr::NULL });
+            let exprs = exprs.collect_vec();
+            without_padding(input, &exprs.iter().flat_map(Expr::columns).collect_vec())
+                .project(exprs)
+        }
+        Plan::Filter { input, predicate } => {
+            without_padding(input, &also(vec![predicate])).filter(predicate.clone())
+        }
+        Plan::Join { kind: JoinKind::Left, left, right, .. }
+            if read.iter().all(|&c| c < left.width()) =>
+        {
+            let exprs = [columns(0..left.width()), vec![Expr::NULL; right.width()]].concat();
+            without_padding(left, read).project(exprs)
+        }
+        Plan::Join { kind, left, right, on, residual } => {
+            let mut read = also(residual.iter().collect());
+            read.retain(|&column| column < left.width());
+            read.extend(on.iter().map(|key| key.left));
+            without_padding(left, &read).join(
+                *kind,
+                Plan::clone(right),
+                on.clone(),
+                residual.clone(),
+            )
+        }
+        _ => plan.clone(),
+    }
+}
+
+/// Aggregates in two stages, over rows that start with their group's columns.
+struct Stages {
+    partial: Vec<Aggregate>,
+    merge: Vec<Aggregate>,
+    finish: Vec<Expr>,
+}
+
+impl Stages {
+    fn of(aggregates: &[Aggregate]) -> Option<Stages> {
+        let mut stages = Stages { partial: Vec::new(), merge: Vec::new(), finish: Vec::new() };
+        for aggregate in aggregates {
+            let split = aggregate.split()?;
+            let (partials, merges) = (stages.partial.len(), stages.merge.len());
+            stages.partial.extend(split.partial);
+            stages
+                .merge
+                .extend(split.merge.iter().map(|merge| merge.map_columns(|c| c + partials)));
+            stages.finish.push(split.finish.map_columns(|column| column + merges));
+        }
+        Some(stages)
+    }
+
+    /// The second stage, for rows of `groups` group columns and then the partial aggregates: what to
+    /// aggregate, and what to project from that.
+    fn second(&self, groups: usize) -> (Vec<Aggregate>, Vec<Expr>) {
+        let merge = self.merge.iter().map(|merge| merge.map_columns(|column| column + groups));
+        let finish = self.finish.iter().map(|finish| finish.map_columns(|column| column + groups));
+        (merge.collect(), columns(0..groups).into_iter().chain(finish).collect())
+    }
+}
+
+/// Gives a plan for an aggregate: of this input, by these columns.
+type Reduce<'a> = dyn FnMut(&Plan, &[usize], &[Aggregate]) -> Option<Plan> + 'a;
+
+/// `join` with one side aggregated first. Each row has the columns of `group`, and then the aggregates
+/// over some of that group's rows.
+fn aggregate_side(
+    join: &Plan,
+    side: Side,
+    (group, aggregates): (&[usize], &[Aggregate]),
+    reduce: &mut Reduce,
+) -> Option<Plan> {
+    let Plan::Join { kind, left, right, on, residual: None } = join else { return None };
+    let (input, own) = match side {
+        Side::Left => (left, 0..left.width()),
+        Side::Right => (right, left.width()..join.width()),
+    };
+    let reads_own = aggregates.iter().flat_map(Aggregate::columns).all(|c| own.contains(&c));
+    if !kind.keeps_right() || on.is_empty() || !reads_own {
+        return None;
+    }
+    let (mut on, mut by) = (on.clone(), Vec::new());
+    for JoinKey { left, right, .. } in &mut on {
+        let column = if side == Side::Left { left } else { right };
+        *column = place(&mut by, *column);
+    }
+    let places =
+        group.iter().map(|c| own.contains(c).then(|| place(&mut by, c - own.start))).collect_vec();
+    let aggregates = aggregates.iter().map(|a| a.map_columns(|c| c - own.start)).collect_vec();
+    let reduced = reduce(input, &by, &aggregates)?;
+
+    let (end, mut exprs) = (own.start + reduced.width(), Vec::new());
+    for (&column, place) in group.iter().zip(places) {
+        exprs.push(Expr::Column(match place {
+            Some(place) => own.start + place,
+            None if column < own.start => column,
+            None => column - own.end + end,
+        }));
+    }
+    for (aggregate, value) in aggregates.iter().zip(columns(own.start + by.len()..end)) {
+        let is_padded = (*kind, side) == (JoinKind::Left, Side::Right);
+        exprs.push(if is_padded { or_over_padding(value, aggregate, own.len())? } else { value });
+    }
+    let joined = match side {
+        Side::Left => reduced.join(*kind, Plan::clone(right), on, None),
+        Side::Right => Plan::clone(left).join(*kind, reduced, on, None),
+    };
+    Some(joined.project(exprs))
+}
+
+/// `value`, or for an unmatched left row, what `aggregate` would have made of one row of NULLs.
+fn or_over_padding(value: Expr, aggregate: &Aggregate, width: usize) -> Option<Expr> {
+    let aggregates = std::slice::from_ref(aggregate);
+    let mut group = Group::new(Row::default(), aggregates);
+    group.update(&[], aggregates, &vec![Value::Null; width], 1).ok()?;
+    match (&group.finish(aggregates).ok()?[0], &aggregate.function) {
+        (Value::Null, _) => Some(value),
+        (count, AggregateFunction::Count) => {
+            Some(Expr::Coalesce(vec![value, Expr::Literal(count.clone())]))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds the stored tables that a view can read instead of computing, or has the advisor make them.
+//!
+//! There are two uses. An [aggregate](groups) is read from its stored groups. And a [ranking](ranking)
+//! by something that no one table has, such as a count, is read from an index of a stored join.
+//!
+//! A stored table is used only if it is exact, and the transaction has written nothing beneath it. The
+//! plan that would be used otherwise gives the same rows.
+
+mod groups;
+mod ranking;
+
+use weir_expr::Expr;
+use weir_plan::{Derivation, Plan, is_system_table};
+use weir_types::TableId;
+
+use super::Planner;
+use super::facts::{has_params, nodes};
+use crate::limits::MAX_STORED_NODES;
+
+/// Rows that are each computed from one row of a table.
+#[derive(Clone)]
+struct Mapped {
+    table: TableId,
+    /// What that row must pass, in turn.
+    tests: Vec<Expr>,
+    columns: Vec<Expr>,
+}
+
+impl Mapped {
+    /// `plan`, if it is only filters and projections of a table.
+    fn of(plan: &Plan) -> Option<Mapped> {
+        match plan {
+            &Plan::Table { id, width } if !is_system_table(id) => {
+                Some(Mapped { table: id, tests: Vec::new(), columns: columns(0..width) })
+            }
+            Plan::Filter { input, predicate } => {
+                let mut mapped = Mapped::of(input)?;
+                let mut leakproof = mapped.compose(predicate)?.into_conjuncts();
+                let risky = Expr::keep_leakproof(&mut leakproof);
+                mapped.tests.extend(leakproof);
+                mapped.tests.extend((!risky.is_empty()).then(|| Expr::and(risky)));
+                Some(mapped)
+            }
+            Plan::Project { input, exprs } => {
+                let mapped = Mapped::of(input)?;
+                let columns =
+                    exprs.iter().map(|expr| mapped.compose(expr)).collect::<Option<_>>()?;
+                Some(Mapped { columns, ..mapped })
+            }
+            _ => None,
+        }
+    }
+
+    /// An expression over these rows as one over the table's, unless that would be too large.
+    fn compose(&self, expr: &Expr) -> Option<Expr> {
+        let mut size = 0;
+        expr.visit(&mut |node| size += node.as_column().map_or(1, |c| nodes(&self.columns[c])));
+        (size <= MAX_STORED_NODES).then(|| expr.substitute(&self.columns))
+    }
+
+    /// Where the table's `column` is among these.
+    fn place_of(&self, column: usize) -> Option<usize> {
+        self.columns.iter().position(|expr| expr.as_column() == Some(column))
+    }
+}
+
+fn columns(numbers: impl IntoIterator<Item = usize>) -> Vec<Expr> {
+    numbers.into_iter().map(Expr::Column).collect()
+}
+
+/// Whether `expr` gives the same for a row whenever it is evaluated.
+fn is_storable(expr: &Expr) -> bool {
+    !has_params(expr) && !expr.is_volatile() && nodes(expr) <= MAX_STORED_NODES
+}
+
+/// The place of `item` in `list`, where it is added if need be.
+fn place<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|known| *known == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}
+
+impl Planner<'_> {
+    /// The oldest readable table that is derived from `source`, and in which `fits` finds something.
+    fn find_stored<T>(
+        &self,
+        source: TableId,
+        fits: impl Fn(&Derivation) -> Option<T>,
+    ) -> Option<(TableId, T)> {
+        self.catalog.derived_from(source).iter().find_map(|&id| {
+            let found = fits(self.catalog.table(id)?.derivation.as_ref()?)?;
+            self.is_readable(id).then_some((id, found))
+        })
+    }
+
+    fn is_readable(&self, id: TableId) -> bool {
+        let is_unwritten = |scope: &crate::scope::Scope| {
+            scope.shared.stored.table(id).is_some()
+                && scope.shared.stored.is_exact(id)
+                && !self.catalog.beneath(id).into_iter().any(|table| scope.overlay.touches(table))
+        };
+        self.advisor.is_some() || self.catalog.is_exact(id) && self.scope.is_none_or(is_unwritten)
+    }
+
+    /// All the rows of a stored table.
+    fn stored_rows(&self, id: TableId) -> Plan {
+        Plan::Table { id, width: self.catalog.table(id).expect("it was found").columns.len() }
+    }
+}

@@ -1,0 +1,129 @@
+//! Other blocks with the same rows, which are tried when a block as written reads far more than it gives.
+//!
+//! Each has one more source to start from, or is split in two.
+
+use std::borrow::Cow;
+
+use itertools::Itertools;
+use weir_expr::Expr;
+use weir_plan::JoinKind;
+use weir_types::Result;
+
+use super::block::{Block, members};
+use super::estimate::{PAGE_ROWS, Planned, Want};
+use super::facts::{as_equality, equality, lists};
+use super::{Planner, union};
+use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
+
+impl Planner<'_> {
+    pub(super) fn best_variant(&mut self, mut block: Block, want: &Want) -> Result<Planned> {
+        let mut best = self.arrange(&block, want)?;
+        for _ in 0..MAX_VARIANTS {
+            let mut chosen = None;
+            if best.is_single && best.is_keyed()
+                || self.tries_left == 0
+                || block.sources.len() > MAX_BLOCK_JOINS
+            {
+                return Ok(best);
+            }
+            let rows = best.rows;
+            let variants = [
+                from_lists(&block)?,
+                from_subqueries(&block),
+                self.from_stored(&block, want, &best)?,
+            ];
+            for variant in variants.into_iter().flatten().take(MAX_VARIANTS) {
+                let mut planned = self.arrange(&variant, want)?;
+                planned.rows = planned.rows.min(rows);
+                if planned.effort(want) < 0.9 * best.effort(want) {
+                    (best, chosen) = (planned, Some(variant));
+                }
+            }
+            let Some(chosen) = chosen else { break };
+            block = chosen;
+        }
+        let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
+        let is_poor = best.effort(want) > PAGE_ROWS.powi(4) && is_repeatable;
+        for branches in splits(&block, want).into_iter().filter(|_| is_poor) {
+            let mut planned = Vec::new();
+            for test in branches {
+                let mut branch = block.clone();
+                branch.add_test(test, block.all(), None)?;
+                branch.settle();
+                planned.push(self.arrange(&branch, want)?);
+            }
+            let planned = union(planned, want);
+            if planned.effort(want) < 0.5 * best.effort(want) {
+                best = planned;
+            }
+        }
+        Ok(best)
+    }
+}
+
+/// For a test like `id IN (1, 2, 3)`, the block with that list as a source.
+fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
+    let mut variants = Vec::new();
+    let tests = block.tests.iter().filter(|test| test.owner.is_none());
+    for (column, list) in tests.flat_map(|test| lists(&test.expr)).take(MAX_VARIANTS) {
+        let is_listed = block.sources.iter().any(|source| *source.plan == list);
+        let is_inner = block.sources[block.source_of(column)].kind == JoinKind::Inner;
+        if is_inner && !is_listed && !block.is_fixed(&Expr::Column(column)) {
+            let mut variant = block.clone();
+            let item = variant.add_source(Cow::Owned(list), JoinKind::Inner).start;
+            variant.add_test(equality(Expr::Column(column), Expr::Column(item), true), 0, None)?;
+            variant.settle();
+            variants.push(variant);
+        }
+    }
+    Ok(variants)
+}
+
+/// For a test like `author IN (SELECT ...)`, the block with an inner join to that subquery's distinct values.
+fn from_subqueries<'p>(block: &Block<'p>) -> Vec<Block<'p>> {
+    let variant = |nth: usize| {
+        let (source, own) = (&block.sources[nth], 1 << nth);
+        let mut matched = Vec::new();
+        for test in block.conditions(nth) {
+            let (a, b, _) = as_equality(&test.expr).filter(|_| test.is_leakproof)?;
+            let (ours, theirs) = if block.sources_of(a) == own { (a, b) } else { (b, a) };
+            let is_apart = block.sources_of(ours) == own && block.sources_of(theirs) & own == 0;
+            matched.push(ours.as_column().filter(|_| is_apart)? - source.columns.start);
+        }
+        let matched = matched.into_iter().unique().collect_vec();
+        let place =
+            |column| matched.iter().position(|&c| c == column).map_or(Expr::NULL, Expr::Column);
+        let exprs = (0..source.columns.len()).map(place).collect();
+        let distinct = source.plan.clone().into_owned().aggregate(matched.clone(), Vec::new());
+        let mut variant = (!matched.is_empty()).then(|| block.clone())?;
+        variant.sources[nth].plan = Cow::Owned(distinct.project(exprs));
+        variant.make_inner(nth);
+        variant.settle();
+        Some(variant)
+    };
+    members(block.all())
+        .filter(|&nth| block.sources[nth].kind == JoinKind::Semi)
+        .filter_map(variant)
+        .collect()
+}
+
+/// Sets of tests of which each row passes exactly one, and that might each be served by another index.
+fn splits(block: &Block, want: &Want) -> Vec<Vec<Expr>> {
+    let tests = block.tests.iter().filter(|test| test.owner.is_none() && test.is_leakproof);
+    let branches = tests.filter_map(|test| match &test.expr {
+        Expr::Or(branches) if branches.len() <= MAX_BRANCHES => {
+            let only = |at: usize| {
+                let earlier = branches[..at].iter().map(|branch| !branch.clone().is_true());
+                Expr::and(earlier.chain([branches[at].clone()]))
+            };
+            Some((0..branches.len()).map(only).collect())
+        }
+        _ => None,
+    });
+    // No index can start with a column in the order `DESC NULLS LAST`.
+    let first = block.order.iter().find(|(expr, _)| !block.is_fixed(expr) && want.rows.is_some());
+    let unusual =
+        first.filter(|(expr, key)| expr.as_column().is_some() && key.descending != key.nulls_first);
+    let by_null = unusual.map(|(expr, _)| vec![!expr.clone().is_null(), expr.clone().is_null()]);
+    branches.take(MAX_VARIANTS).chain(by_null).collect()
+}

@@ -1,0 +1,130 @@
+//! Gets a plan ready: settles its ties, takes its constants out, and puts views' definitions in.
+
+use weir_expr::{Expr, SortKey};
+use weir_plan::{Numbering, Plan};
+use weir_types::{Error, Result, SqlState, Value};
+
+use super::facts::{as_pin, has_params, is_unique};
+use super::{Constant, Planner};
+use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
+
+impl Planner<'_> {
+    pub(super) fn prepare(&mut self, plan: &mut Plan) -> Result<()> {
+        self.settle_ties(plan, true);
+        if self.reads_views {
+            self.hoist(plan, false);
+            self.expand(plan, false, 0, &mut 0)?;
+        }
+        Ok(())
+    }
+
+    /// Makes each limit keep the same rows however it is planned: ties are broken by a column that tells
+    /// the rows apart, or else by all. A statement's `outermost` limit may keep any.
+    fn settle_ties(&self, plan: &mut Plan, outermost: bool) {
+        if let Plan::TopK { input, top } = plan
+            && !(outermost && top.partition.is_empty() && top.numbering.is_none())
+            && !top.with_ties
+            && matches!(top.numbering, None | Some(Numbering::RowNumber))
+        {
+            let mut decided = top.partition.clone();
+            decided.extend(top.order.iter().map(|key| key.column));
+            let decides =
+                |more: &[usize]| is_unique(input, &[&decided, more].concat(), &self.catalog);
+            if !decides(&[]) {
+                let rest = (0..input.width()).filter(|column| !decided.contains(column));
+                let breakers = rest
+                    .clone()
+                    .find(|&c| decides(&[c]))
+                    .map_or_else(|| rest.collect(), |c| vec![c]);
+                top.order.extend(breakers.into_iter().map(SortKey::ascending));
+            }
+        }
+        let outermost = outermost && matches!(plan, Plan::Project { .. });
+        plan.children_mut().into_iter().for_each(|input| self.settle_ties(input, outermost));
+    }
+
+    /// Makes parameters of the time, and of what columns are compared with. In a view, only of what reads
+    /// the time. A test against a parameter cannot fail, so it can be carried down to an index.
+    fn hoist(&mut self, plan: &mut Plan, is_of_view: bool) {
+        let is_test = matches!(plan, Plan::Filter { .. } | Plan::Join { .. });
+        for expr in plan.exprs_mut() {
+            self.hoist_from(expr, is_test, is_of_view);
+        }
+        if let Plan::Filter { input, predicate } = plan
+            && let Plan::View { id, .. } = **input
+            && let Some(view) = self.catalog.view(id)
+        {
+            let is_key = |column| view.readers.iter().any(|reader| reader.key.contains(&column));
+            for pin in predicate.conjuncts().into_iter().filter_map(as_pin) {
+                if let (Expr::Param(number), false) = (pin.value, is_key(pin.column)) {
+                    self.broad_params.insert(number);
+                }
+            }
+        }
+        plan.children_mut().into_iter().for_each(|input| self.hoist(input, is_of_view));
+    }
+
+    fn hoist_from(&mut self, expr: &mut Expr, is_test: bool, is_of_view: bool) {
+        let compares =
+            is_test && matches!(expr, Expr::Compare(..) | Expr::NotDistinct(..) | Expr::Any(..));
+        let is_test = is_test && matches!(expr, Expr::And(_) | Expr::Or(_));
+        if *expr == Expr::Now {
+            return self.make_param(expr, is_of_view);
+        }
+        for operand in expr.children_mut() {
+            let is_hoisted = match operand {
+                Expr::Param(_) | Expr::Literal(Value::Null | Value::Bool(_)) => false,
+                Expr::Literal(_) => !is_of_view,
+                // One that is still here and has no parameter has failed, and must only where it is reached.
+                _ => operand.is_constant() && has_params(operand),
+            };
+            match compares && is_hoisted {
+                true => self.make_param(operand, is_of_view),
+                false => self.hoist_from(operand, is_test, is_of_view),
+            }
+        }
+    }
+
+    fn make_param(&mut self, expr: &mut Expr, is_of_view: bool) {
+        let expr = std::mem::replace(expr, Expr::Param(self.params));
+        self.constants.push(Constant { expr, is_of_view });
+        self.params += 1;
+    }
+
+    /// Replaces each view by its definition, and the aggregates in those by stored tables.
+    fn expand(
+        &mut self,
+        plan: &mut Plan,
+        in_view: bool,
+        depth: usize,
+        operators: &mut usize,
+    ) -> Result<()> {
+        *operators += 1;
+        if depth > MAX_PLAN_DEPTH || *operators > MAX_PLAN_OPERATORS {
+            let message = "the statement is too complex, with its views written out";
+            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+        }
+        if let Plan::View { id, width } = *plan {
+            let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
+            let mut definition = self.catalog.view(id).ok_or_else(gone)?.query.plan.clone();
+            self.settle_ties(&mut definition, false);
+            self.hoist(&mut definition, true);
+            self.expand(&mut definition, true, depth + 1, operators)?;
+            *plan =
+                if definition.width() == width { definition } else { definition.select(0..width) };
+            return Ok(());
+        }
+        for input in plan.children_mut() {
+            self.expand(input, in_view, depth + 1, operators)?;
+        }
+        if let Plan::Aggregate { input, group, aggregates } = plan
+            && in_view
+            // The distinct rows of a join are mostly a subquery's arguments, which are looked up one by one.
+            && !(aggregates.is_empty() && input.operators().any(|below| matches!(below, Plan::Join { .. })))
+            && let Some(stored) = self.stored_aggregate(input, group, aggregates)
+        {
+            *plan = stored;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The leader's part in keeping stored tables.
+//!
+//! A gateway works out what a transaction does to them from its snapshot, and sends the rows that it went
+//! by. Those are not reads: if one has changed, the leader works it out again from the newer row. So any
+//! number of writers can add to one count at once, and their changes to it become one in each entry.
+
+use weir_cluster::{Command, Submission};
+use weir_plan::{Catalog, Corrections, Fact, Question, Upkeep};
+use weir_types::{Change, HashMap, Position, ShardId, TableId};
+
+use super::latest::{LatestRows, token_of};
+use super::span::Token;
+
+/// What the leader knows of the rows at the end of the log.
+pub struct Known<'a> {
+    pub catalog: &'a Catalog,
+    pub latest: &'a LatestRows,
+    /// When a row was last written, if that may have been after the submission's snapshot.
+    pub written: &'a dyn Fn(TableId, Token) -> Option<Position>,
+    /// Whether the submission's own changes are no longer those that the gateway made.
+    pub is_amended: bool,
+}
+
+impl Known<'_> {
+    /// The token of the row that `question` asks for, and whether that is still as the snapshot had it.
+    fn row(&self, question: &Question) -> Option<(Token, bool)> {
+        let Question::Row(table, key) = question else { return None };
+        let token = Token::new(self.catalog.table(*table)?.primary, key.as_bytes());
+        Some((token, (self.written)(*table, token).is_none()))
+    }
+
+    /// Derives the submission's changes to stored tables again, if it `must` or a row that they were
+    /// derived from has changed. Gives `None` if that takes a row which is not known.
+    pub fn redo(&self, submission: &mut Submission, must: bool) -> Option<()> {
+        let Submission { changes, commands, derived, .. } = submission;
+        if !must
+            && derived
+                .facts
+                .iter()
+                .all(|(question, _)| self.row(question).is_none_or(|(_, stands)| stands))
+        {
+            return Some(());
+        }
+        let sent = |question: &Question| {
+            let at = derived.facts.binary_search_by(|(known, _)| known.cmp(question)).ok()?;
+            Some(derived.facts[at].1.clone())
+        };
+        let mut facts = |question: &Question| match self.row(question) {
+            Some((token, stands)) => {
+                let latest = || self.latest.get(token).cloned().map(Fact::Row);
+                stands.then(|| sent(question)).flatten().or_else(latest)
+            }
+            // What the others rest on is among the submission's reads, but an extreme depends on its writes too.
+            None => sent(question)
+                .filter(|_| !(self.is_amended && matches!(question, Question::Extreme(..)))),
+        };
+        let suspended = commands.iter().filter_map(|command| match command {
+            Command::KeepUp(table, Upkeep::Suspend) => Some(*table),
+            _ => None,
+        });
+        let (own, skip) = ((&changes[..], derived.corrections.as_ref()), Vec::from_iter(suspended));
+        // The leader must not be held up by a costly expression.
+        let redo = || weir_dataflow::derive(self.catalog, own, &skip, &mut facts).ok();
+        derived.changes = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
+        Some(())
+    }
+}
+
+/// Who last corrected each shard of each stored table that is being built, and where.
+pub struct Builds {
+    /// Nothing is known of this position and those before it.
+    start: Position,
+    last: HashMap<(TableId, ShardId), Builder>,
+}
+
+struct Builder {
+    id: u64,
+    at: Position,
+    /// Where any other last did.
+    rival_at: Position,
+}
+
+impl Builds {
+    pub fn new(start: Position) -> Builds {
+        Builds { start, last: HashMap::default() }
+    }
+
+    /// Whether another builder may have corrected the same rows since `corrections` were measured.
+    pub fn has_rival(&self, corrections: &Corrections) -> bool {
+        let at = match self.last.get(&(corrections.table, corrections.shard)) {
+            Some(last) if last.id == corrections.builder => last.rival_at,
+            Some(last) => last.at,
+            None => self.start,
+        };
+        at > corrections.measured_at
+    }
+
+    pub fn record(&mut self, corrections: Option<&Corrections>, at: Position, catalog: &Catalog) {
+        let Some(&Corrections { table, shard, builder: id, .. }) = corrections else { return };
+        self.last.retain(|(table, _), _| catalog.stale().contains_key(table));
+        let last =
+            self.last.entry((table, shard)).or_insert(Builder { id, at, rival_at: self.start });
+        *last = Builder { id, at, rival_at: if last.id == id { last.rival_at } else { last.at } };
+    }
+}
+
+/// The changes of one entry to stored tables, with one for each row.
+#[derive(Default)]
+pub struct Coalesced {
+    changes: Vec<Change>,
+    places: HashMap<Token, usize>,
+}
+
+impl Coalesced {
+    pub fn extend(&mut self, changes: Vec<Change>, catalog: &Catalog) {
+        for change in changes {
+            let token = token_of(&change, catalog).expect("its table exists");
+            let place = *self.places.entry(token).or_insert(self.changes.len());
+            match self.changes.get_mut(place) {
+                Some(earlier) => earlier.after = change.after,
+                None => self.changes.push(change),
+            }
+        }
+    }
+
+    pub fn finish(mut self) -> Vec<Change> {
+        self.changes.retain(|change| change.before != change.after);
+        self.changes.sort_by_key(|change| change.table);
+        self.changes
+    }
+}

@@ -1,0 +1,93 @@
+//! Reading an index in order.
+//!
+//! A row's *sort key* in an index is the encoding of the index's columns, and then of those of the
+//! primary key that it lacks. Sort keys compare as bytes, and no two rows of an index have the same.
+
+use serde::{Deserialize, Serialize};
+use weir_expr::SortKey;
+use weir_types::{IndexId, Key, PackedRow, PackedRows, Value};
+
+use crate::{Catalog, Index};
+
+/// How an index orders its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RowOrder {
+    /// The columns of the sort key.
+    pub columns: Vec<SortKey>,
+    /// What each column of the table is in a row that is older than it.
+    pub missing: Vec<Value>,
+}
+
+impl RowOrder {
+    /// That of an index of `catalog`.
+    pub fn of(index: &Index, catalog: &Catalog) -> RowOrder {
+        let table = catalog.table(index.table).expect("an index has a table");
+        let rest = catalog.primary_key(table).columns.iter().filter(|c| !index.columns.contains(c));
+        let columns = index.columns.iter().chain(rest).map(|&column| index.sort_key(column));
+        let missing = table.columns.iter().map(|column| column.missing.clone());
+        RowOrder { columns: columns.collect(), missing: missing.collect() }
+    }
+
+    /// One column of a packed row.
+    pub fn value(&self, row: &[u8], column: usize) -> Value {
+        PackedRow::value_of(row, column).unwrap_or_else(|| self.missing[column].clone())
+    }
+
+    /// The sort key of a packed row.
+    pub fn key(&self, row: &[u8]) -> Key {
+        self.prefix(row, self.columns.len())
+    }
+
+    /// The first `count` columns of the sort key of a packed row.
+    pub fn prefix(&self, row: &[u8], count: usize) -> Key {
+        let mut key = Key::EMPTY;
+        for by in &self.columns[..count] {
+            key.push_sorted(&self.value(row, by.column), by.descending, by.nulls_first);
+        }
+        key
+    }
+}
+
+/// Asks for the first rows of a part of an index, in its order or the reverse.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Range {
+    /// The index.
+    pub index: IndexId,
+    /// The values of its leading columns. With none, the rows of all shards are merged.
+    pub key: Key,
+    /// Whether the greatest rows come first.
+    pub reverse: bool,
+    /// The sort keys that are wanted, if not all: from the first, and below the second. Such a range is
+    /// never cached.
+    pub bounds: Option<Box<(Key, Key)>>,
+    /// How many rows are wanted. More may come, and fewer if they are large or hard to find.
+    pub rows: usize,
+}
+
+impl Range {
+    /// The first `rows` rows with `key`.
+    pub fn head(index: IndexId, key: Key, rows: usize) -> Range {
+        Range { index, key, reverse: false, bounds: None, rows }
+    }
+
+    /// The sort keys that it covers: from the first, and below the second.
+    pub fn span(&self) -> (Key, Key) {
+        self.bounds.as_deref().cloned().unwrap_or_else(|| (self.key.clone(), self.key.past()))
+    }
+
+    /// What is left of it after the row with the sort key `last`.
+    pub fn after(&self, last: &Key) -> Range {
+        let (start, end) = self.span();
+        let bounds = if self.reverse { (start, last.clone()) } else { (last.past(), end) };
+        Range { bounds: Some(Box::new(bounds)), ..self.clone() }
+    }
+}
+
+/// The answer to a [`Range`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    /// Its first rows. There is at least one, unless it has none.
+    pub rows: PackedRows,
+    /// Whether those are known to be all.
+    pub is_complete: bool,
+}

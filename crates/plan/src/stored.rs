@@ -1,0 +1,190 @@
+//! Stored tables: tables that Weir derives from others, so that views need not compute them on a read.
+//!
+//! A stored table is hidden from SQL, and is otherwise a table like any other: it has shards, indexes
+//! and replicas. The entry that changes its sources changes it too, so it is exact at every position,
+//! unless the catalog calls it [stale](Staleness).
+
+use serde::{Deserialize, Serialize};
+use weir_expr::{Aggregate, AggregateFunction, Expr};
+use weir_types::{Change, IndexId, Key, Notice, PackedRow, Position, ShardId, TableId, Value};
+
+use crate::Object;
+
+/// How a stored table's rows follow from those of its sources, which may be stored tables too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Derivation {
+    /// A row for each group of one table's rows.
+    Groups(Groups),
+    /// A row for each row of one table, with what it refers to in others.
+    Join(StoredJoin),
+}
+
+/// A stored aggregate. Its row is the key, then the value of each aggregate, and then the state from
+/// which those values follow. Its primary key is the key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Groups {
+    /// The table whose rows are grouped. Every expression here sees one of those.
+    pub source: TableId,
+    /// Which rows count.
+    pub filter: Option<Expr>,
+    /// What the rows of a group share. There is at least one, if only a constant.
+    pub key: Vec<Expr>,
+    /// Each is linear, or else the `min` or `max` of a column.
+    pub aggregates: Vec<Aggregate>,
+}
+
+impl Groups {
+    /// Whether `aggregate` is a `min` or a `max`. When its value is taken away, the next must be looked up.
+    pub fn is_extreme(aggregate: &Aggregate) -> bool {
+        matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max)
+    }
+
+    /// The columns of the source that the key starts with.
+    pub fn key_columns(&self) -> Vec<usize> {
+        self.key.iter().map_while(Expr::as_column).collect()
+    }
+}
+
+/// A stored many-to-one join. Its row is the columns of each part in turn, and then the computed ones.
+/// Its primary key is that of the root, whose columns start with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredJoin {
+    /// The root, and then its partners. A partner that is missing leaves its columns NULL.
+    pub parts: Vec<Part>,
+    /// Expressions over the parts' columns, to be sorted by.
+    pub computed: Vec<Expr>,
+}
+
+/// One table of a [`StoredJoin`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The table.
+    pub table: TableId,
+    /// For a partner, the earlier columns of the stored row that hold its primary key.
+    pub key: Vec<usize>,
+    /// Whether a key with a NULL in it can have a partner.
+    pub null_safe: bool,
+    /// What must be true of the partner's row for it to count.
+    pub filter: Option<Expr>,
+    /// What is kept of its row. A partner's first is true, and so tells that it is there.
+    pub columns: Vec<Expr>,
+}
+
+impl StoredJoin {
+    /// Where the columns of part `nth` start in the stored row.
+    pub fn start_of(&self, nth: usize) -> usize {
+        self.parts[..nth].iter().map(|part| part.columns.len()).sum()
+    }
+}
+
+impl Derivation {
+    /// The tables that it reads, perhaps with repeats.
+    pub fn sources(&self) -> Vec<TableId> {
+        match self {
+            Derivation::Groups(groups) => vec![groups.source],
+            Derivation::Join(join) => join.parts.iter().map(|part| part.table).collect(),
+        }
+    }
+
+    /// The columns of `source` that it reads, perhaps with repeats.
+    pub fn columns_of(&self, source: TableId) -> Vec<usize> {
+        let exprs: Vec<&Expr> = match self {
+            Derivation::Groups(groups) if groups.source == source => {
+                let arguments = groups.aggregates.iter().flat_map(Aggregate::exprs);
+                groups.filter.iter().chain(&groups.key).chain(arguments).collect()
+            }
+            Derivation::Groups(_) => Vec::new(),
+            Derivation::Join(join) => {
+                let parts = join.parts.iter().filter(|part| part.table == source);
+                parts.flat_map(|part| part.filter.iter().chain(&part.columns)).collect()
+            }
+        };
+        exprs.into_iter().flat_map(Expr::columns).collect()
+    }
+}
+
+/// What one way of reading a view needs.
+#[derive(Clone, Debug, Default)]
+pub struct Advice {
+    /// The stored tables and the nameless indexes that must be made, in order.
+    pub made: Vec<Object>,
+    /// All the indexes that it needs, new or not.
+    pub indexes: Vec<IndexId>,
+    /// Why a read would still cost more than its answer, if it would.
+    pub notices: Vec<Notice>,
+}
+
+/// Why a stored table cannot be read. Its views are computed from its sources meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Staleness {
+    /// It is new, or all the rows of a source have been replaced. Writers leave it alone until its build begins.
+    Pending,
+    /// Writers keep it up to date, but its older rows are being corrected. That began at this version of
+    /// the catalog.
+    Building(u64),
+    /// Writers leave it alone: one of them would have had to change too many of its rows, or wrote a row
+    /// for which one of its expressions fails.
+    Suspended,
+}
+
+/// A change to whether a stored table can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// Makes it [`Staleness::Suspended`].
+    Suspend,
+    /// Starts to build a table that is pending or suspended.
+    Rebuild,
+    /// Ends the build that began at this version of the catalog, unless another has begun since.
+    Built(u64),
+}
+
+/// Something that must be looked up in order to derive a change.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Question {
+    /// The row with this primary key, before the transaction.
+    Row(TableId, Key),
+    /// The primary keys of the rows of a stored join whose partner `nth` has this key, before the transaction.
+    Referrers(TableId, usize, Key),
+    /// The value of aggregate `nth`, a `min` or a `max`, for this group after the transaction.
+    Extreme(TableId, usize, Key),
+}
+
+/// The answer to a [`Question`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// The row, if there is one.
+    Row(Option<PackedRow>),
+    /// The keys. A long list is cut off, once it is sure to be too long.
+    Referrers(Vec<Key>),
+    /// The value, which is NULL if there is none.
+    Extreme(Value),
+}
+
+/// Rows of a stored table that a build has found to be wrong.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Corrections {
+    /// The stored table.
+    pub table: TableId,
+    /// The part of it that is being built.
+    pub shard: ShardId,
+    /// The version of the catalog at which the build began.
+    pub began: u64,
+    /// Tells one run of a build from another. If two corrected the same error, they would make a new one.
+    pub builder: u64,
+    /// The snapshot at which the rows were found to be wrong.
+    pub measured_at: Position,
+    /// Each row as it was there, and as it should have been. Of a stored join, only its key is given.
+    pub rows: Vec<Change>,
+}
+
+/// What a submission does to stored tables, with all that the leader needs in order to work that out
+/// again if some of their rows have changed since its snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Derived {
+    /// What a build asks for.
+    pub corrections: Option<Corrections>,
+    /// What was looked up, at the snapshot.
+    pub facts: Vec<(Question, Fact)>,
+    /// The changes that follow.
+    pub changes: Vec<Change>,
+}

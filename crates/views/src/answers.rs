@@ -1,0 +1,132 @@
+//! A cached answer: the packed rows of one statement, and the versions of the cells that they came from.
+//!
+//! Nothing is done to an answer when its rows change. It is checked when it is read, at most once for each
+//! position, and computed again if it is out of date.
+
+use weir_types::{PackedRows, Position, ReaderId, Result};
+
+use crate::Answer;
+use crate::cache::Weigh;
+use crate::cell::Dependency;
+use crate::limits::REFRESH_MICROS;
+
+/// What [`Program::name`](weir_exec::Program::name) makes of a statement and its parameters.
+pub type Name = Box<[u8]>;
+
+impl Weigh for Name {
+    fn heap_size(&self) -> usize {
+        self.len()
+    }
+}
+
+pub struct Cached {
+    /// Absent if they are too many to cache.
+    pub rows: Option<Result<PackedRows>>,
+    /// The positions at which they are known to be true.
+    pub since: Position,
+    pub upto: Position,
+    /// Absent if they may not be true after `upto`.
+    pub dependencies: Option<Box<[Dependency]>>,
+    /// On the log's clock: when they were computed, and until when they are not computed again for a read
+    /// whose floor they meet.
+    pub computed_at: i64,
+    pub grace_ends: i64,
+    pub reader: ReaderId,
+}
+
+/// What a read makes of a cached answer.
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Hit(Answer),
+    /// It will do, but should be computed again for later reads.
+    Aging(Answer),
+    Miss,
+    TooLarge,
+}
+
+impl Cached {
+    /// Judges it for a read with this `floor`, when the cells have reached `position` at `time`.
+    pub fn read(&mut self, floor: Position, (position, time): (Position, i64)) -> Verdict {
+        if let Some(dependencies) = self.dependencies.as_ref().filter(|_| self.upto < position) {
+            let end = dependencies.iter().map(Dependency::end).fold(position.next(), Position::min);
+            self.upto = self.upto.max(Position(end.0.saturating_sub(1)));
+            self.dependencies.take_if(|_| end <= position);
+        }
+        let Some(answer) = self.answer() else { return Verdict::TooLarge };
+        match self.upto {
+            upto if upto < floor => Verdict::Miss,
+            upto if upto >= position => Verdict::Hit(answer),
+            _ if time >= self.grace_ends => Verdict::Miss,
+            _ if time - self.computed_at > REFRESH_MICROS => Verdict::Aging(answer),
+            _ => Verdict::Hit(answer),
+        }
+    }
+
+    pub fn answer(&self) -> Option<Answer> {
+        Some(Answer { rows: self.rows.clone()?, since: self.since, upto: self.upto })
+    }
+}
+
+impl Weigh for Cached {
+    fn heap_size(&self) -> usize {
+        let rows = match &self.rows {
+            Some(Ok(rows)) => rows.heap_size(),
+            Some(Err(error)) => error.message.len() + size_of::<[usize; 16]>(),
+            None => 0,
+        };
+        rows + self.dependencies.as_deref().map_or(0, size_of_val)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_plan::{Prefix, RowOrder};
+
+    use super::*;
+    use crate::cell::{Cell, Part};
+
+    /// What becomes of reads of an answer that was computed at position 5 and time 0, whose one cell
+    /// changes at position 8. Each has a floor, and the position and the time of the cache.
+    fn transcript(grace_ends: i64, reads: &[(u64, u64, i64)]) -> Vec<String> {
+        let mut cell = Cell::new(Prefix { is_complete: true, ..Prefix::default() }, Position(3), 0);
+        let dependencies = Some([cell.read(Position(5), 0).unwrap().dependency.unwrap()].into());
+        let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
+        let mut cached = Cached {
+            rows,
+            since,
+            upto,
+            dependencies,
+            computed_at: 0,
+            grace_ends,
+            reader: ReaderId(1),
+        };
+        let order = RowOrder { columns: Vec::new(), missing: Vec::new() };
+        let read = |&(floor, position, time): &(u64, u64, i64)| {
+            if position >= 8 {
+                cell.apply((Part::Any, &order), (None, None), Position(8), 1);
+            }
+            match cached.read(Position(floor), (Position(position), time)) {
+                Verdict::Hit(answer) => format!("hit {}..{}", answer.since, answer.upto),
+                Verdict::Aging(answer) => format!("aging {}..{}", answer.since, answer.upto),
+                other => format!("{other:?}").to_lowercase(),
+            }
+        };
+        reads.iter().map(read).collect()
+    }
+
+    #[test]
+    fn an_answer_lasts_until_a_cell_changes() {
+        let reads = [(5, 5, 0), (7, 6, 1), (7, 7, 2), (0, 9, 3)];
+        assert_eq!(transcript(0, &reads), ["hit 3..5", "miss", "hit 3..7", "miss"]);
+    }
+
+    #[test]
+    fn a_costly_answer_serves_on_but_never_below_a_floor() {
+        let reads =
+            [(7, 9, 3), (8, 9, 3), (7, 20, REFRESH_MICROS + 1), (7, 30, 2 * REFRESH_MICROS)];
+        assert_eq!(
+            transcript(2 * REFRESH_MICROS, &reads),
+            ["hit 3..7", "miss", "aging 3..7", "miss"]
+        );
+    }
+}

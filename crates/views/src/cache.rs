@@ -1,0 +1,86 @@
+//! A cache of bounded size that many threads share.
+//!
+//! It is divided into sections by a hash, each with its own lock and its own eviction. That is a variant
+//! of CLOCK-Pro, so what is read once does not push out what is read often.
+
+use std::hash::{BuildHasher, Hash};
+
+use parking_lot::{Mutex, MutexGuard};
+use quick_cache::unsync::DefaultLifecycle;
+use weir_types::FixedState;
+
+use crate::limits::{ENTRY_BYTES, MAX_SECTIONS, MIN_SECTION_BYTES};
+
+/// Something that knows how many bytes it points to.
+pub trait Weigh {
+    fn heap_size(&self) -> usize;
+}
+
+#[derive(Clone)]
+pub struct ByBytes;
+
+impl<K: Weigh, V: Weigh> quick_cache::Weighter<K, V> for ByBytes {
+    fn weight(&self, key: &K, value: &V) -> u64 {
+        (ENTRY_BYTES + key.heap_size() + value.heap_size()) as u64
+    }
+}
+
+pub type Section<K, V> = quick_cache::unsync::Cache<K, V, ByBytes, FixedState>;
+
+/// Aligned, so that no two locks share a cache line.
+#[repr(align(128))]
+struct Locked<K, V>(Mutex<Section<K, V>>);
+
+pub struct Cache<K, V>(Box<[Locked<K, V>]>);
+
+impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
+    /// A cache that will never be given more than `bytes`.
+    pub fn new(bytes: usize) -> Self {
+        let count = (bytes / MIN_SECTION_BYTES / 8).clamp(1, MAX_SECTIONS);
+        let section = |_| {
+            Section::with(
+                (bytes / count) as u64,
+                ByBytes,
+                FixedState::default(),
+                DefaultLifecycle::default(),
+            )
+        };
+        Cache((0..count).map(section).map(Mutex::new).map(Locked).collect())
+    }
+
+    /// The section that has `key`, if any has.
+    pub fn section(&self, key: &(impl Hash + ?Sized)) -> MutexGuard<'_, Section<K, V>> {
+        // A section's own table goes by the lowest and the highest bits.
+        let hash = FixedState::default().hash_one(key) >> 32;
+        self.0[hash as usize % self.0.len()].0.lock()
+    }
+
+    /// Each section in turn.
+    pub fn sections(&self) -> impl Iterator<Item = MutexGuard<'_, Section<K, V>>> {
+        self.0.iter().map(|locked| locked.0.lock())
+    }
+
+    /// Evicts down to `bytes` if need be, and lets it grow to that. Gives its entries and their bytes.
+    pub async fn resize(&self, bytes: usize) -> (usize, usize) {
+        let (each, mut entries, mut held) = ((bytes / self.0.len()) as u64, 0, 0);
+        for Locked(section) in &self.0 {
+            loop {
+                {
+                    let mut section = section.lock();
+                    // A little at a time, since reads wait for the lock.
+                    let next = each.max(section.weight().saturating_sub(MIN_SECTION_BYTES as u64));
+                    if next != section.capacity() {
+                        section.set_capacity(next);
+                    }
+                    if next == each {
+                        (entries, held) =
+                            (entries + section.len(), held + section.weight() as usize);
+                        break;
+                    }
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+        (entries, held)
+    }
+}

@@ -1,0 +1,256 @@
+//! Computes an answer from cells, and notes which versions of them it used.
+//!
+//! Most fills find their cells at hand, and end the first time that they are polled. One that has to wait
+//! goes on in a task of its own, and other reads of the same answer wait for that.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use weir_exec::{Page, Snapshot};
+use weir_expr::Context;
+use weir_log::Step;
+use weir_plan::{Lookup, Prefix, Range, Target};
+use weir_store::Priority;
+use weir_types::fuel::Meter;
+use weir_types::{IndexId, Key, Position, Result, SqlState, Value};
+
+use crate::answers::{Cached, Name};
+use crate::cell::{Dependency, Version};
+use crate::limits::{
+    FETCH_FUEL, FETCHED_ROW_FUEL, GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, MAX_FILLS,
+    MAX_QUEUE_AGE, MIN_ROWS_TO_LEARN, WASTE_TO_LEARN,
+};
+use crate::{Answer, ReadError, ViewQuery, Views};
+
+pub type Outcome = Result<Answer, ReadError>;
+
+/// Where the outcome of a fill that is under way will be.
+pub type Flight = watch::Receiver<Option<Outcome>>;
+
+/// The cells at one step, as one fill reads them.
+struct Recorder {
+    views: Views,
+    query: Arc<ViewQuery>,
+    step: Arc<Step>,
+    used: Mutex<Used>,
+}
+
+#[derive(Default)]
+struct Used {
+    /// Where the youngest version began.
+    since: Position,
+    dependencies: Vec<Dependency>,
+    /// Whether some version had ended already.
+    is_outdated: bool,
+    /// The indexes that were read once the dependencies had become too many, or from end to end.
+    whole: BTreeSet<IndexId>,
+    rows: usize,
+    /// What the store's work counts for.
+    fuel: u64,
+}
+
+impl Used {
+    fn add(&mut self, index: IndexId, Version { prefix, since, dependency }: Version) -> Prefix {
+        (self.since, self.rows) = (self.since.max(since), self.rows + prefix.rows.len());
+        match dependency {
+            None => self.is_outdated = true,
+            Some(dependency) if self.dependencies.len() < MAX_DEPENDENCIES => {
+                self.dependencies.push(dependency)
+            }
+            Some(_) => _ = self.whole.insert(index),
+        }
+        prefix
+    }
+}
+
+#[async_trait]
+impl Snapshot for Recorder {
+    fn shard_count(&self) -> u16 {
+        self.step.state.placement.shard_count()
+    }
+
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        let version = self.views.0.cells.get(range, self.step.position)?;
+        Some(self.used.lock().add(range.index, version))
+    }
+
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let versions = self.views.0.cells.fetch(&self.step, &ranges).await?;
+        let used = &mut *self.used.lock();
+        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.len() as u64;
+        Ok(ranges
+            .iter()
+            .zip(versions)
+            .map(|(range, version)| used.add(range.index, version))
+            .collect())
+    }
+
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let (parts, mut priority) = (&self.views.0, Priority::Miss);
+        for (lookup, _) in lookups.iter().filter(|(_, resume)| resume.is_none()) {
+            let used = &mut *self.used.lock();
+            match &lookup.target {
+                Target::Key(key) => {
+                    _ = used.add(lookup.index, parts.cells.watch(lookup.index, key, &self.step))
+                }
+                _ => _ = used.whole.insert(lookup.index),
+            }
+        }
+        if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
+            priority = Priority::Scan;
+        }
+        parts.metrics.upqueries.inc_by(lookups.len() as u64);
+        let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
+        let used = &mut *self.used.lock();
+        used.rows += pages.iter().map(|page| page.found.rows.len()).sum::<usize>();
+        used.fuel +=
+            pages.iter().map(|page| FETCH_FUEL + FETCHED_ROW_FUEL * page.scanned).sum::<u64>();
+        Ok(pages.into_iter().map(|page| Page { found: page.found, resume: page.resume }).collect())
+    }
+
+    async fn pause(&self) -> Result<()> {
+        self.views.0.shards.keep(self.step.position);
+        self.views.pause(Some(self.query.reader)).await;
+        Ok(())
+    }
+
+    fn random(&self) -> u64 {
+        unreachable!("a program is not volatile")
+    }
+
+    fn clock(&self) -> i64 {
+        unreachable!("a program is not volatile")
+    }
+}
+
+impl Views {
+    /// Starts to compute an answer at the latest position of the cells. Gives its outcome if that takes no
+    /// waiting. Otherwise it goes on for as long as anyone has its flight.
+    pub(crate) async fn start_fill(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        name: Name,
+    ) -> Result<Outcome, Flight> {
+        if let Some(flight) = self.0.flights.lock().get(&name) {
+            return Err(flight.subscribe());
+        }
+        let mut fill = self.clone().fill(query.clone(), params.into(), name.clone()).boxed();
+        if let Poll::Ready(outcome) = futures::poll!(&mut fill) {
+            return Ok(outcome);
+        }
+        let ((sender, flight), views) = (watch::channel(None), self.clone());
+        self.0.flights.lock().insert(name.clone(), sender.clone());
+        tokio::spawn(async move {
+            let outcome = tokio::select! {
+                biased;
+                outcome = fill => Some(outcome),
+                () = sender.closed() => None,
+            };
+            let mut flights = views.0.flights.lock();
+            if flights.get(&name).is_some_and(|listed| listed.same_channel(&sender)) {
+                flights.remove(&name);
+            }
+            if flights.is_empty() {
+                flights.shrink_to(MAX_FILLS);
+            }
+            drop(flights);
+            sender.send_replace(outcome);
+        });
+        Err(flight)
+    }
+
+    async fn fill(self, query: Arc<ViewQuery>, params: Box<[Value]>, name: Name) -> Outcome {
+        let parts = &*self.0;
+        let _turn = match parts.fills.ask(query.reader) {
+            Ok(turn) => turn,
+            Err(turn) => {
+                timeout(MAX_QUEUE_AGE, turn).await.ok().and_then(Result::ok).ok_or_else(|| {
+                    parts.metrics.shed.inc();
+                    ReadError::Shed
+                })?
+            }
+        };
+        let step = parts.cells.reach(Position(0)).await;
+        if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
+            return Err(ReadError::Outdated);
+        }
+        parts.metrics.misses.inc();
+        parts.metrics.meter.missed(query.reader, 1);
+        let (views, used) = (self.clone(), Mutex::default());
+        let recorder = Arc::new(Recorder { views, query: query.clone(), step: step.clone(), used });
+        let (context, mut fuel) = (Context::new(&params, step.entry.time), 0);
+        let most = MAX_ANSWER_BYTES.min(parts.config.fills.limit() / 16);
+        let mut run = std::pin::pin!(query.program.run(
+            recorder.clone(),
+            (&parts.config.fills, most),
+            &context
+        ));
+        let rows = std::future::poll_fn(|context| {
+            let meter = Meter::start();
+            let poll = run.poll_unpin(context);
+            fuel += meter.spent();
+            poll
+        });
+        let rows = match rows.await.transpose() {
+            // It may fit once it has a turn at the memory of statements.
+            Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
+                return Err(ReadError::TooLarge);
+            }
+            Some(Err(error))
+                if [SqlState::CANNOT_CONNECT_NOW, SqlState::SNAPSHOT_TOO_OLD]
+                    .contains(&error.code) =>
+            {
+                return Err(ReadError::Unavailable(error));
+            }
+            rows => rows,
+        };
+        let mut used = std::mem::take(&mut *recorder.used.lock());
+        self.learn(&query, used.rows, rows.iter().flatten().map(|rows| rows.len()).sum());
+        for index in std::mem::take(&mut used.whole) {
+            let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
+            (used.since, used.is_outdated) =
+                (used.since.max(since), used.is_outdated || dependency.is_none());
+            used.dependencies.extend(dependency);
+        }
+        // An answer that reads the time is true at one position only.
+        let is_timed = query.program.reads_clock();
+        let computed_at = step.entry.time;
+        let cached = Cached {
+            rows,
+            since: if is_timed { step.position } else { used.since },
+            upto: step.position,
+            dependencies: (!is_timed && !used.is_outdated).then(|| used.dependencies.into()),
+            computed_at,
+            grace_ends: computed_at
+                .saturating_add(((fuel + used.fuel) / 1000).saturating_mul(GRACE_FACTOR) as i64),
+            reader: query.reader,
+        };
+        let answer = cached.answer().ok_or(ReadError::TooLarge);
+        let mut section = parts.answers.section(&*name);
+        if section.peek(&*name).is_none_or(|other| other.computed_at <= computed_at) {
+            let expected = section.len() + usize::from(!section.contains_key(&*name));
+            section.insert(name, cached);
+            parts.metrics.evictions.inc_by((expected - section.len()) as u64);
+        }
+        answer
+    }
+
+    /// Asks for an index in the order that `query` sorts by, if it has `read` far more rows than it `kept`.
+    fn learn(&self, query: &ViewQuery, read: usize, kept: usize) {
+        if let Some(order) = &query.unserved_order
+            && read >= MIN_ROWS_TO_LEARN.max(WASTE_TO_LEARN * kept)
+            && !query.has_asked.swap(true, Relaxed)
+        {
+            (self.0.config.learn)(query.reader, order.clone());
+        }
+    }
+}

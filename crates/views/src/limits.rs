@@ -1,0 +1,55 @@
+//! The sizes and bounds of serving views.
+
+use std::time::Duration;
+
+/// A cache is divided into sections of at least this size, each with a lock, and into at most so many.
+pub const MIN_SECTION_BYTES: usize = 1 << 20;
+pub const MAX_SECTIONS: usize = 64;
+/// What an entry takes in its cache's tables, apart from what it points to.
+pub const ENTRY_BYTES: usize = 200;
+/// How often the caches look how much room they have, if nothing tells them sooner.
+pub const RESIZE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A larger head is not cached.
+pub const MAX_HEAD_BYTES: usize = 256 << 10;
+/// A head is dropped once so many changes have been made to it since it was read. That is about what
+/// fetching it again costs, if it is in one shard, and if it is merged from all.
+pub const MAX_UNREAD_PATCHES: u16 = 48;
+pub const MAX_UNREAD_PATCHES_OF_MERGED: u16 = 2048;
+/// A head that was fetched further behind the cache than this is not worth bringing up to date.
+pub const MAX_CATCH_UP_STEPS: u64 = 512;
+/// A head's previous version is kept for so many positions, for the reads that began before it changed.
+pub const PRIOR_STEPS: u64 = 256;
+/// What looking for one cell costs, when a change is applied.
+pub const PATCH_FUEL: u64 = 256;
+
+/// A larger answer is not cached, but streamed to each of its readers.
+pub const MAX_ANSWER_BYTES: usize = 4 << 20;
+/// An answer that rests on more cells than this depends on their whole tables instead.
+pub const MAX_DEPENDENCIES: usize = 4096;
+/// An answer that is out of date, but fresh enough for a read, is not computed again until it is this
+/// many times as old as it took to compute. So no key takes more than that share of a core.
+pub const GRACE_FACTOR: u64 = 128;
+/// What a round trip to the store counts for in that, and each row or shard that it brings, in nanoseconds.
+pub const FETCH_FUEL: u64 = 20_000;
+pub const FETCHED_ROW_FUEL: u64 = 500;
+/// One whose grace is longer than this is computed again in the background when it is this old, so
+/// that its readers need not wait.
+pub const REFRESH_MICROS: i64 = 400_000;
+
+/// How many answers may be being computed at once, in all and for one view.
+pub const MAX_FILLS: usize = 1024;
+pub const MAX_FILLS_PER_VIEW: usize = 256;
+/// A read that has waited this long for its turn is refused.
+pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
+/// How long a read waits for the cache to reach its floor.
+pub const MAX_LAG: Duration = Duration::from_secs(5);
+
+/// An index is asked for once a sort under a limit has read so many rows, and this many for each it kept.
+pub const MIN_ROWS_TO_LEARN: usize = 128;
+pub const WASTE_TO_LEARN: usize = 4;
+
+const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
+const _: () =
+    assert!(2 * MAX_FILLS_PER_VIEW <= MAX_FILLS, "one slow view must leave room for others");
+const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);

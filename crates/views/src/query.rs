@@ -1,0 +1,101 @@
+//! A statement that reads views, as this crate needs it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use weir_exec::Program;
+use weir_expr::{Context, Expr, SortKey};
+use weir_plan::{Catalog, Plan, Query, Reader};
+use weir_types::{Key, ReaderId, Value};
+
+/// A query whose answers can be cached.
+pub struct ViewQuery {
+    /// How they are computed.
+    pub program: Program,
+    /// The way of reading its first view that fits it best. Its turns and its figures are that reader's.
+    pub reader: ReaderId,
+    /// What it gives for each column of that reader's key, if it gives one value for each.
+    key: Vec<Expr>,
+    /// The view's columns by which it takes the first few rows, if no index has them in that order.
+    pub(crate) unserved_order: Option<Vec<SortKey>>,
+    pub(crate) has_asked: AtomicBool,
+}
+
+impl ViewQuery {
+    /// That of `query`, if it reads a view and its rows depend only on its parameters and the data.
+    pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
+        let program = Program::of(query, catalog)?;
+        let scan = query.plan.operators().find(|plan| view_under_filters(plan).is_some())?;
+        let (view, tests) = view_under_filters(scan)?;
+        let value_of = |column: usize| {
+            let sides = tests
+                .iter()
+                .filter_map(|test| test.as_equality())
+                .flat_map(|(a, b)| [(a, b), (b, a)]);
+            { sides }
+                .find(|(a, b)| a.as_column() == Some(column) && b.is_constant())
+                .map(|(_, b)| b.clone())
+        };
+        let fit = |reader: &Reader| {
+            let is_tested =
+                |column: &usize| tests.iter().any(|test| test.columns().contains(column));
+            reader.key.iter().all(is_tested).then_some(reader.key.len())
+        };
+        let reader = catalog.view(view)?.readers.iter().rev().max_by_key(|reader| fit(reader))?;
+        let key = reader
+            .key
+            .iter()
+            .map(|&column| value_of(column))
+            .collect::<Option<_>>()
+            .unwrap_or_default();
+        let unserved_order = first_page_order(&query.plan)
+            .filter(|_| program.sorts_for_limit() && fit(reader).is_some());
+        Some(ViewQuery {
+            program,
+            reader: reader.id,
+            key,
+            unserved_order,
+            has_asked: AtomicBool::new(false),
+        })
+    }
+
+    /// The key that it reads with these parameters, if it reads one.
+    pub fn key(&self, params: &[Value]) -> Option<Key> {
+        let values = self.key.iter().map(|value| value.eval(&[], &Context::new(params, 0)).ok());
+        values.collect::<Option<Vec<_>>>().filter(|values| !values.is_empty()).map(Key::of)
+    }
+}
+
+/// The view, if `plan` is only filters of one, and their tests.
+fn view_under_filters(mut plan: &Plan) -> Option<(weir_types::ViewId, Vec<&Expr>)> {
+    let mut tests = Vec::new();
+    while let Plan::Filter { input, predicate } = plan {
+        tests.extend(predicate.conjuncts());
+        plan = input;
+    }
+    if let Plan::View { id, .. } = plan { Some((*id, tests)) } else { None }
+}
+
+/// If `plan` is the first rows of a view in an order of its columns, that order.
+fn first_page_order(plan: &Plan) -> Option<Vec<SortKey>> {
+    fn in_view(plan: &Plan, column: usize) -> Option<usize> {
+        match plan {
+            Plan::View { .. } => Some(column),
+            Plan::Filter { input, .. } => in_view(input, column),
+            Plan::Project { input, exprs } => in_view(input, exprs[column].as_column()?),
+            _ => None,
+        }
+    }
+    match plan {
+        Plan::Project { input, .. } => first_page_order(input),
+        Plan::TopK { input, top }
+            if top.partition.is_empty() && top.limit.is_some() && !top.order.is_empty() =>
+        {
+            top.order
+                .iter()
+                .map(|key| Some(SortKey { column: in_view(input, key.column)?, ..*key }))
+                .collect()
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,159 @@
+//! Builds a stored table while its sources are being written.
+//!
+//! From the moment that a build begins, every writer keeps the table in step. So whatever is wrong with a
+//! row stays wrong by the same amount, and can be measured at any snapshot and corrected at any later one.
+//! A build measures each shard a page at a time, and sends the corrections through the log. A new table, a
+//! suspended one and one whose source has been truncated are all built in this way.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Command, Submission};
+use weir_exec::{Consequences, Pass, Transaction};
+use weir_log::{Refusal, Step};
+use weir_plan::{Corrections, Staleness, Upkeep};
+use weir_types::{Position, Result, ShardId, SqlState, TableId};
+
+use super::check::{Background, Task, passes};
+use super::{Migrations, cut_off};
+use crate::losses::{Losses, Retry};
+use crate::room::Room;
+
+/// The most rows that one submission corrects.
+const MAX_CORRECTIONS: usize = 1024;
+/// How often it is tried before its rows are measured again.
+const MAX_TRIES: usize = 8;
+/// A table that has been suspended is built again after a pause, which doubles for as long as it keeps
+/// being suspended.
+const PAUSES: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(600);
+
+/// For each table that has been resumed lately: when, and after how long a pause.
+pub(super) type Rebuilds = BTreeMap<TableId, (Instant, Duration)>;
+
+/// Puts the `consequences` of its changes into `submission`.
+pub(super) fn attach(
+    submission: &mut Submission,
+    Consequences { derived, mut reads, unfit }: Consequences,
+) {
+    submission.derived = derived;
+    submission.reads.append(&mut reads);
+    submission
+        .commands
+        .extend(unfit.into_iter().map(|table| Command::KeepUp(table, Upkeep::Suspend)));
+}
+
+impl Migrations {
+    /// Waits until none of `tables` is still to be built, unless that cannot be done. Gives the position.
+    pub(super) async fn built(&self, tables: &[TableId]) -> Result<Position> {
+        let is_settled = |step: &Step, table: TableId| {
+            let catalog = &step.state.catalog;
+            let is_suspended =
+                |id: &TableId| catalog.stale().get(id) == Some(&Staleness::Suspended);
+            catalog.is_exact(table) || catalog.beneath(table).iter().any(is_suspended)
+        };
+        Ok(self.until(|step| tables.iter().all(|&table| is_settled(step, table))).await?.position)
+    }
+
+    pub(super) async fn resume(&self, table: TableId) -> Result<()> {
+        let pause = {
+            let mut rebuilds = self.0.rebuilds.lock();
+            rebuilds.retain(|_, (at, _)| at.elapsed() < 2 * PAUSES.end);
+            let pause =
+                rebuilds.get(&table).map_or(PAUSES.start, |(_, last)| PAUSES.end.min(2 * *last));
+            rebuilds.insert(table, (Instant::now(), pause));
+            pause
+        };
+        sleep(pause).await;
+        self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await
+    }
+
+    pub(super) async fn build(&self, table: TableId, began: u64) -> Result<()> {
+        let end = match self.for_each_shard(Task::Build(table, began)).await {
+            Ok(()) => Upkeep::Built(began),
+            Err(error) => {
+                tracing::warn!(table = table.0, %error, "a stored table cannot be built, so its views are computed on each miss");
+                Upkeep::Suspend
+            }
+        };
+        self.submit(Command::KeepUp(table, end)).await
+    }
+
+    pub(super) async fn build_shard(
+        &self,
+        (table, began): (TableId, u64),
+        shard: ShardId,
+        mut since: Position,
+    ) -> Result<()> {
+        let (task, room) = (Task::Build(table, began), self.0.hall.room());
+        let (builder, mut turn) = (self.0.endpoint.host().random(), room.turn_to_write());
+        let mut rest = Some(Pass::default());
+        while let Some(pass) = rest.clone() {
+            // It must see its own corrections, or it would make them again.
+            let step = self.reach(since).await.map_err(|_| cut_off())?;
+            let page = async {
+                let transaction = self.background(task, &step, &room)?;
+                let (rows, rest) =
+                    transaction.measure((table, shard), pass, &step.state.backfilled()).await?;
+                for rows in rows.chunks(MAX_CORRECTIONS).map(<[_]>::to_vec) {
+                    let corrections = Corrections {
+                        table,
+                        shard,
+                        began,
+                        builder,
+                        measured_at: step.position,
+                        rows,
+                    };
+                    since = since.max(self.correct(task, corrections, &room).await?);
+                }
+                Result::<_>::Ok(rest)
+            };
+            match page.await {
+                Ok(next) => rest = next,
+                Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                    turn.wait_after(error).await?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the position at which the rows are right. If it fails for a reason that passes, they may or
+    /// may not have been corrected, and another builder must measure them again.
+    async fn correct(&self, task: Task, corrections: Corrections, room: &Room) -> Result<Position> {
+        let (stream, mut losses) = (&self.0.stream, Losses::default());
+        for _ in 0..MAX_TRIES {
+            let (step, started) = (stream.head(), Instant::now());
+            let (transaction, backfilled) =
+                (self.background(task, &step, room)?, step.state.backfilled());
+            let mut submission = self.empty_submission(step.position);
+            attach(
+                &mut submission,
+                transaction.consequences(&[], Some(corrections.clone()), &backfilled).await?,
+            );
+            if submission.derived.changes.is_empty() && submission.commands.is_empty() {
+                return Ok(step.position);
+            }
+            let run = (started.elapsed(), Retry::Ours);
+            match losses
+                .contend(submission, run, stream, |submission| stream.submit(submission))
+                .await
+            {
+                Ok(position) => return Ok(position),
+                Err(Refusal::Conflict { .. }) => {}
+                Err(Refusal::Rejected(error)) if !passes(&error) => return Err(error),
+                Err(_) => break,
+            }
+        }
+        Err(cut_off())
+    }
+
+    fn background(&self, task: Task, step: &Arc<Step>, room: &Room) -> Result<Transaction> {
+        task.is_running(step).then_some(()).ok_or_else(cut_off)?;
+        let snapshot =
+            Background { migrations: self.clone(), step: step.clone(), task, part: None };
+        Ok(Transaction::new(Arc::new(snapshot), step.state.catalog.clone(), room.budget().clone()))
+    }
+}
