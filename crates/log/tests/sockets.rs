@@ -55,6 +55,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         checks: vec![],
         foreign_keys: vec![],
         comment: None,
+        derivation: None,
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {
@@ -67,6 +68,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         implicit: false,
         partial: None,
         heir_of: None,
+        reordered: vec![],
         constraint: false,
     };
     let commands = vec![Command::Declare {

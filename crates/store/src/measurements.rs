@@ -37,7 +37,7 @@ impl Bench {
         let directory = tempfile::tempdir().unwrap();
         let engine = Arc::new(RocksEngine::open(directory.path(), memory_mib << 20).unwrap());
         let history = Arc::<History>::default();
-        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None, 0);
+        let writer = Writer::new(engine.clone(), history.clone(), "me".into(), None);
         let (state, position) = Default::default();
         let mut bench = Self { writer, engine, history, state, position, _directory: directory };
 
@@ -55,6 +55,7 @@ impl Bench {
             checks: vec![],
             foreign_keys: vec![],
             comment: None,
+            derivation: None,
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);
@@ -68,6 +69,7 @@ impl Bench {
                 implicit: false,
                 partial: None,
                 heir_of: None,
+                reordered: vec![],
                 constraint: false,
             }
             .into()

@@ -34,6 +34,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
         checks: vec![],
         foreign_keys: vec![],
         comment: None,
+        derivation: None,
     }
 }
 
@@ -50,6 +51,7 @@ fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
         partial: None,
         constraint: false,
         heir_of: None,
+        reordered: vec![],
     }
     .into()
 }

@@ -172,6 +172,7 @@ fn schema() -> Vec<Edit> {
     let (checks, foreign_keys) = Default::default();
     let table = Table {
         comment: None,
+        derivation: None,
         id: TABLE,
         name: "counters".into(),
         columns,
@@ -189,6 +190,7 @@ fn schema() -> Vec<Edit> {
         implicit: false,
         partial: None,
         heir_of: None,
+        reordered: vec![],
         constraint: false,
     };
     vec![table.into(), primary.into()]

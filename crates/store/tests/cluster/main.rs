@@ -48,9 +48,8 @@ fn a_selection_is_merged_across_pages() {
     let all = contents.expected(&lookups[0]);
     for worker in 0..5 {
         let lookups = lookups.to_vec();
-        let found = world.on(worker, async move |node| {
-            node.shards.lookup(at, lookups, Priority::Miss).await.unwrap()
-        });
+        let found = world
+            .on(worker, async move |node| node.lookup(at, lookups, Priority::Miss).await.unwrap());
         assert!(found[0].rows.iter().eq(all.iter().rev().take(3)));
         assert_eq!(
             found[1].groups.iter().map(|group| group.rows).collect::<Vec<_>>(),
@@ -59,7 +58,7 @@ fn a_selection_is_merged_across_pages() {
     }
     let missing = Lookup { index: IndexId(99), ..group_zero(Selection::default()) };
     let outcome =
-        world.on(0, async move |node| node.shards.lookup(at, vec![missing], Priority::Miss).await);
+        world.on(0, async move |node| node.lookup(at, vec![missing], Priority::Miss).await);
     assert_eq!(outcome.unwrap_err().code, SqlState::UNDEFINED_OBJECT);
 }
 
@@ -96,7 +95,7 @@ fn a_position_is_forgotten_unless_a_scan_is_using_it() {
                 node.shards.page(at, lookup, None, Priority::Scan).await.unwrap().found.rows.len();
             tokio::time::sleep(SECOND * 5 / 4).await;
         }
-        (rows, node.shards.lookup(idle, vec![shard(0)], Priority::Scan).await)
+        (rows, node.lookup(idle, vec![shard(0)], Priority::Scan).await)
     });
     assert_eq!(rows, contents.rows.len());
     assert_eq!(forgotten.unwrap_err().code, SqlState::SNAPSHOT_TOO_OLD);

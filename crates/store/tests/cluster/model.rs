@@ -43,6 +43,7 @@ impl Contents {
             match &lookup.target {
                 Target::Key(wanted) => key == *wanted,
                 Target::Shard(shard) => key.shard(self.shard_count) == *shard,
+                Target::Range(..) => unreachable!("a range is no selection"),
             }
         };
         let padded = |row| (0..self.columns.len()).map(|column| value(row, column)).collect();
@@ -208,6 +209,7 @@ impl Writer {
             checks: vec![],
             foreign_keys: vec![],
             comment: None,
+            derivation: None,
         }
         .into()
     }
@@ -225,6 +227,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         implicit: false,
         partial: None,
         heir_of: None,
+        reordered: vec![],
         constraint: false,
     }
     .into()

@@ -36,6 +36,28 @@ pub struct Node {
 }
 
 impl Node {
+    /// The whole answer to each lookup, read a page at a time.
+    pub async fn lookup(
+        &self,
+        at: Position,
+        lookups: Vec<Lookup>,
+        priority: Priority,
+    ) -> weir_types::Result<Vec<Found>> {
+        let questions = lookups.iter().map(|lookup| (lookup.clone(), None)).collect();
+        let mut answers = Vec::new();
+        for (lookup, first) in lookups.iter().zip(self.shards.pages(at, questions, priority).await?)
+        {
+            let (mut found, mut resume) = (first.found, first.resume);
+            while resume.is_some() {
+                let page = self.shards.page(at, lookup.clone(), resume, priority).await?;
+                lookup.selection.merge(&mut found, page.found);
+                resume = page.resume;
+            }
+            answers.push(found);
+        }
+        Ok(answers)
+    }
+
     pub fn counter(&self, name: &str) -> u64 {
         metric(&self.host, &format!("{name}_total"))
     }
@@ -269,12 +291,8 @@ async fn audit(node: &Node, at: Position, contents: &Contents) -> usize {
     for shard in placement.shards_of(me) {
         for &(index, _) in &contents.indexes {
             let lookup = Lookup { index, target: Target::Shard(shard), selection: Arc::default() };
-            let found = node
-                .shards
-                .lookup(at, vec![lookup.clone()], Priority::Scan)
-                .await
-                .unwrap()
-                .remove(0);
+            let found =
+                node.lookup(at, vec![lookup.clone()], Priority::Scan).await.unwrap().remove(0);
             rows += found.rows.len();
             assert!(sorted(found) == contents.expected(&lookup), "{lookup:?} is wrong at {at}");
         }
@@ -309,7 +327,6 @@ async fn live(
         endpoint.clone(),
         stream.clone(),
         1,
-        64 << 10,
         weir_types::Budget::new(64 << 20),
     );
     let node = Node { host, endpoint, stream, shards };
@@ -336,7 +353,7 @@ async fn read_for_ever(node: Node, machine: Rc<Machine>, model: Rc<RefCell<Model
             Lookup { index, target: Target::Key(Key::of([value])), selection: Arc::default() }
         };
         let lookups: Vec<Lookup> = (0..=random(4)).map(lookup).collect();
-        let Ok(found) = node.shards.lookup(at, lookups.clone(), Priority::Miss).await else {
+        let Ok(found) = node.lookup(at, lookups.clone(), Priority::Miss).await else {
             machine.reads_failed.update(|count| count + 1);
             continue;
         };

@@ -24,7 +24,7 @@ mod progress;
 mod renewal;
 mod staging;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use super::footprint::{Footprint, sweep};
 use super::phases::Phases;
 use super::{Draft, concurrent_change};
 
-struct NoSettings;
+pub struct NoSettings;
 
 impl Environment for NoSettings {
     fn setting(&self, _: &str) -> Option<String> {
@@ -87,13 +87,13 @@ impl Log {
         let indexes =
             catalog.indexes().map(|i| format!("{:?} {} {}", i.columns, i.unique, i.ready));
         let views = catalog.views().map(|view| {
-            let mut read = view.readers.iter().flat_map(|reader| reader.flow.indexes());
+            let mut read = view.readers.iter().flat_map(|reader| &reader.indexes);
             assert!(
-                read.all(|index| catalog.index(index).is_some()),
+                read.all(|&index| catalog.index(index).is_some()),
                 "{} lost an index",
                 view.name
             );
-            format!("{} {} {} {}", view.name, view.definition.sql, view.readers.len(), view.ready)
+            format!("{} {} {}", view.name, view.definition.sql, view.readers.len())
         });
         let mut lines: Vec<_> = tables.chain(indexes).chain(views).collect();
         lines.sort();

@@ -224,10 +224,14 @@ impl ReadsAhead {
 
 #[test]
 fn a_refusal_leaves_the_reads_behind_it_and_any_other_error_drops_them() {
+    use crate::migration::tests::NoSettings;
+
     let mut ahead = ReadsAhead::default();
     let mut catalog = weir_plan::Catalog::default();
     let bound = |sql: &str, catalog: &weir_plan::Catalog| {
-        weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], catalog, &[], &()).unwrap().statement
+        weir_sql::bind(&weir_sql::parse(sql).unwrap()[0], catalog, &[], &NoSettings)
+            .unwrap()
+            .statement
     };
     if let weir_sql::Statement::Ddl(ddl) = bound("CREATE MATERIALIZED VIEW v AS SELECT 1", &catalog)
     {
