@@ -97,9 +97,10 @@ impl Planner<'_> {
         }
         let leaders = inner.filter(|&nth| !task.order_of(nth).is_empty() && !best.is_single);
         for leader in leaders.collect_vec() {
-            let mut starts = vec![needed_before(&visits, leader), vec![leader]];
-            starts.dedup();
-            for start in starts {
+            // It may be keyed by the first few sources already, and the others can then wait.
+            let needed = needed_before(&visits, leader);
+            let counts = (0..needed.len().min(MAX_STARTS_TRIED)).chain([needed.len() - 1]).dedup();
+            for start in counts.map(|count| [&needed[..count], &[leader]].concat()) {
                 let (mut led, _) = self.join_all(&task, &start, Some(leader))?;
                 // However they are joined, the rows are the same. The least guess has seen every key.
                 led.rows = led.rows.min(best.rows);

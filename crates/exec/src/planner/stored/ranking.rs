@@ -28,6 +28,8 @@ struct Ranking {
     partners: Vec<usize>,
     /// The block's expressions that it is to be sorted or looked up by.
     exprs: Vec<Expr>,
+    /// Which of the block's columns each column of its parts is. A partner's marker is none.
+    layout: Vec<Option<usize>>,
     /// The block's tests that its root must pass, over the root's own columns.
     tests: Vec<Expr>,
     join: StoredJoin,
@@ -167,12 +169,16 @@ impl Planner<'_> {
             });
             layout.extend([None].into_iter().chain(theirs.map(Some)));
         }
-        let placed = |expr: &Expr| {
-            expr.map_columns(|c| layout.iter().position(|&k| k == Some(c)).expect("it is read"))
-        };
-        let computed = exprs.iter().map(placed).collect();
-        Some(Ranking { root, partners, exprs, tests, join: StoredJoin { parts, computed } })
+        let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
+        let computed = computed.map(|expr| placed(expr, &layout).expect("its columns are read")).collect();
+        Some(Ranking { root, partners, exprs, layout, tests, join: StoredJoin { parts, computed } })
     }
+}
+
+/// An expression over a block's columns as one over those of a stored join, if that has them all.
+fn placed(expr: &Expr, layout: &[Option<usize>]) -> Option<Expr> {
+    let place = |column| layout.iter().position(|&known| known == Some(column));
+    expr.columns().into_iter().all(|c| place(c).is_some()).then(|| expr.map_columns(|c| place(c).expect("it is there")))
 }
 
 /// The tests that equate a computed value with a known one: each side, and whether NULL matches.
@@ -186,28 +192,16 @@ fn computed_pins<'b>(block: &'b Block) -> impl Iterator<Item = (&'b Expr, &'b Ex
 }
 
 impl Ranking {
-    /// Where each of its expressions is in the rows of `join`, if all are there.
-    fn places_in(&self, join: &StoredJoin) -> Option<Vec<usize>> {
-        let part_of = |join: &StoredJoin, column: usize| {
-            (0..join.parts.len()).rfind(|&nth| join.start_of(nth) <= column)
+    /// Where the rows of `join` have the value of one of the block's expressions, if they have.
+    fn place_in(&self, join: &StoredJoin, expr: &Expr) -> Option<usize> {
+        let kept = |(nth, part): (usize, &Part)| {
+            let ours = self.join.parts[nth].columns.iter().zip(&self.layout[self.join.start_of(nth)..]);
+            let column = |theirs: &Expr| *ours.clone().find(|(known, _)| *known == theirs)?.1;
+            part.columns.iter().map(column).collect_vec()
         };
-        let moved = |column: usize| {
-            let nth = part_of(&self.join, column)?;
-            let kept = &self.join.parts[nth].columns[column - self.join.start_of(nth)];
-            Some(
-                join.start_of(nth)
-                    + join.parts[nth].columns.iter().position(|known| known == kept)?,
-            )
-        };
-        let place = |expr: &Expr| {
-            expr.columns().into_iter().try_for_each(|column| moved(column).map(drop))?;
-            let expr = expr.map_columns(|column| moved(column).expect("it is there"));
-            Some(
-                join.start_of(join.parts.len())
-                    + join.computed.iter().position(|known| *known == expr)?,
-            )
-        };
-        self.join.computed.iter().map(place).collect()
+        let layout = join.parts.iter().enumerate().flat_map(kept).collect_vec();
+        let expr = placed(expr, &layout)?;
+        expr.as_column().or_else(|| Some(layout.len() + join.computed.iter().position(|known| *known == expr)?))
     }
 
     /// Whether `join` can stand in for its own. If it `must_cover` that, it must keep as much of the root.
@@ -224,20 +218,19 @@ impl Ranking {
             && theirs.filter.iter().flat_map(Expr::conjuncts).all(|test| self.tests.contains(test))
             && self.join.parts.iter().zip(&join.parts).skip(1).all(same)
             && (!must_cover || covers())
-            && self.places_in(join).is_some()
+            && self.exprs.iter().all(|expr| self.place_in(join, expr).is_some())
     }
 
     /// `block`, with the `rows` of the stored `join` as one more source.
     fn added_to<'p>(&self, block: &Block<'p>, rows: Plan, join: &StoredJoin) -> Result<Block<'p>> {
         let (mut variant, root) = (block.clone(), &block.sources[self.root].columns);
         let start = variant.add_source(Cow::Owned(rows), JoinKind::Inner).start;
-        let places = self.places_in(join).expect("it serves");
         let stored = |expr: &Expr| {
-            let is_same = |known: &Expr| match (known.as_column(), expr.as_column()) {
-                (Some(known), Some(column)) => block.equals(column).contains(&known),
-                _ => known == expr,
+            let place = match expr.as_column() {
+                Some(column) => block.equals(column).find_map(|same| self.place_in(join, &Expr::Column(same))),
+                None => self.place_in(join, expr),
             };
-            self.exprs.iter().position(is_same).map(|at| Expr::Column(start + places[at]))
+            place.map(|place| Expr::Column(start + place))
         };
         let mut tests = Vec::new();
         for (at, kept) in join.parts[0].columns.iter().enumerate() {
@@ -257,10 +250,9 @@ impl Ranking {
         }
         tests.into_iter().try_for_each(|test| variant.add_test(test, 0, None))?;
         variant.order.iter_mut().for_each(|(expr, _)| *expr = stored(expr).unwrap_or(expr.clone()));
-        // A partner whose only use was such a value then need not be looked up.
-        for output in variant.outputs.iter_mut().filter(|output| self.exprs.contains(output)) {
-            *output = stored(output).unwrap_or(output.clone());
-        }
+        // What the stored row has need not be looked up in a partner.
+        let copied = |column| self.place_in(join, &Expr::Column(column)).map_or(column, |place| start + place);
+        variant.outputs.iter_mut().for_each(|output| *output = output.map_columns(copied));
         variant.settle();
         Ok(variant)
     }
