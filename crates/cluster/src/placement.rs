@@ -1,6 +1,6 @@
 //! Who the members are, and which of them hold each shard.
 //!
-//! The placement is in the log, so all workers move homes, lookups and the fan-out tree at one
+//! The placement is in the log, so all workers move their lookups and the fan-out tree at one
 //! position. It says where to ask, and is never the reason that an answer is right: a replica
 //! answers only for what it really holds.
 
@@ -178,7 +178,7 @@ impl Placement {
         self.shards().filter(move |(_, replicas)| held(replicas)).map(|(shard, _)| shard)
     }
 
-    /// The worker that should hold a key of a view: one of the live replicas of its shard, if
+    /// Where a client that routes by key sends its reads of one: a live replica of its shard, if
     /// there is any. Keys that agree in their first column share a home.
     ///
     /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys

@@ -1,6 +1,6 @@
 //! How far apart the leader spaces its entries.
 //!
-//! An entry costs every node a wake-up, some messages and a round of each graph, however little it
+//! An entry costs every node a wake-up, some messages and a pass over its changes, however little it
 //! holds, while spacing entries costs each write half the interval. So they are spaced only when the
 //! workers are short of time, or are many.
 

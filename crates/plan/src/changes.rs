@@ -3,7 +3,7 @@
 //! Every worker gets every change, and has a use for few. So changes stay encoded, a table's side by
 //! side, and are picked by the [`Digest`] of a column: that says which shard a row is in, and stands
 //! for its value in any filter. Digests are worked out when first asked for, and then serve the store
-//! and every graph. A table's changes keep their order; that between tables means nothing.
+//! and the cells. A table's changes keep their order; that between tables means nothing.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -1,7 +1,7 @@
 //! Relational plans: what a query computes, as a tree over bags of rows.
 //!
-//! The set of operators is small on purpose, because each is implemented twice, once incrementally
-//! and once for one-off queries. No operator is correlated: an expression sees one input row and the
+//! The set of operators is small on purpose, because the optimizer and the planner must each
+//! know them all. No operator is correlated: an expression sees one input row and the
 //! statement's parameters, nothing else. Running a plan needs no types.
 
 use serde::{Deserialize, Serialize};

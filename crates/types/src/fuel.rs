@@ -2,7 +2,7 @@
 //!
 //! A unit of fuel is about a nanosecond of work, or a byte made. What is spent depends only on the
 //! expressions and their row, never on a clock, so a row that runs out does so on every node, and a
-//! view can retract that error as it would any other.
+//! view can cache that error as it would any other answer.
 //!
 //! - One row may spend [`ROW`]. Its evaluation cannot pause, so beyond that it fails with `54000`.
 //! - A loop over rows reads a [`Meter`], and ends its batch or its page when that says so.

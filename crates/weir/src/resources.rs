@@ -29,7 +29,7 @@ pub struct Limits {
     /// The most memory that a node uses, at least 128MiB [default: 2GiB, or 1GiB under `up`]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
-    /// How much of that may hold the keys of views [default: all that nothing else needs]
+    /// How much of that may go to the caches of views [default: all that nothing else needs]
     #[arg(long, value_name = "SIZE")]
     pub view_memory: Option<ByteSize>,
     /// Threads that run a node's tasks [default: its share of the cores, up to 8]
@@ -46,11 +46,11 @@ pub struct Memory {
     pub usable: u64,
     /// Of that, a worker's storage engine.
     pub engine: u64,
-    /// Of that, a worker's cache of rows.
+    /// Of that, what a worker's cells always have.
     pub rows: u64,
     /// Of that, all else that a worker does.
     pub work: u64,
-    /// Of that, the most for a worker's held keys.
+    /// Of that, the most for a worker's cached answers and further cells.
     pub views: u64,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The stream's window and the cached plans have fixed shares. The rest is one pool, of which each
 //! kind of work may lease a part. The parts add up to more than the whole, since they are seldom all
-//! wanted at once, and the keys of views have whatever is not leased.
+//! wanted at once, and the caches of views have whatever is not leased.
 
 use std::sync::Arc;
 use std::time::Duration;

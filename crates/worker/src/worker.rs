@@ -39,7 +39,7 @@ pub struct Config {
     pub zone: String,
     /// The memory that the engine leaves, from which each buffer takes its share.
     pub memory_bytes: u64,
-    /// The most of it for the views' evictable state.
+    /// The most of it for the views' caches.
     pub view_memory_bytes: u64,
     /// The memory, besides those, for cells: the rows and heads of lists that are in use.
     pub row_cache_bytes: u64,
@@ -146,7 +146,7 @@ impl Worker {
         self.is_fresh() && !self.stream().is_warming() && !self.stream().is_cut_off()
     }
 
-    /// Prepares to stop: passes its homes and its place in the tree to others, and goes on
+    /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on
     /// answering for what they had asked of it already.
     pub async fn hand_over(&self) {
         self.stream().withdraw().await;

@@ -17,7 +17,7 @@ use crate::model::Reply;
 use crate::report::Kind;
 
 const BATCH_ROWS: i64 = 200;
-/// The rows of so many batches are also in a whole view, which is too long to be sent to every worker.
+/// The rows of so many batches are also in a whole view, which is longer than the head of a list that is cached.
 const LISTED_BATCHES: usize = 6;
 /// A row for each batch.
 pub const SUMMARY: &str = "SELECT batch, count(*) AS n, min(version) AS low, max(version) AS high FROM ballast GROUP BY batch";

@@ -138,7 +138,7 @@ const GROUPS: &[Recipe] = &[
             Vec::from_iter(ends.map(|((first, _), (_, last))| [first, digits, last.author]))
         },
     },
-    // A partition of its whole view has partners on other shards, two joins away.
+    // Its rows have partners on other shards, two joins away.
     Recipe {
         name: "total_of_joins",
         sql: "SELECT v.round, min(v.post) AS id, sum(p.score)::bigint AS a, max(u.balance) AS b \
@@ -184,7 +184,7 @@ const SETS: &[Recipe] = &[
             rows
         },
     },
-    // Rows of no round make its whole view too long to be sent to every worker.
+    // Rows of no round make its whole view long.
     Recipe {
         name: "long_union_all",
         sql: "SELECT round, id, author AS a, score AS b FROM posts \

@@ -14,7 +14,7 @@ pub struct Shape {
     /// With more than eight, the tree has relays.
     pub workers: usize,
     pub zones: usize,
-    /// The graphs of each worker.
+    /// How many threads each worker is told that it has.
     pub lanes: usize,
     /// Mostly so little that keys are evicted all the time.
     pub view_memory_bytes: u64,

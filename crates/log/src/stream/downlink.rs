@@ -42,7 +42,7 @@ impl Shared {
     /// While the log is out of reach, asks one random worker after another for what it has more.
     ///
     /// When the voters fail, each worker's stream stops at a position of its own. Reads with a
-    /// raised bound go on, but only if a gateway, its keys' homes and its shards agree on one.
+    /// raised bound go on, but only if a gateway and the shards that it reads agree on one.
     pub(super) async fn level_with_peers(self: Arc<Self>) {
         loop {
             sleep(LEVELLING_PAUSE).await;

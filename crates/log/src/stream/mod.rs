@@ -307,7 +307,7 @@ impl Stream {
         self.0.is_warming()
     }
 
-    /// Has this worker marked down, so that its homes, lookups and children move to others. Waits,
+    /// Has this worker marked down, so that its lookups and children move to others. Waits,
     /// without limit, until the log says so.
     pub async fn withdraw(&self) {
         self.0.news.lock().own.stopping = true;

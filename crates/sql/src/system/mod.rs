@@ -177,8 +177,8 @@ impl SystemTable {
         self.name
     }
 
-    /// Whether it tells of the running cluster, rather than of the catalog. The homes of keys are
-    /// for applications, and give away no address.
+    /// Whether it tells of the running cluster, rather than of the catalog. The map of replicas is
+    /// for applications, and gives away no address.
     pub(crate) fn is_for_operators(&self) -> bool {
         matches!(self.source, Source::Worker) && self.name != "weir_homes"
     }

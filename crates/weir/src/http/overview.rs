@@ -63,7 +63,7 @@ type ViewGauge = (&'static str, &'static str, fn(&ViewFacts) -> Option<f64>);
 
 const VIEW_GAUGES: [ViewGauge; 7] = [
     ("reads_per_second", "Keys read lately", |view| Some(view.reads_per_second)),
-    ("hit_ratio", "The part of reads that waited for no upquery", |view| view.hit_ratio),
+    ("hit_ratio", "The part of reads whose answer was cached", |view| view.hit_ratio),
     ("lag_seconds", "How far behind the log it is", |view| Some(view.lag_ms / 1e3)),
     ("bytes", "Memory held", |view| Some(view.bytes as f64)),
     ("keys", "Keys held", |view| (!view.whole).then_some(view.keys as f64)),

@@ -29,7 +29,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 const BUILDS_PER_WORKER: u16 = 3;
 const POLL: Duration = Duration::from_millis(200);
 
-/// Work that is done a shard at a time, each by its home.
+/// Work that is done a shard at a time, each by one of its replicas.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Task {
     /// Checking the constraints of a migration.

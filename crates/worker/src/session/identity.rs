@@ -1,7 +1,7 @@
 //! Whose session it is, and whether that role may run a statement.
 //!
 //! A session takes a binding only after checking its needs against the binding's own catalog. Grants
-//! are part of the catalog, so a `REVOKE` outdates every binding, and a read of a held key, which
+//! are part of the catalog, so a `REVOKE` outdates every binding, and a read of a cached answer, which
 //! compares catalogs anyway, need check nothing more.
 
 use std::sync::Arc;
