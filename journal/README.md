@@ -3,16 +3,19 @@
 Why Weir is as it is. Each entry gives a problem, the options, and what decided it, and says what was measured and what only argued.
 [ARCHITECTURE.md](../ARCHITECTURE.md) has the words that they use.
 
+An entry marked **superseded** is about the first design for serving views, which was replaced after `3a4b18c`. It is kept for its reasons and its
+figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no longer in the code, and that commit's `ARCHITECTURE.md` explains them.
+
 ## The log and the cluster
 
 - [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
 - [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
-- [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it.
+- [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring.
-- [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square.
+- [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded:** reads are no longer forwarded.
 
 ## The store
 
@@ -21,17 +24,17 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 ## Dataflow and views
 
-- [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two.
-- [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it.
-- [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim.
-- [cheap-misses](cheap-misses.md): a first fill needs no cells and seldom a message, and no large one holds the others up.
-- [shedding-at-the-door](shedding-at-the-door.md): why refusing reads multiplied the load, and where a storm now waits.
-- [keys-that-do-not-trace](keys-that-do-not-trace.md): keeping a view partial when its key does not reach every table.
-- [which-views-share](which-views-share.md): how sibling views come to hold their state once, and what that saves.
-- [first-rows](first-rows.md): the first rows of a join, without holding the join.
-- [whole-views](whole-views.md): views with no key are spread over the workers, with no all-pairs exchange.
-- [whole-views-at-size](whole-views-at-size.md): feeds that sleep, one report for each worker, and first pages that come by themselves.
-- [summaries](summaries.md): rankings and totals are kept without the rows that they are made from.
+- [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded.**
+- [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it. **Partly superseded:** the intervals remain; graphs and homes are gone.
+- [cost-of-a-held-key](cost-of-a-held-key.md): the bytes that a key takes, against the aim. **Superseded.**
+- [cheap-misses](cheap-misses.md): a first fill needs no cells and seldom a message, and no large one holds the others up. **Superseded.**
+- [shedding-at-the-door](shedding-at-the-door.md): why refusing reads multiplied the load, and where a storm now waits. **Superseded.**
+- [keys-that-do-not-trace](keys-that-do-not-trace.md): keeping a view partial when its key does not reach every table. **Superseded.**
+- [which-views-share](which-views-share.md): how sibling views come to hold their state once, and what that saves. **Superseded.**
+- [first-rows](first-rows.md): the first rows of a join, without holding the join. **Superseded.**
+- [whole-views](whole-views.md): views with no key are spread over the workers, with no all-pairs exchange. **Superseded.**
+- [whole-views-at-size](whole-views-at-size.md): feeds that sleep, one report for each worker, and first pages that come by themselves. **Superseded.**
+- [summaries](summaries.md): rankings and totals are kept without the rows that they are made from. **Superseded.**
 - [exact-aggregates](exact-aggregates.md): an aggregate depends on its rows, and not on their history.
 
 ## SQL
@@ -46,8 +49,8 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 
 ## Sessions
 
-- [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes.
-- [hits-on-many-cores](hits-on-many-cores.md): copies for each thread, a runtime for each core, and ten thousand connections.
+- [the-path-of-a-read](the-path-of-a-read.md): what a hit costs, from bytes to bytes. **Partly superseded:** reads are no longer forwarded.
+- [hits-on-many-cores](hits-on-many-cores.md): copies for each thread, a runtime for each core, and ten thousand connections. **Partly superseded:** lanes and each thread's copies are gone.
 - [redoing-at-the-leader](redoing-at-the-leader.md): a simple update of a hot row is redone, not refused.
 - [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
@@ -68,17 +71,17 @@ Why Weir is as it is. Each entry gives a problem, the options, and what decided 
 - [taking-turns-at-memory](taking-turns-at-memory.md): a statement that is crowded out waits, and only one that is too large fails.
 - [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
 - [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it.
-- [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for.
+- [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and a view is charged only for its answers.
 
 ## Speed
 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
-- [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control.
-- [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest.
+- [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
+- [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring.
-- [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield.
-- [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn.
+- [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield. **Partly superseded:** whole views are not built after a crash, and workers come back cold.
+- [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn. **Superseded.**
 
 ## Testing
 
