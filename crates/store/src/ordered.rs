@@ -14,6 +14,9 @@ use crate::history::Version;
 use crate::keys::{self, Layout};
 use crate::read::Budget;
 
+#[cfg(test)]
+mod tests;
+
 /// A prefix ends once it has this many bytes.
 const MAX_PREFIX_BYTES: usize = 128 << 10;
 

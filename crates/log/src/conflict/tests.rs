@@ -1,5 +1,7 @@
 //! The conflict check, against a log that is only a list.
 
+mod stored;
+
 use std::{sync::Arc, time::Duration};
 
 use weir_cluster::{
@@ -79,6 +81,8 @@ struct Log {
     time: i64,
     uncommitted: Vec<Proposal>,
     last_entry: Entry,
+    /// Every committed change, in order.
+    changes: Vec<Change>,
     submissions: u64,
 }
 
@@ -91,6 +95,7 @@ impl Log {
             time: 0,
             uncommitted: Vec::new(),
             last_entry: Entry::default(),
+            changes: Vec::new(),
             submissions: 0,
         };
         log.command(Command::Init { id: 1, voters: vec![], workers: 1 });
@@ -130,6 +135,7 @@ impl Log {
             self.state.apply(&entry);
             let step = entry.time - self.last_entry.time;
             self.history.record(&entry, &proposal.refused, step, &before, &self.state);
+            self.changes.extend(entry.changes.iter());
             self.last_entry = entry;
         }
     }
