@@ -16,7 +16,7 @@ use weir_types::{
 
 use crate::scope::{Scope, Shared};
 use crate::slices::pace;
-use crate::{Page, Transaction};
+use crate::{Page, Snapshot, Transaction};
 
 /// What some changes mean for the stored tables.
 #[derive(Default)]
@@ -30,9 +30,13 @@ pub struct Consequences {
 }
 
 /// How far a pass over one shard of a stored table has come. It first looks at the rows that are there,
-/// which may be wrong, and then at those of the source, which may be missing.
+/// which may be wrong, and then at those of the source, which may be missing. The snapshot of its first
+/// page must stay readable until its last.
 #[derive(Clone, Default)]
 pub struct Pass {
+    /// The snapshot at which both are listed, and the index of the source there. At two snapshots, a group
+    /// that lost its rows in between could be in neither list.
+    listing: Option<(Arc<dyn Snapshot>, IndexId)>,
     is_at_source: bool,
     resume: Option<Bytes>,
     /// The last value of the first column that was looked at. Its rows may go on into the next page.
@@ -64,7 +68,7 @@ impl Transaction {
                 Err(Stop::Unfit(table)) => unfit.push(table),
                 Err(Stop::Unanswered) => {
                     asked.retain(|question| !known.contains_key(question));
-                    Box::pin(self.look_up(asked, &mut known, backfilled)).await?;
+                    unfit.extend(Box::pin(self.look_up(asked, &mut known, backfilled)).await?);
                 }
                 // A row that is right stays right, so the log need not hear of it.
                 Ok(changes)
@@ -99,12 +103,13 @@ impl Transaction {
         self.scope.shared.snapshot.at_hand(&self.range_of_row(question)?).map(row_fact)
     }
 
+    /// Adds the answers to `known`. Gives the stored tables for which one could not be computed.
     async fn look_up(
         &self,
         questions: BTreeSet<Question>,
         known: &mut BTreeMap<Question, (Fact, Vec<Read>)>,
         backfilled: &[IndexId],
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<TableId>> {
         let (rows, others): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|q| matches!(q, Question::Row(..)));
         let ranges = rows.iter().filter_map(|question| self.range_of_row(question)).collect();
@@ -112,16 +117,21 @@ impl Transaction {
         known.extend(
             rows.into_iter().zip(found.into_iter().map(|prefix| (row_fact(prefix), Vec::new()))),
         );
+        let mut unfit = BTreeSet::new();
         for batch in others.chunks(crate::limits::FIRST_LOOKAHEAD) {
             let answers = batch.iter().map(|question| self.answer(question, backfilled));
-            known.extend(
-                batch
-                    .iter()
-                    .cloned()
-                    .zip(futures::future::try_join_all(Vec::from_iter(answers)).await?),
-            );
+            let answers = futures::future::join_all(Vec::from_iter(answers)).await;
+            for (question, answer) in batch.iter().zip(answers) {
+                match (question, answer) {
+                    // The table's filter fails on an older row, which its build has yet to meet.
+                    (Question::Extreme(id, ..), Err(error)) if is_about_rows(&error) => {
+                        unfit.insert(*id);
+                    }
+                    (_, answer) => _ = known.insert(question.clone(), answer?),
+                }
+            }
         }
-        Ok(())
+        Ok(unfit)
     }
 
     /// Answers a question that is not about one row, and says what it read for that.
@@ -165,13 +175,12 @@ impl Transaction {
             _ => unreachable!("{question:?} is not for a search of such a table"),
         };
         let planned = scope.plan(&plan, &[], &Context::default())?;
-        let fact = match (question, planned.evaluate().collect(&mut budget.lease()).await) {
-            (Question::Referrers(..), rows) => {
-                Fact::Referrers(rows?.iter().map(|row| Key::of(row.iter())).collect())
+        let rows = planned.evaluate().collect(&mut budget.lease()).await?;
+        let fact = match question {
+            Question::Referrers(..) => {
+                Fact::Referrers(rows.iter().map(|row| Key::of(row.iter())).collect())
             }
-            // The stored table's filter has failed on an older row, so its build is going to suspend it.
-            (_, Err(error)) if is_about_rows(&error) => Fact::Extreme(Value::Null),
-            (_, rows) => Fact::Extreme(rows?[0][0].clone()),
+            _ => Fact::Extreme(rows[0][0].clone()),
         };
         let reads = scope.shared.reads.lock().list();
         Ok((fact, reads))
@@ -182,7 +191,7 @@ impl Transaction {
     pub async fn measure(
         &self,
         (id, shard): (TableId, ShardId),
-        pass: Pass,
+        mut pass: Pass,
         backfilled: &[IndexId],
     ) -> Result<(Vec<Change>, Option<Pass>)> {
         let (catalog, table) = (&self.scope.catalog, self.scope.table(id)?);
@@ -197,21 +206,26 @@ impl Transaction {
                 let mut indexes = catalog.indexes_of(source.id).iter().filter(is_complete);
                 match indexes.find(|index| Some(index.columns[0]) == first) {
                     Some(index) => (index.id, vec![index.columns[0]]),
-                    // Each of its groups may have rows in any shard of the source.
-                    None if shard == ShardId(0) => {
-                        let shards = (0..self.scope.shared.snapshot.shard_count())
-                            .map(|n| Target::Shard(ShardId(n)));
-                        return Ok((
-                            self.errors(table, groups, source.primary, shards.collect()).await?,
-                            None,
-                        ));
+                    // Each of its groups may have rows in any shard of the source, so one pass takes
+                    // them all. But if other passes may have had an index, each keeps to its own shard.
+                    None if shard == ShardId(0) || first.is_some() => {
+                        let count = self.scope.shared.snapshot.shard_count();
+                        let shards = (0..count).map(|n| Target::Shard(ShardId(n))).collect();
+                        let mut wrong = self.errors(table, groups, source.primary, shards).await?;
+                        wrong.retain(|Change { before, after, .. }| {
+                            let is_own = |row: &PackedRow| row.key(&[0]).shard(count) == shard;
+                            first.is_none() || before.iter().chain(after).any(is_own)
+                        });
+                        return Ok((wrong, None));
                     }
                     None => return Ok((Vec::new(), None)),
                 }
             }
         };
+        let (snapshot, of_source) =
+            pass.listing.get_or_insert_with(|| (self.scope.shared.snapshot.clone(), index));
         let (listed, columns) = match pass.is_at_source {
-            true => (index, columns),
+            true => (*of_source, columns),
             false => (table.primary, Vec::from_iter(0..columns.len())),
         };
         let project = Some(columns.iter().copied().map(Expr::Column).collect());
@@ -220,11 +234,12 @@ impl Transaction {
         let selection = Arc::new(Selection { filter: None, project, reduce });
         let lookup = Lookup { index: listed, target: Target::Shard(shard), selection };
         let Page { found, resume } =
-            self.scope.shared.snapshot.pages(vec![(lookup, pass.resume)]).await?.swap_remove(0);
+            snapshot.pages(vec![(lookup, pass.resume)]).await?.swap_remove(0);
         let last = found.groups.last().map(Group::key).or(pass.last.clone());
         let rest = match resume {
             Some(_) => Some(Pass { resume, last, ..pass }),
-            None => (!pass.is_at_source).then(|| Pass { is_at_source: true, ..Pass::default() }),
+            None if pass.is_at_source => None,
+            None => Some(Pass { listing: pass.listing, is_at_source: true, ..Pass::default() }),
         };
         let keys = found.groups.into_iter().filter(|group| Some(group.key()) != pass.last);
         let wrong = match derivation {

@@ -92,10 +92,13 @@ impl Worker {
             threads,
             shares.selections.clone(),
         );
+        let (pins, keeper) = (Pins::default(), shards.clone());
+        tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
         let migrations = Migrations::start(
             endpoint.clone(),
             stream.clone(),
             shards.clone(),
+            pins.clone(),
             shares.statements.clone(),
         );
         let learner = migrations.clone();
@@ -107,8 +110,6 @@ impl Worker {
             learn: Box::new(move |reader, order| learner.add_order(reader, order)),
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
-        let (pins, keeper) = (Pins::default(), shards.clone());
-        tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
         let worker = Worker(Arc::new(Parts {

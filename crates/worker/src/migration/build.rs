@@ -21,6 +21,9 @@ use super::{Migrations, cut_off};
 use crate::losses::{Losses, Retry};
 use crate::room::Room;
 
+#[cfg(test)]
+mod tests;
+
 /// The most rows that one submission corrects.
 const MAX_CORRECTIONS: usize = 1024;
 /// How often it is tried before its rows are measured again.
@@ -88,10 +91,11 @@ impl Migrations {
     ) -> Result<()> {
         let (task, room) = (Task::Build(table, began), self.0.hall.room());
         let (builder, mut turn) = (self.0.endpoint.host().random(), room.turn_to_write());
-        let mut rest = Some(Pass::default());
+        let (mut rest, mut first_pin) = (Some(Pass::default()), None);
         while let Some(pass) = rest.clone() {
             // It must see its own corrections, or it would make them again.
             let step = self.reach(since).await.map_err(|_| cut_off())?;
+            let pin = self.0.pins.pin(step.position);
             let page = async {
                 let transaction = self.background(task, &step, &room)?;
                 let (rows, rest) =
@@ -110,7 +114,8 @@ impl Migrations {
                 Result::<_>::Ok(rest)
             };
             match page.await {
-                Ok(next) => rest = next,
+                // The rest of the pass lists its keys at the snapshot of its first page.
+                Ok(next) => (rest, first_pin) = (next, first_pin.or(Some(pin))),
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
                     turn.wait_after(error).await?
                 }

@@ -46,6 +46,7 @@ pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
 use crate::interrupt::{Guard, canceled};
+use crate::pins::Pins;
 use crate::room::Hall;
 
 /// Even an idle log moves many times a second, so a worker that hears nothing for this long is cut
@@ -60,6 +61,7 @@ struct Parts {
     endpoint: Endpoint,
     stream: Stream,
     shards: Shards,
+    pins: Pins,
     hall: Hall,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
@@ -70,9 +72,15 @@ struct Parts {
 
 impl Migrations {
     /// Starts doing the share of the worker at `endpoint` in every migration.
-    pub fn start(endpoint: Endpoint, stream: Stream, shards: Shards, hall: Hall) -> Migrations {
+    pub fn start(
+        endpoint: Endpoint,
+        stream: Stream,
+        shards: Shards,
+        pins: Pins,
+        hall: Hall,
+    ) -> Migrations {
         let (turn, held, rebuilds) = Default::default();
-        let parts = Parts { endpoint, stream, shards, hall, turn, held, rebuilds };
+        let parts = Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());

@@ -170,7 +170,8 @@ impl Planner<'_> {
             layout.extend([None].into_iter().chain(theirs.map(Some)));
         }
         let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
-        let computed = computed.map(|expr| placed(expr, &layout).expect("its columns are read")).collect();
+        let computed =
+            computed.map(|expr| placed(expr, &layout).expect("its columns are read")).collect();
         Some(Ranking { root, partners, exprs, layout, tests, join: StoredJoin { parts, computed } })
     }
 }
@@ -178,7 +179,10 @@ impl Planner<'_> {
 /// An expression over a block's columns as one over those of a stored join, if that has them all.
 fn placed(expr: &Expr, layout: &[Option<usize>]) -> Option<Expr> {
     let place = |column| layout.iter().position(|&known| known == Some(column));
-    expr.columns().into_iter().all(|c| place(c).is_some()).then(|| expr.map_columns(|c| place(c).expect("it is there")))
+    expr.columns()
+        .into_iter()
+        .all(|c| place(c).is_some())
+        .then(|| expr.map_columns(|c| place(c).expect("it is there")))
 }
 
 /// The tests that equate a computed value with a known one: each side, and whether NULL matches.
@@ -195,13 +199,15 @@ impl Ranking {
     /// Where the rows of `join` have the value of one of the block's expressions, if they have.
     fn place_in(&self, join: &StoredJoin, expr: &Expr) -> Option<usize> {
         let kept = |(nth, part): (usize, &Part)| {
-            let ours = self.join.parts[nth].columns.iter().zip(&self.layout[self.join.start_of(nth)..]);
+            let ours =
+                self.join.parts[nth].columns.iter().zip(&self.layout[self.join.start_of(nth)..]);
             let column = |theirs: &Expr| *ours.clone().find(|(known, _)| *known == theirs)?.1;
             part.columns.iter().map(column).collect_vec()
         };
         let layout = join.parts.iter().enumerate().flat_map(kept).collect_vec();
         let expr = placed(expr, &layout)?;
-        expr.as_column().or_else(|| Some(layout.len() + join.computed.iter().position(|known| *known == expr)?))
+        expr.as_column()
+            .or_else(|| Some(layout.len() + join.computed.iter().position(|known| *known == expr)?))
     }
 
     /// Whether `join` can stand in for its own. If it `must_cover` that, it must keep as much of the root.
@@ -227,7 +233,9 @@ impl Ranking {
         let start = variant.add_source(Cow::Owned(rows), JoinKind::Inner).start;
         let stored = |expr: &Expr| {
             let place = match expr.as_column() {
-                Some(column) => block.equals(column).find_map(|same| self.place_in(join, &Expr::Column(same))),
+                Some(column) => {
+                    block.equals(column).find_map(|same| self.place_in(join, &Expr::Column(same)))
+                }
                 None => self.place_in(join, expr),
             };
             place.map(|place| Expr::Column(start + place))
@@ -251,7 +259,9 @@ impl Ranking {
         tests.into_iter().try_for_each(|test| variant.add_test(test, 0, None))?;
         variant.order.iter_mut().for_each(|(expr, _)| *expr = stored(expr).unwrap_or(expr.clone()));
         // What the stored row has need not be looked up in a partner.
-        let copied = |column| self.place_in(join, &Expr::Column(column)).map_or(column, |place| start + place);
+        let copied = |column| {
+            self.place_in(join, &Expr::Column(column)).map_or(column, |place| start + place)
+        };
         variant.outputs.iter_mut().for_each(|output| *output = output.map_columns(copied));
         variant.settle();
         Ok(variant)

@@ -1,0 +1,133 @@
+//! A build's passes, on a database in memory that is written between any two of their pages.
+
+use std::sync::Arc;
+
+use weir_exec::{MemorySnapshot, Pass, Snapshot};
+use weir_plan::{Catalog, Corrections, Edit, Index, ObjectId, Upkeep};
+use weir_types::{Change, IndexId, PackedRow, Position, ShardId, TableId, Value};
+
+use crate::migration::tests::statements;
+
+const STORIES: i64 = 12;
+
+/// `votes (id, story)`, with a vote for each story, and their counts, whose build has just begun.
+struct Build {
+    database: MemorySnapshot,
+    votes: TableId,
+    counts: TableId,
+}
+
+impl Build {
+    fn new() -> Build {
+        Build::of("SELECT story, count(*) FROM votes GROUP BY story")
+    }
+
+    fn of(query: &str) -> Build {
+        let script = format!(
+            "CREATE TABLE votes (id int PRIMARY KEY, story int);
+             CREATE MATERIALIZED VIEW v WITH (key = 'story') AS {query}"
+        );
+        let mut catalog = Catalog::default();
+        for ddl in statements(&script) {
+            catalog = ddl.apply(&catalog, 0, weir_exec::advise).unwrap().0;
+        }
+        let votes = catalog.table_named("votes").unwrap().id;
+        let counts = catalog.derived_from(votes)[0];
+        catalog.keep_up(counts, Upkeep::Rebuild);
+        let mut build = Build { database: MemorySnapshot::default(), votes, counts };
+        build.database.set_catalog(Arc::new(catalog));
+        build.database.apply(&build.every_vote(true));
+        build
+    }
+
+    fn every_vote(&self, is_insert: bool) -> Vec<Change> {
+        let change = |story| {
+            let row = Some(PackedRow::pack(&[story, story].map(Value::Int)));
+            let (before, after) = if is_insert { (None, row) } else { (row, None) };
+            Change { table: self.votes, before, after }
+        };
+        (0..STORIES).map(change).collect()
+    }
+
+    fn edit(&mut self, edit: Edit) {
+        let mut catalog = Catalog::clone(self.database.catalog());
+        catalog.apply(&[edit]);
+        self.database.set_catalog(Arc::new(catalog));
+    }
+
+    /// Measures and corrects every shard, and calls `between` with the number of each page before it.
+    async fn run(&mut self, mut between: impl AsyncFnMut(&mut Build, usize)) {
+        let (table, mut pages) = (self.counts, 0..);
+        for shard in (0..self.database.shard_count()).map(ShardId) {
+            let mut rest = Some(Pass::default());
+            while let Some(pass) = rest {
+                between(self, pages.next().unwrap()).await;
+                let (transaction, rows);
+                transaction = self.database.begin();
+                (rows, rest) = transaction.measure((table, shard), pass, &[]).await.unwrap();
+                let measured_at = Position(0);
+                let wrong = Corrections { table, shard, began: 0, builder: 0, measured_at, rows };
+                let consequences = transaction.consequences(&[], Some(wrong), &[]).await.unwrap();
+                self.database.apply(&consequences.derived.changes);
+            }
+        }
+    }
+
+    /// How many counts a second build would find to be wrong.
+    async fn errors(&self) -> usize {
+        let mut errors = 0;
+        for shard in (0..self.database.shard_count()).map(ShardId) {
+            let (transaction, mut rest) = (self.database.begin(), Some(Pass::default()));
+            while let Some(pass) = rest {
+                let rows;
+                (rows, rest) = transaction.measure((self.counts, shard), pass, &[]).await.unwrap();
+                errors += rows.len();
+            }
+        }
+        errors
+    }
+}
+
+#[tokio::test]
+async fn a_group_whose_rows_are_deleted_during_a_build_is_corrected() {
+    assert_eq!(Build::new().errors().await, STORIES as usize);
+    for moment in 0..8 {
+        let mut build = Build::new();
+        let delete = async |build: &mut Build, page| {
+            if page == moment {
+                let (transaction, changes) = (build.database.begin(), build.every_vote(false));
+                build.database.commit(&transaction, &changes).await.unwrap();
+            }
+        };
+        build.run(delete).await;
+        assert_eq!(build.errors().await, 0, "deleted before page {moment}");
+    }
+}
+
+#[tokio::test]
+async fn no_shard_is_left_out_if_the_index_of_the_source_goes_during_a_build() {
+    for moment in 0..8 {
+        let mut build = Build::new();
+        let catalog = build.database.catalog();
+        let by_story = catalog.index_leading_with(build.votes, &[1]).unwrap().id;
+        let remove = async |build: &mut Build, page| {
+            if page == moment {
+                build.edit(Edit::Remove(ObjectId::Index(by_story)));
+            }
+        };
+        build.run(remove).await;
+        build.edit(Index::new(IndexId(30_000), build.votes, vec![1]).into());
+        assert_eq!(build.errors().await, 0, "dropped before page {moment}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_whose_next_extreme_cannot_be_computed_is_suspended() {
+    let mut build = Build::of("SELECT story, min(id) FROM votes WHERE 1 / id >= 0 GROUP BY story");
+    // Story 0 already has the vote for which the filter fails.
+    let (table, row) = (build.votes, Some(PackedRow::pack(&[100, 0].map(Value::Int))));
+    build.database.apply(&[Change { table, before: None, after: row.clone() }]);
+    let (delete, transaction) =
+        ([Change { table, before: row, after: None }], build.database.begin());
+    assert_eq!(transaction.consequences(&delete, None, &[]).await.unwrap().unfit, [build.counts]);
+}
