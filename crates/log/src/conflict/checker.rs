@@ -218,7 +218,9 @@ impl Batch<'_> {
             return Err(now);
         }
         let written = |table, token| {
-            let last = self.after(snapshot).find_map(|span| span.written(table, token));
+            let last = |token| self.after(snapshot).find_map(|span| span.written(table, token));
+            // `TRUNCATE` and bulk loads replace every row without a change for each.
+            let last = last(token).max(last(Token::of_renewal(table)));
             last.max(Some(self.history.writes_known_after())).filter(|&at| at > snapshot)
         };
         let known = Known { catalog, latest, written: &written, is_amended };

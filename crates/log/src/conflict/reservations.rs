@@ -96,7 +96,7 @@ impl Reservations {
             return false;
         }
         let mut span = Span::new(born);
-        let mut known = submission.changes.clone();
+        let mut known = [&submission.changes[..], &submission.derived.changes].concat();
         known.retain(|change| catalog.table(change.table).is_some());
         span.write(&known, (catalog, &[]), max_tokens);
         ahead.any(|Reservation { tables, keys, .. }| {
