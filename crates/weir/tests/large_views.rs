@@ -1,5 +1,5 @@
-//! Whole views that are too long to be sent to every worker are read by key and by page, and are kept
-//! up to date, whether they are in memory or on the disk, and through the loss of a merger.
+//! Long views are read by key and by page, and are kept up to date, whether or not their answers fit in
+//! memory, and through the loss of a worker.
 
 use std::collections::BTreeMap;
 
@@ -73,8 +73,7 @@ fn check(client: &mut Client, items: &Items, round: i64) {
     assert("SELECT * FROM best_pairs ORDER BY 2 DESC, 1", &mut totals.into_iter().skip(3).take(8));
 }
 
-/// Gives the number of rows that were written to the disk.
-fn play(view_memory: &str) -> f64 {
+fn play(view_memory: &str) {
     let (view_memory, binary) = (Some(view_memory.to_owned()), env!("CARGO_BIN_EXE_weir"));
     let options = Options { view_memory, voters: 1, workers: 3, ..Options::new(binary) };
     let mut cluster = Cluster::start(options).unwrap();
@@ -97,15 +96,14 @@ fn play(view_memory: &str) -> f64 {
         items.iter_mut().filter(|(id, _)| *id % 97 == raised).for_each(|(_, score)| *score += 9);
         check(&mut client, &items, round);
     }
-    cluster.workers[1].metrics().unwrap().get("weir_whole_view_rows_spilled_total").unwrap()
 }
 
 #[test]
-fn large_views_are_right_in_memory() {
-    assert_eq!(play("256MiB"), 0.0);
+fn large_views_are_right_with_room_for_their_answers() {
+    play("256MiB");
 }
 
 #[test]
-fn large_views_are_right_on_the_disk() {
-    assert!(play("64KiB") > ROWS as f64);
+fn large_views_are_right_with_almost_no_room() {
+    play("64KiB");
 }

@@ -1,7 +1,7 @@
 //! Views hold only some of their keys, and the work for a miss or a write is as small as promised.
 
 use postgres::{Client, NoTls};
-use weir_harness::{Cluster, Options, wait_for};
+use weir_harness::{Cluster, Options, text_rows, wait_for};
 
 const TABLES: &str = "
     CREATE TABLE stories (id bigint PRIMARY KEY, title text NOT NULL);
@@ -12,6 +12,10 @@ const VIEW: &str = "
     FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id, s.title";
 const LOOKUPS: &str = "weir_store_shards_asked_total";
 const ROWS_READ: &str = "weir_store_rows_scanned_total";
+const HEDGES: &str = "weir_store_hedges_total";
+const UPQUERIES: &str = "weir_upqueries_total";
+const MISSES: &str = "weir_view_misses_total";
+const CELLS_SOUGHT: &str = "weir_view_cells_sought_total";
 
 fn start(options: Options) -> (Cluster, Client) {
     let cluster = Cluster::start(options).unwrap();
@@ -42,6 +46,13 @@ fn total(cluster: &Cluster, metric: &str) -> u64 {
     cluster.metrics().unwrap().get(metric).unwrap() as u64
 }
 
+/// How much each counter grows during `work`.
+fn cost<const N: usize>(cluster: &Cluster, counters: [&str; N], work: impl FnOnce()) -> [u64; N] {
+    let before = counters.map(|name| total(cluster, name));
+    work();
+    std::array::from_fn(|at| total(cluster, counters[at]) - before[at])
+}
+
 #[test]
 fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
     const VIEW_MEMORY: usize = 64 << 10;
@@ -56,15 +67,17 @@ fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
     }
 
     for round in 0..2 {
-        let misses = total(&cluster, "weir_view_misses_total");
+        let misses = total(&cluster, MISSES);
         for id in 0..stories {
             assert_eq!(read(&mut client, id), (title(id), id % 7 + round));
             let vote = "INSERT INTO votes VALUES ($1, $2)";
             client.execute(vote, &[&(100 + round), &id]).unwrap();
-            assert_eq!(read(&mut client, id), (title(id), id % 7 + round + 1));
+            for _ in 0..2 {
+                assert_eq!(read(&mut client, id), (title(id), id % 7 + round + 1));
+            }
         }
-        // At most a twentieth of the keys can be left from the round before.
-        let missed = total(&cluster, "weir_view_misses_total") - misses;
+        // Each key misses after its vote. At most a twentieth can be left from the round before.
+        let missed = total(&cluster, MISSES) - misses - stories as u64;
         assert!(missed >= stories as u64 * 19 / 20, "only {missed} of {stories} keys missed");
     }
     assert!(total(&cluster, "weir_view_hits_total") > 0);
@@ -78,34 +91,26 @@ fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
 }
 
 #[test]
-fn a_miss_asks_one_shard_and_a_vote_on_a_held_story_reads_no_other_votes() {
+fn a_miss_reads_no_votes_and_a_vote_on_a_held_story_reads_no_others() {
     // More workers than replicas, so that no one worker could stand in for all shards.
     let (cluster, mut client) = start(Options { workers: 5, ..options() });
-    add_story(&mut client, 1, "popular", 5000);
-    (2..20).for_each(|id| add_story(&mut client, id, "other", 10));
-    let names = ["weir_upqueries_total", LOOKUPS, ROWS_READ, "weir_store_hedges_total"];
-    let counts = || names.map(|name| total(&cluster, name));
-    let since = |before: [u64; 4]| {
-        let now = counts();
-        [0, 1, 2, 3].map(|metric| now[metric] - before[metric])
-    };
+    for (id, votes) in [(1, 50), (2, 5000)] {
+        add_story(&mut client, id, "a story", votes);
+        let counters = [UPQUERIES, LOOKUPS, ROWS_READ, HEDGES];
+        let [upqueries, lookups, rows_read, hedges] =
+            cost(&cluster, counters, || assert_eq!(read(&mut client, id).1, votes));
+        // One upquery for the story and one for its stored count, less any that the writes have left
+        // in the cache. Each goes to one shard, and to a second replica only if the first is slow.
+        assert!((1..=2).contains(&upqueries), "{upqueries} upqueries");
+        assert!(lookups <= upqueries + 2 * hedges, "{lookups} lookups, {hedges} hedges");
+        assert!(rows_read <= upqueries + hedges, "{rows_read} rows, {hedges} hedges");
 
-    let before = counts();
-    assert_eq!(read(&mut client, 1).1, 5000);
-    // One upquery for the story and one for its votes, after a try without cells that read the
-    // story and gave up at the 65th vote. A lookup goes to one shard, and to a second replica only
-    // if the first is slow.
-    let [upqueries, lookups, rows_read, hedges] = since(before);
-    assert_eq!(upqueries, 2);
-    assert!((3..=3 + 2 * hedges).contains(&lookups), "{lookups} lookups, {hedges} hedges");
-    let once = 1 + 65 + 5000;
-    assert!((once..=once * (1 + hedges)).contains(&rows_read), "{rows_read} rows, {hedges} hedges");
-
-    let before = counts();
-    client.batch_execute("INSERT INTO votes VALUES (5000, 1)").unwrap();
-    assert_eq!(read(&mut client, 1).1, 5001);
-    let [upqueries, _, rows_read, _] = since(before);
-    assert_eq!((upqueries, rows_read), (0, 0));
+        let [rows_read] = cost(&cluster, [ROWS_READ], || {
+            client.execute("INSERT INTO votes VALUES ($1, $2)", &[&votes, &id]).unwrap();
+            assert_eq!(read(&mut client, id).1, votes + 1);
+        });
+        assert_eq!(rows_read, 0);
+    }
 }
 
 #[test]
@@ -113,9 +118,11 @@ fn ten_thousand_reads_of_a_cold_key_cause_one_fill_per_worker_at_most() {
     const CONNECTIONS: usize = 50;
     const DEPTH: usize = 200;
     let (cluster, mut client) = start(Options { workers: 4, ..options() });
-    // Enough votes that the fill lasts while the reads arrive.
     add_story(&mut client, 1, "popular", 30_000);
-    let before = total(&cluster, "weir_upqueries_total");
+    // The reads do the counting, so the fill takes every vote, and lasts while the reads arrive.
+    let view = "CREATE MATERIALIZED VIEW ballots WITH (key = 'story_id') AS SELECT * FROM votes";
+    client.batch_execute(view).unwrap();
+    let before = total(&cluster, MISSES);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
@@ -126,17 +133,19 @@ fn ten_thousand_reads_of_a_cold_key_cause_one_fill_per_worker_at_most() {
             tokio::spawn(connection);
             // The session's floor is then past the votes.
             client.batch_execute("DELETE FROM stories WHERE id = 0").await.unwrap();
-            let read = client.prepare("SELECT votes FROM story_votes WHERE id = 1").await.unwrap();
+            let read = client
+                .prepare("SELECT count(*) FROM ballots WHERE story_id = 1 AND account_id % 2 = 0")
+                .await
+                .unwrap();
             readers.push((client, read));
         }
         let reads = readers
             .iter()
             .flat_map(|(client, read)| (0..DEPTH).map(move |_| client.query_one(read, &[])));
         let rows = futures::future::try_join_all(reads).await.unwrap();
-        assert!(rows.iter().all(|row| row.get::<_, i64>(0) == 30_000));
+        assert!(rows.iter().all(|row| row.get::<_, i64>(0) == 15_000));
     });
-    // A fill is one lookup for the story and one for its votes.
-    let fills = (total(&cluster, "weir_upqueries_total") - before) / 2;
+    let fills = total(&cluster, MISSES) - before;
     assert!((1..=cluster.workers.len() as u64).contains(&fills), "{fills} fills");
 }
 
@@ -158,50 +167,191 @@ fn a_range_of_a_large_key_reads_only_its_own_rows() {
 }
 
 #[test]
-fn sibling_views_fill_each_other_and_outlive_each_other() {
+fn sibling_views_share_their_cells_and_outlive_each_other() {
     let (cluster, mut client) = start(options());
     add_story(&mut client, 1, "weirs", 3);
     add_story(&mut client, 2, "locks", 5);
     assert_eq!(read(&mut client, 1), ("weirs".to_owned(), 3));
-    let operators = |cluster: &Cluster| total(cluster, "weir_view_operators");
-    let alone = operators(&cluster);
     let sibling = "
         CREATE MATERIALIZED VIEW late_votes WITH (key = 'id') AS
-        SELECT s.id, s.title, sum(v.account_id)::bigint AS voters
+        SELECT s.id, s.title, count(v.account_id) AS voters
         FROM stories s LEFT JOIN votes v ON v.story_id = s.id WHERE s.title LIKE 'l%' GROUP BY s.id";
     client.batch_execute(sibling).unwrap();
+    let sharers =
+        "SELECT name, shared_with[1] FROM weir_operators WHERE operator = 'Stored' ORDER BY 1";
+    let sharers = |client: &mut Client| -> Vec<(String, Option<String>)> {
+        client.query(sharers, &[]).unwrap().iter().map(|row| (row.get(0), row.get(1))).collect()
+    };
+    let [first, second] = ["story_votes", "late_votes"].map(str::to_owned);
+    let both = [(second.clone(), Some(first.clone())), (first.clone(), Some(second))];
+    assert_eq!(sharers(&mut client), both);
 
     assert_eq!(read(&mut client, 2), ("locks".to_owned(), 5));
-    let late = |client: &mut Client| -> i64 {
-        client.query_one("SELECT voters FROM late_votes WHERE id = 2", &[]).unwrap().get(0)
-    };
-    let rows_read = total(&cluster, ROWS_READ);
-    assert_eq!(late(&mut client), 10);
-    assert_eq!(total(&cluster, ROWS_READ), rows_read);
+    let spent = cost(&cluster, [UPQUERIES, ROWS_READ], || {
+        let late = client.query_one("SELECT voters FROM late_votes WHERE id = 2", &[]).unwrap();
+        assert_eq!(late.get::<_, i64>(0), 5);
+    });
+    assert_eq!(spent, [0, 0]);
 
     client.batch_execute("DROP MATERIALIZED VIEW late_votes").unwrap();
     client.batch_execute("INSERT INTO votes VALUES (9, 1), (9, 2)").unwrap();
     assert_eq!([1, 2].map(|id| read(&mut client, id).1), [4, 6]);
-    wait_for("only the first view's operators to be left", || {
-        anyhow::ensure!(operators(&cluster) == alone);
-        Ok(())
-    })
-    .unwrap();
+    assert_eq!(sharers(&mut client), [(first, None)]);
 }
 
 #[test]
-fn a_worker_that_returns_holds_the_keys_that_its_peers_are_using() {
+fn a_worker_that_returns_with_nothing_cached_reads_only_its_answers() {
+    const STORIES: i64 = 50;
     let (mut cluster, mut client) = start(options());
-    for id in 0..50 {
-        add_story(&mut client, id, "a story", 2);
-        (0..3).for_each(|_| drop(read(&mut client, id)));
-    }
+    (0..STORIES).for_each(|id| add_story(&mut client, id, "a story", 200));
     cluster.workers[1].kill().unwrap();
     cluster.workers[1].start().unwrap();
     cluster.wait_healthy().unwrap();
 
-    let misses = total(&cluster, "weir_view_misses_total");
     let mut client = cluster.workers[1].connect().unwrap();
-    (0..50).for_each(|id| assert_eq!(read(&mut client, id).1, 2));
-    assert_eq!(total(&cluster, "weir_view_misses_total"), misses);
+    let [misses, rows_read, hedges] = cost(&cluster, [MISSES, ROWS_READ, HEDGES], || {
+        (0..3 * STORIES).for_each(|n| assert_eq!(read(&mut client, n % STORIES).1, 200));
+    });
+    assert_eq!(misses, STORIES as u64);
+    assert!(rows_read <= 2 * misses + hedges, "{rows_read} rows, {hedges} hedges");
+}
+
+/// Viewers who all follow the same few authors, on one worker. Each has read a page of their feed.
+struct Audience {
+    cluster: Cluster,
+    client: Client,
+    viewers: u64,
+}
+
+impl Audience {
+    const PAGE: usize = 10;
+    const BODY_BYTES: usize = 200;
+    const AUTHORS: i64 = 5;
+    const POSTS: i64 = 5000;
+
+    fn of(viewers: u64) -> Audience {
+        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options() }).unwrap();
+        let mut client = cluster.workers[0].connect().unwrap();
+        let (authors, posts, bytes) = (Self::AUTHORS, Self::POSTS, Self::BODY_BYTES);
+        let schema = format!(
+            "CREATE TABLE follows (viewer bigint, author bigint, PRIMARY KEY (viewer, author));
+             CREATE TABLE posts (id bigint PRIMARY KEY, author bigint NOT NULL, body text NOT NULL);
+             INSERT INTO follows
+                 SELECT v, a FROM generate_series(1, {viewers}) v, generate_series(1, {authors}) a;
+             INSERT INTO posts
+                 SELECT n, n % {authors} + 1, repeat('x', {bytes}) FROM generate_series(1, {posts}) n;
+             CREATE MATERIALIZED VIEW feed WITH (key = 'viewer') AS
+                 SELECT f.viewer, p.id, p.body FROM follows f JOIN posts p ON p.author = f.author
+                 ORDER BY p.id DESC"
+        );
+        schema.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+        let mut audience = Audience { cluster, client, viewers };
+        (1..=viewers).for_each(|viewer| expect_feed(&mut audience.client, viewer, posts));
+        audience
+    }
+
+    /// The bytes of all cached answers, and of all cells.
+    fn bytes(&self) -> [u64; 2] {
+        let measured = wait_for("every answer to be counted", || {
+            anyhow::ensure!(total(&self.cluster, "weir_view_keys") == self.viewers);
+            Ok(["weir_view_bytes", "weir_view_cell_bytes"].map(|name| total(&self.cluster, name)))
+        });
+        measured.unwrap()
+    }
+}
+
+fn expect_feed(client: &mut Client, viewer: u64, newest: i64) {
+    let page = Audience::PAGE;
+    let sql = format!("SELECT id, body FROM feed WHERE viewer = $1 ORDER BY id DESC LIMIT {page}");
+    let rows = client.query(&sql, &[&(viewer as i64)]).unwrap();
+    let ids = Vec::from_iter(rows.iter().map(|row| row.get::<_, i64>(0)));
+    assert_eq!(ids, Vec::from_iter((0..=newest).rev().take(page)));
+}
+
+/// Law 10.
+#[test]
+fn a_write_costs_the_same_however_many_cached_answers_it_changes() {
+    const WRITES: i64 = 10;
+    let [few, many] = [50, 1000].map(|viewers| {
+        let audience = Audience::of(viewers);
+        // This waits until all the answers are cached.
+        audience.bytes();
+        let Audience { cluster, mut client, .. } = audience;
+        let newest = Audience::POSTS + WRITES;
+        let spent = cost(&cluster, [CELLS_SOUGHT, MISSES, ROWS_READ], || {
+            for id in Audience::POSTS + 1..=newest {
+                client.execute("INSERT INTO posts VALUES ($1, 1, 'news')", &[&id]).unwrap();
+            }
+            // This read cannot be answered until the cells have had every write.
+            expect_feed(&mut client, 1, newest);
+        });
+        // Every answer was changed, and each is put right from cells when it is next read.
+        let later = cost(&cluster, [MISSES, UPQUERIES], || {
+            (1..=viewers).for_each(|viewer| expect_feed(&mut client, viewer, newest));
+        });
+        assert_eq!(later, [viewers - 1, 0]);
+        spent
+    });
+    assert_eq!(few, many);
+    let [cells_sought, misses, _] = many;
+    assert!((WRITES..=4 * WRITES).contains(&(cells_sought as i64)), "{cells_sought} were sought");
+    assert_eq!(misses, 1);
+}
+
+/// Law 11.
+#[test]
+fn a_cached_answer_takes_about_its_rows_and_what_all_share_is_held_once() {
+    let page_bytes = (Audience::PAGE * Audience::BODY_BYTES) as u64;
+    let [few, many] = [50, 1000].map(|viewers| {
+        let [answers, cells] = Audience::of(viewers).bytes();
+        let each = answers / viewers;
+        assert!((page_bytes..page_bytes * 5 / 4).contains(&each), "{each} bytes for each answer");
+        (viewers, cells)
+    });
+    // A viewer adds a list of five authors to the cells, and none of their posts.
+    let each = (many.1 - few.1) / (many.0 - few.0);
+    assert!(each < page_bytes / 4, "{each} bytes of cells for each viewer");
+    // Of those, only the first few of each author are held.
+    let (shared, all_posts) =
+        (few.1 - each * few.0, Audience::POSTS as usize * Audience::BODY_BYTES);
+    assert!(shared < all_posts as u64 / 10, "{shared} bytes of cells are shared");
+}
+
+#[test]
+fn an_order_that_reads_keep_asking_for_gets_an_index() {
+    const TOPICS: i64 = 4;
+    const POSTS: i64 = 8000;
+    let cluster = Cluster::start(options()).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let schema = format!(
+        "CREATE TABLE posts (id bigint PRIMARY KEY, topic bigint NOT NULL, score bigint NOT NULL);
+         INSERT INTO posts SELECT n, n % {TOPICS}, n * 7919 % {POSTS} FROM generate_series(1, {POSTS}) n;
+         CREATE MATERIALIZED VIEW by_topic WITH (key = 'topic') AS SELECT * FROM posts"
+    );
+    schema.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+    let best = "SELECT score FROM by_topic WHERE topic = $1 ORDER BY score DESC LIMIT 5";
+    let statement = client.prepare(best).unwrap();
+    let rows_read_for = |client: &mut Client, topic: i64| {
+        let posts = (1..=POSTS).filter(|n| n % TOPICS == topic);
+        let mut scores = Vec::from_iter(posts.map(|n| n * 7919 % POSTS));
+        scores.sort();
+        cost(&cluster, [ROWS_READ], || {
+            let rows = client.query(&statement, &[&topic]).unwrap();
+            let found = rows.iter().map(|row| row.get::<_, i64>(0));
+            assert!(found.eq(scores.into_iter().rev().take(5)));
+        })[0]
+    };
+    assert!(rows_read_for(&mut client, 0) >= (POSTS / TOPICS) as u64);
+
+    wait_for("a plan that does not sort", || {
+        rows_read_for(&mut client, 0);
+        let plan = text_rows(&mut client, &format!("EXPLAIN {}", best.replace("$1", "1")))?;
+        anyhow::ensure!(!format!("{plan:?}").contains("Sort"), "{plan:?}");
+        Ok(())
+    })
+    .unwrap();
+    for topic in 1..TOPICS {
+        let rows_read = rows_read_for(&mut client, topic);
+        assert!((5..100).contains(&rows_read), "{rows_read} rows were read");
+    }
 }

@@ -1,4 +1,4 @@
-//! Reads find their way to few workers when their keys are cold, and to many when they are hot.
+//! An answer is cached only where it is read, and a client can read each key where its rows are.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use postgres::Client;
 use weir_harness::{Cluster, Metrics, Node, Options, wait_for};
 
 const WORKERS: usize = 9;
-const FORWARDS: &str = "weir_view_forwards_total";
+const REMOTE_REQUESTS: &str = "weir_store_remote_requests_total";
 const MISSES: &str = "weir_view_misses_total";
 
 /// A cluster with a new view, and a connection to each worker.
@@ -43,15 +43,16 @@ fn each(cluster: &Cluster, metric: &str) -> Vec<u64> {
 }
 
 #[test]
-fn a_client_that_follows_the_published_map_is_never_forwarded() {
+fn a_client_that_follows_the_published_map_reads_from_local_replicas() {
     let (mut cluster, clients) = start();
     let identify = |mut client| (Homes::worker_of(&mut client).unwrap(), client);
     let mut clients: BTreeMap<i32, Client> = clients.into_iter().map(identify).collect();
     let homes = Homes::read(&mut cluster.workers[0].connect().unwrap()).unwrap();
+    let before = each(&cluster, REMOTE_REQUESTS);
     for story in stories() {
         read(clients.get_mut(&homes.of(story).unwrap()).unwrap(), story);
     }
-    assert_eq!(each(&cluster, FORWARDS), [0; WORKERS]);
+    assert_eq!(each(&cluster, REMOTE_REQUESTS), before);
     let misses = each(&cluster, MISSES);
     assert!(misses.iter().all(|misses| (50..200).contains(misses)), "uneven: {misses:?}");
 
@@ -68,19 +69,18 @@ fn a_client_that_follows_the_published_map_is_never_forwarded() {
 }
 
 #[test]
-fn a_new_view_that_is_read_at_one_worker_fills_on_all() {
+fn a_view_that_is_read_at_one_worker_is_cached_only_there() {
     let (cluster, mut clients) = start();
-    stories().for_each(|story| read(&mut clients[0], story));
+    stories().chain(stories()).for_each(|story| read(&mut clients[0], story));
     let misses = each(&cluster, MISSES);
-    assert!(misses.iter().all(|&misses| misses > 0), "{misses:?}");
+    assert!(misses[0] == 1000 && misses[1..] == [0; WORKERS - 1], "{misses:?}");
 }
 
 #[test]
-fn a_hot_key_comes_to_be_held_wherever_it_is_read() {
+fn a_hot_key_is_held_wherever_it_is_read() {
     let (cluster, mut clients) = start();
     for client in &mut clients {
         (0..200).for_each(|_| read(client, 1));
     }
-    let forwards = each(&cluster, FORWARDS);
-    assert!(forwards.iter().all(|&forwards| forwards < 20), "{forwards:?}");
+    assert_eq!(each(&cluster, MISSES), [1; WORKERS]);
 }

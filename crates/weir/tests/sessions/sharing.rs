@@ -28,7 +28,8 @@ fn each_session_has_its_own_time_zone_and_a_materialized_view_keeps_its_makers()
         assert_eq!(value(&mut utc, "TABLE local_days"), "2024-01-01");
         assert_eq!(value(&mut tokyo, "TABLE local_days"), "2024-01-02");
         let plan = value(&mut utc, "EXPLAIN SELECT day FROM days WHERE at = '2024-01-01 18:00'");
-        assert_eq!(plan, "Read view days by key (at) in time zone Asia/Tokyo");
+        let read = "Read view days by key (at) in time zone Asia/Tokyo";
+        assert_eq!(plan, format!("{read}, cached until its rows change"));
         assert_eq!(
             value(&mut utc, "SELECT day FROM days WHERE at = '2024-01-01 18:00'"),
             "2024-01-02"
