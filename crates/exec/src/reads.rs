@@ -8,6 +8,8 @@ use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
 const MAX_QUERY_KEYS: usize = 20_000;
+/// So is a read of a larger key. A few such would take the memory that the next statement needs.
+const MAX_QUERY_KEY_BYTES: usize = 64 << 10;
 /// The most that one transaction may ask the leader to redo.
 const MAX_REVISIONS: usize = 1024;
 
@@ -34,7 +36,8 @@ impl Reads {
 
     /// Keys that a query looked up.
     pub fn keys(&mut self, index: &Index, keys: &[Key]) {
-        if self.query_keys + keys.len() > MAX_QUERY_KEYS {
+        let is_large = |key: &Key| key.heap_size() > MAX_QUERY_KEY_BYTES;
+        if self.query_keys + keys.len() > MAX_QUERY_KEYS || keys.iter().any(is_large) {
             return self.table(index.table);
         }
         let before = self.reads.len();

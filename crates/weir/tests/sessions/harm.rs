@@ -187,12 +187,15 @@ fn a_large_value_is_refused_before_it_is_built() {
         format!("SELECT {huge}, {huge} FROM t"),
         format!("SELECT {huge}, {huge} FROM unnest(ARRAY['x']) s"),
         format!("UPDATE t SET a = 2 RETURNING {huge}, {huge}"),
-        format!("SELECT * FROM t WHERE s = repeat('x', 500000) AND a IN ({list})"),
     ] {
         let reply = client.ask(&statement);
         assert!(reply.contains("53200"), "{statement:.100}: {reply:.200}");
         assert_within_memory(&cluster, &statement);
     }
+    // This one's keys would be too large all together, so they must not be built that way.
+    let many_keys = format!("SELECT * FROM t WHERE s = repeat('x', 500000) AND a IN ({list})");
+    assert_eq!(client.ask(&many_keys), "SELECT 0; ready I");
+    assert_within_memory(&cluster, "looking up many large keys");
     let numbers = format!("{{{}1}}", "1e-16383,".repeat(100_000));
     let frames = [parse("", "SELECT $1::numeric[]"), bind("", "", &[&numbers], 0), sync()];
     assert!(client.exchange(&frames, 1).contains("53200"));

@@ -97,8 +97,9 @@ fn what_a_view_showed_is_checked_whichever_rows_a_limit_chose() {
     );
     let pick = "SELECT owner FROM ready WHERE queue = 1 LIMIT 1";
     a.must(pick);
-    assert_eq!(rows(&a.ask(&format!("BEGIN; {pick}"))), ["(3000)"]);
-    b.must("UPDATE owners SET active = false WHERE id = 3000");
+    let reply = a.ask(&format!("BEGIN; {pick}"));
+    let [owner] = &rows(&reply)[..] else { panic!("{reply}") };
+    b.must(&format!("UPDATE owners SET active = false WHERE id = {owner}"));
     assert_eq!(a.ask(&format!("{INCREMENT}; COMMIT")), "UPDATE 1; ERROR 40001; ready I");
 }
 

@@ -77,12 +77,13 @@ fn views_can_be_sorted_searched_and_drawn(browser: &Browser) {
     browser.type_in("#view-search", "front_page whole");
     browser.wait(NAMES, |names| any("front_page")(names) && names.len() < 30);
     browser.click("#views a[title^='front_page ']");
-    browser.wait("#graph .whole .title", any("Scan stories"));
-    browser.wait("#graph .partial", <[String]>::is_empty);
+    browser.wait("#graph .whole .detail", any("rows of "));
+    browser.wait("#graph .partial .title", any("Take"));
 
     browser.type_in("#view-search", "story_votes");
     browser.click("#views a[title^='story_votes ']");
-    browser.wait("#graph .partial.shared .title", any("Upquery votes"));
+    browser.wait("#graph .end .title", |titles| titles == ["story_votes"]);
+    browser.wait("#graph .whole.shared .title", any("Stored"));
     browser.click("#graph .shared");
     browser.wait("#operator", any("Shared with"));
     browser.wait("#hot-keys code", |keys| !keys.is_empty());

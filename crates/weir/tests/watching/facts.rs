@@ -34,7 +34,7 @@ fn system_views_and_metrics_add_up_every_worker() {
         keys >= 11, lag_ms < 1000 FROM weir_views ORDER BY name";
     let expected = [
         "counts story partial serving t t t t t",
-        "total  whole serving f - t - t",
+        "total  whole serving t t t f t",
         "tw\"in story partial serving f - f f t",
     ];
     // Each worker's own key is read more there than the key that is hottest over all.
@@ -42,6 +42,7 @@ fn system_views_and_metrics_add_up_every_worker() {
     wait_for("the figures", || {
         for (own, client) in clients.iter_mut().enumerate() {
             for story in [42, 42, own, own, own] {
+                client.batch_execute("SELECT * FROM total")?;
                 client.batch_execute(&format!("SELECT * FROM counts WHERE story = {story}"))?;
             }
         }
@@ -61,12 +62,9 @@ fn system_views_and_metrics_add_up_every_worker() {
     .unwrap();
 
     let leaves = "SELECT name, operator, kept, shared_with[1] FROM weir_operators \
-        WHERE cardinality(inputs) = 0 AND operator LIKE '%votes' ORDER BY name";
-    let expected = [
-        "counts Upquery votes partial tw\"in",
-        "total Scan votes whole -",
-        "tw\"in Upquery votes partial counts",
-    ];
+        WHERE cardinality(inputs) = 0 AND detail LIKE '%groups of votes%' ORDER BY name";
+    let expected =
+        ["counts Stored whole tw\"in", "total Stored whole -", "tw\"in Stored whole counts"];
     assert_eq!(lines(&mut clients[0], leaves), expected);
     let metrics = http_get(cluster.voters[0].http(), "/metrics/cluster").unwrap();
     assert!(metrics.contains(r#"weir_cluster_view_keys{view="tw\"in",key="story","#), "{metrics}");
