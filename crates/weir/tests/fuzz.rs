@@ -13,6 +13,7 @@ fn agrees(view_memory: &str, seeds: Range<u64>) {
     println!("{tally}");
     assert!(tally.differences.is_empty(), "{}", tally.differences.join("\n\n"));
     assert!(tally.refused() + tally.invalid <= tally.views / 20, "{tally}");
+    assert!(tally.cached > tally.keys / 2 && tally.stored > 0, "{tally}");
     assert!(tally.partial > tally.keys / 2 && tally.reads_with_rows > tally.reads / 5, "{tally}");
 }
 

@@ -393,7 +393,8 @@ async fn errors_reveal_no_row_that_a_view_hides() {
     // A key is still read as a key, even if computing it might fail.
     let explain = "EXPLAIN SELECT * FROM filtered WHERE topic = extract(day FROM now())::int";
     let plan = root.query(explain, &[]).await.unwrap();
-    assert_eq!(plan[0].get::<_, &str>(0), "Read view every by key (topic)");
+    let plan = Vec::from_iter(plan.iter().map(|line| line.get::<_, &str>(0))).join("\n");
+    assert!(plan.contains("Scan posts (topic) at "), "{plan}");
 }
 
 #[tokio::test]

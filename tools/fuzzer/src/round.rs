@@ -9,7 +9,7 @@ use crate::shrink::shrink;
 use crate::tally::Tally;
 use crate::view::View;
 
-/// How many views one seed makes. They are created in one transaction, and share operators.
+/// How many views one seed makes. They are created in one transaction, and share stored tables.
 pub const VIEWS_PER_ROUND: usize = 40;
 /// How many views are dropped or given a sibling in the middle of a round.
 const CHANGES: usize = 4;
@@ -132,7 +132,7 @@ impl Round<'_> {
         let rows = self.read(all.clone())?;
         let (dice, view) = (self.dice, &self.views[index]);
         let plan = self.pair.explain(&all.sql)?;
-        self.tally.sharing += usize::from(view.is_materialized && plan.contains("[shared with"));
+        self.tally.stored += usize::from(plan.contains("Kept by every write"));
         if view.keys.is_empty() {
             self.tally.whole += usize::from(view.is_materialized);
             return Ok(vec![all, view.read(dice, &[], &rows)]);
@@ -140,10 +140,12 @@ impl Round<'_> {
         let mut reads = Vec::new();
         for key in &view.keys {
             reads.extend((0..READS_PER_KEY).map(|_| view.read(dice, key, &rows)));
+            let plan = self.pair.explain(&reads[reads.len() - 1].sql)?;
+            let scans = |line: &str| line.contains("Pushdown to") && !line.contains(") at ");
+            self.tally.cached += usize::from(plan.contains("cached until"));
+            self.tally.partial += usize::from(!plan.lines().any(scans));
         }
         self.tally.keys += view.keys.len();
-        self.tally.partial += plan.matches("Partial").count();
-        self.tally.partly_whole += plan.matches("Partial, with a part kept whole").count();
         Ok(reads)
     }
 

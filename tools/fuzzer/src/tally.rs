@@ -14,14 +14,14 @@ pub struct Tally {
     pub refusals: BTreeMap<String, usize>,
     /// Materialized views without a key.
     pub whole: usize,
-    /// Materialized views that shared some state with another.
-    pub sharing: usize,
+    /// Views that read a stored table.
+    pub stored: usize,
     /// Keys of views. Some views have two.
     pub keys: usize,
-    /// The keys that were kept partially.
+    /// The keys whose reads scan no whole table.
     pub partial: usize,
-    /// Those of them that keep some part whole.
-    pub partly_whole: usize,
+    /// The keys whose reads are cached.
+    pub cached: usize,
     /// Reads compared.
     pub reads: usize,
     /// Those that found a row.
@@ -47,10 +47,10 @@ impl Tally {
             *self.refusals.entry(why).or_default() += count;
         }
         self.whole += other.whole;
-        self.sharing += other.sharing;
+        self.stored += other.stored;
         self.keys += other.keys;
         self.partial += other.partial;
-        self.partly_whole += other.partly_whole;
+        self.cached += other.cached;
         self.reads += other.reads;
         self.reads_with_rows += other.reads_with_rows;
         self.failed_reads += other.failed_reads;
@@ -78,16 +78,13 @@ impl fmt::Display for Tally {
             f,
             "views        {views} compared, {whole} of them whole; {invalid} more rejected by both"
         )?;
-        writeln!(f, "sharing      {}", share(self.sharing, views))?;
+        writeln!(f, "stored       {}", share(self.stored, views))?;
         writeln!(f, "refused      {}", share(self.refused(), views + self.refused()))?;
         for (why, count) in &self.refusals {
             writeln!(f, "               {count}: {why}")?;
         }
-        let (partial, partly) = (share(self.partial, keys), share(self.partly_whole, keys));
-        writeln!(
-            f,
-            "keys         {keys}: {partial} partial, counting {partly} with a part kept whole"
-        )?;
+        let (partial, cached) = (share(self.partial, keys), share(self.cached, keys));
+        writeln!(f, "keys         {keys}: {partial} read without a scan, {cached} cached")?;
         let with_rows = share(self.reads_with_rows, reads);
         writeln!(f, "reads        {reads}: {with_rows} found rows, {failed_reads} failed alike")?;
         writeln!(f, "tolerated    {} reads failed for another key's row", self.failed_with_view)?;

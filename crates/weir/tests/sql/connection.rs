@@ -129,6 +129,7 @@ impl Connection {
             self.client.prepare(sql)?.columns().iter().map(|c| Letter::of(c.type_())).collect();
         let show = |value: Option<String>| match value {
             Some(text) if text.is_empty() => "(empty)".to_owned(),
+            Some(text) if sql.starts_with("EXPLAIN") => without_ids(&text),
             value => value.unwrap_or_else(|| "NULL".to_owned()),
         };
         let rows = rows.into_iter().map(|row| row.into_iter().map(show).collect()).collect();
@@ -152,6 +153,14 @@ impl DB for Connection {
         }
         answer
     }
+}
+
+/// A stored table is named after its id, which depends on all that was made before it.
+fn without_ids(line: &str) -> String {
+    let mut parts = line.split("stored_");
+    let first = parts.next().into_iter();
+    let rest = parts.map(|part| part.trim_start_matches(|c: char| c.is_ascii_digit()));
+    first.chain(rest).collect::<Vec<_>>().join("stored")
 }
 
 fn with_plain_view(sql: &str) -> String {

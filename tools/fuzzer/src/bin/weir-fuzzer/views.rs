@@ -50,10 +50,7 @@ impl Run<'_> {
         let metrics = pair.cluster().metrics()?;
         let count = |name| metrics.get(&format!("weir_view_{name}_total"));
         let (hits, misses, evictions) = (count("hits")?, count("misses")?, count("evictions")?);
-        let spilled = metrics.get("weir_whole_view_rows_spilled_total")?;
-        println!(
-            "at {view_memory}: {hits} hits, {misses} misses, {evictions} evictions, {spilled} rows spilled"
-        );
+        println!("at {view_memory}: {hits} hits, {misses} misses, {evictions} evictions");
         Ok(())
     }
 }
