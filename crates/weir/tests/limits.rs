@@ -100,6 +100,10 @@ cases! {
     many_full_joins: 4, |n| joins(n, "FULL");
     doubling_ctes: 6, |n| chain(n, "SELECT a FROM @ UNION SELECT a FROM @");
     doubling_expressions: 20, |n| chain(n, "SELECT a + a AS a FROM @ WHERE a + a >= 0");
+    nested_extremes: 12, |n| chain(n, "SELECT least(min(a), max(a)) AS a FROM @");
+    joins_nested_on_the_right: 12, |n| {
+        chain(n, "SELECT x.a FROM t JOIN (SELECT a FROM @ ORDER BY a + 1 LIMIT 5) x ON x.a = t.b")
+    };
     nested_top_ks: 12, |n| {
         chain(n, "SELECT DISTINCT ON (t.b) t.b AS a FROM t LEFT JOIN @ x ON x.a = t.a WHERE x.a IS DISTINCT FROM 1 ORDER BY t.b, t.a")
     };
@@ -121,12 +125,13 @@ fn views_that_double_at_each_layer_are_refused_in_the_end() {
     assert_serving(&mut cluster);
 }
 
-/// Queries of a column `a` that would make billions of rows, or as many bytes.
+/// Queries of a column `a` that would make billions of rows, or as many bytes. No index has the order of
+/// their second column, so to be sorted by that they must be held.
 const FLOODS: [&str; 5] = [
     "SELECT a, n FROM t, generate_series(b, 1000000000000) n",
     "SELECT a, m, n FROM t, generate_series(b, 99999) m, generate_series(b, 99999) n",
     "SELECT 0 AS a, m, n FROM generate_series(1, 99999) m, generate_series(1, 99999) n",
-    "SELECT t.a, w.n, x.n AS x, y.n AS y FROM t JOIN wide w USING (b) JOIN wide x USING (b) JOIN wide y USING (b)",
+    "SELECT t.a, w.n + x.n AS n, x.n AS x, y.n AS y FROM t JOIN wide w USING (b) JOIN wide x USING (b) JOIN wide y USING (b)",
     "SELECT a, repeat('x', 1000000) || n FROM t, generate_series(b, 99999) n",
 ];
 

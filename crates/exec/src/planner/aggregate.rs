@@ -29,8 +29,9 @@ impl Planner<'_> {
         let order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
         let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
 
+        let may_try = is_single && self.tries_left > 0;
         let extremes =
-            if is_single { self.extremes(input, group, aggregates, &below)? } else { None };
+            if may_try { self.extremes(input, group, aggregates, &below)? } else { None };
         let rows = want.rows.filter(|_| !order.is_empty());
         let wanted = Want { order, rows, is_reduced };
         let planned = extremes.map_or_else(|| self.plan(input, below, &wanted), Ok)?;

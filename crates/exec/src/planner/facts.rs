@@ -1,9 +1,12 @@
 //! What can be told from tests and plans. A "no" may always be too cautious.
 
+use std::cell::Cell;
+
 use weir_expr::{Comparison, Expr};
 use weir_plan::{Catalog, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind};
 use weir_types::Value;
 
+use crate::limits::MAX_OPERATORS_TRIED;
 use crate::step::Bounds;
 
 /// A column that must have a known value.
@@ -169,44 +172,55 @@ pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
 /// Whether no two rows of `plan` can agree on all of `columns`. Of a table's constraints only the primary
 /// key is trusted, since any other can be dropped under a view.
 pub(super) fn is_unique(plan: &Plan, columns: &[usize], catalog: &Catalog) -> bool {
+    is_unique_within(plan, columns, catalog, &Cell::new(MAX_OPERATORS_TRIED))
+}
+
+/// A join may ask twice about its right side, so this gives up after so many `tries`.
+fn is_unique_within(
+    plan: &Plan,
+    columns: &[usize],
+    catalog: &Catalog,
+    tries: &Cell<usize>,
+) -> bool {
+    if tries.replace(tries.get().saturating_sub(1)) == 0 {
+        return false;
+    }
+    let is_unique =
+        |plan: &Plan, columns: &[usize]| is_unique_within(plan, columns, catalog, tries);
     let covers = |needed: &[usize]| needed.iter().all(|column| columns.contains(column));
     match plan {
         Plan::Table { id, .. } => {
             catalog.table(*id).is_some_and(|table| covers(&catalog.primary_key(table).columns))
         }
         Plan::View { id, .. } => {
-            catalog.view(*id).is_some_and(|view| is_unique(&view.query.plan, columns, catalog))
+            catalog.view(*id).is_some_and(|view| is_unique(&view.query.plan, columns))
         }
         Plan::Constant { rows, .. } => rows.len() <= 1,
-        Plan::Filter { input, .. } => is_unique(input, columns, catalog),
+        Plan::Filter { input, .. } => is_unique(input, columns),
         Plan::Project { input, exprs } => {
             let sources: Vec<_> = columns.iter().filter_map(|&c| exprs[c].as_column()).collect();
-            is_unique(input, &sources, catalog)
+            is_unique(input, &sources)
         }
         Plan::Aggregate { input, group, .. } => {
             let sources: Vec<_> = columns.iter().filter_map(|&c| group.get(c).copied()).collect();
             (0..group.len()).all(|column| columns.contains(&column))
-                || !group.is_empty() && is_unique(input, &sources, catalog)
+                || !group.is_empty() && is_unique(input, &sources)
         }
         Plan::TopK { input, top } => {
             let keeps_one = top.limit == Some(Expr::Literal(Value::Int(1))) && !top.with_ties;
-            keeps_one && covers(&top.partition)
-                || is_unique(input, &split(columns, input).0, catalog)
+            keeps_one && covers(&top.partition) || is_unique(input, &split(columns, input).0)
         }
-        Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => {
-            is_unique(left, columns, catalog)
-        }
+        Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => is_unique(left, columns),
         Plan::Join { kind, left, right, on, .. } => {
             let (of_left, of_right) = split(columns, left);
             // Once one side's row is known, so are the columns that the other is joined on.
             let joined = |known: &[usize], side: fn(&JoinKey) -> usize| -> Vec<usize> {
                 known.iter().copied().chain(on.iter().map(side)).collect()
             };
-            if *kind == JoinKind::Inner && is_unique(right, &of_right, catalog) {
-                return is_unique(left, &joined(&of_left, |key| key.left), catalog);
+            if *kind == JoinKind::Inner && is_unique(right, &of_right) {
+                return is_unique(left, &joined(&of_left, |key| key.left));
             }
-            is_unique(right, &joined(&of_right, |key| key.right), catalog)
-                && is_unique(left, &of_left, catalog)
+            is_unique(right, &joined(&of_right, |key| key.right)) && is_unique(left, &of_left)
         }
         Plan::Union(_) | Plan::FlatMap { .. } => false,
     }

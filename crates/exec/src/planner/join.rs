@@ -95,7 +95,8 @@ impl Planner<'_> {
                 }
             }
         }
-        let leaders = inner.filter(|&nth| !task.order_of(nth).is_empty() && !best.is_single);
+        let may_lead = !best.is_single && self.tries_left > 0;
+        let leaders = inner.filter(|&nth| may_lead && !task.order_of(nth).is_empty());
         for leader in leaders.collect_vec() {
             // It may be keyed by the first few sources already, and the others can then wait.
             let needed = needed_before(&visits, leader);
@@ -219,6 +220,10 @@ impl Planner<'_> {
             return Ok(candidate);
         }
         if !arguments.is_empty() {
+            // Planning a subquery a second time would double the work with each level of nesting.
+            if self.tries_left == 0 && !matches!(*source.plan, Plan::Table { .. }) {
+                return Ok(candidate);
+            }
             let tests = (due.own.clone(), &due.own_risky[..]);
             let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
             // A side that is not keyed might not fit in memory, so it is probed if at all possible.
