@@ -192,6 +192,11 @@ pub fn keep(bytes: usize) -> Result<()> {
     reserve(|reservation| reservation.kept += bytes)
 }
 
+/// Says that the values built so far are gone, or are about to get a lease of their own.
+pub fn release() -> Result<()> {
+    reserve(|reservation| (reservation.built, reservation.held) = (0, 0))
+}
+
 fn reserve(change: impl FnOnce(&mut Reservation)) -> Result<()> {
     RESERVATION.with_borrow_mut(|reservation| {
         let Some(reservation) = reservation else { return Ok(()) };

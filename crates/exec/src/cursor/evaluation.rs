@@ -86,7 +86,7 @@ impl Run<'_> {
         // Values that are only passed on have their own lease. A byte that is new has cost fuel.
         let new_bytes = match meter.spent() as usize {
             spent @ ..=UNCHARGED_BYTES => spent,
-            spent => spent.min(row.heap_size()),
+            spent => fuel::release().map(|()| spent.min(row.heap_size()))?,
         };
         Ok((row, self.charge(new_bytes)?))
     }
