@@ -1,4 +1,4 @@
-//! All 300 views of the large Lanternpost, on a real cluster, equal PostgreSQL's after its writes.
+//! All views of the hard Lanternpost, on a real cluster, equal PostgreSQL's after its writes.
 
 use lanternpost::{Clients, Flaws, Hooks, Load, Part, Site, Target, Trial, View};
 use weir_harness::{Cluster, Options, Postgres, text_rows};
@@ -19,7 +19,7 @@ const TRIAL: Trial = Trial {
 fn every_view_and_table_equals_postgres_after_writes() {
     let mut cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir"))).unwrap();
     let postgres = Postgres::start().unwrap();
-    let site = Site::new(1, SCALE).unwrap().with_views(Site::LARGE).unwrap();
+    let site = Site::new(1, SCALE).unwrap().hard();
     let (target, copy) = (Target::weir(&cluster), Target::postgres(&postgres));
     copy.create_site(&site, Part::WHOLE, drop).unwrap();
     target.create_site(&site, Part::WHOLE, drop).unwrap();
