@@ -193,7 +193,10 @@ fn a_rotten_store_is_dropped_and_rebuilt() {
         file.extension() == Some("sst".as_ref())
             && fs::metadata(file).is_ok_and(|file| file.len() > 100_000)
     };
+    // A table file is there before its flush has ended, and a restart would only discard it.
+    let written = cluster.status().unwrap()["cluster"]["position"].as_f64().unwrap();
     wait_for("a flush", || {
+        ensure!(cluster.workers[2].metrics()?.get("weir_store_durable_position")? > written);
         ensure!(files(&dir).iter().any(is_large_table));
         Ok(())
     })

@@ -1,5 +1,6 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
+mod stored;
 mod transactions;
 
 use std::io::Write;
@@ -233,7 +234,7 @@ fn a_cancelled_migration_leaves_nothing_and_undoes_no_other_change() -> Result<(
     let view = "CREATE MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, b FROM t";
     let scans = |client: &mut Client| -> Result<bool> {
         let first: String = client.query(&format!("EXPLAIN {view}"), &[])?[0].get(0);
-        Ok(first == "Scan table t to index it by (a)")
+        Ok(first == "Index t (a)")
     };
     assert!(scans(&mut other)?);
     let statement = thread::spawn(move || code(client.batch_execute(view)));
@@ -333,25 +334,31 @@ fn a_constraint_that_is_never_published_fails_no_write() -> Result<()> {
 }
 
 #[test]
-fn a_replaced_view_takes_over_with_the_old_ones_keys() -> Result<()> {
+fn a_replaced_view_takes_over_ready_to_be_read() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;
     load(&mut client, 1000)?;
-    let mut misses_with = |column: &str| -> Result<f64> {
+    // How many lookups in the store, and how many rows there, it takes to read each key five times.
+    let mut cost_with = |column: &str| -> Result<[f64; 2]> {
         let query = format!("SELECT a, {column} AS n FROM t GROUP BY a");
         client.batch_execute(&format!(
             "CREATE OR REPLACE MATERIALIZED VIEW v WITH (key = 'a') AS {query}"
         ))?;
-        let misses = || cluster.metrics()?.get("weir_view_misses_total");
-        let before = misses()?;
-        // Often enough for the gateway to hold each key itself.
+        let before = cluster.metrics()?;
         for a in (0..50).cycle().take(250) {
             assert_eq!(number(&mut client, &format!("SELECT n FROM v WHERE a = {a}"))? % 20, 0);
         }
-        Ok(misses()? - before)
+        let after = cluster.metrics()?;
+        let growth = |name| anyhow::Ok(after.get(name)? - before.get(name)?);
+        Ok([growth("weir_upqueries_total")?, growth("weir_store_rows_scanned_total")?])
     };
-    assert!(misses_with("count(*)")? >= 50.0);
-    assert_eq!(misses_with("count(b + 1)")?, 0.0);
+    // A key has 20 rows, but its count has been stored by the time that the statement returns.
+    for column in ["count(*)", "count(b + 1)"] {
+        let [lookups, rows] = cost_with(column)?;
+        assert!(lookups == 50.0 && rows <= 50.0, "{column}: {lookups} lookups, {rows} rows");
+    }
+    // One that needs the same stored rows finds them cached.
+    assert_eq!(cost_with("2 * count(b + 1)")?, [0.0; 2]);
     Ok(())
 }
 

@@ -1,0 +1,409 @@
+//! Stored tables come right again after all that can put them out of step, while writers go on.
+//!
+//! Weir computes even a one-off query from stored tables when it can, so the answers to compare with
+//! come from PostgreSQL, which is given a copy of the tables.
+
+use std::io::{self, Write};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use postgres::Client;
+use weir_harness::{Cluster, Postgres, text_rows, wait_for};
+
+use super::{cluster, code, connect, number};
+
+const TABLES: &str = "
+    CREATE TABLE authors (id int PRIMARY KEY, karma int NOT NULL);
+    CREATE TABLE posts (id int PRIMARY KEY, spare text, author int, topic int);
+    CREATE TABLE votes (id int PRIMARY KEY, spare text, post int, weight int)";
+
+/// Author 0 has 2,000 posts, and the others 10 each.
+const ROWS: &str = "
+    INSERT INTO authors SELECT g, g FROM generate_series(0, 20) g;
+    INSERT INTO posts SELECT g, 'x', CASE WHEN g < 200 THEN 1 + g % 20 ELSE 0 END, g % 7
+        FROM generate_series(0, 2199) g;
+    INSERT INTO votes SELECT g, 'x', g % 300, 1 + g % 9 FROM generate_series(0, 2999) g";
+
+/// The name, the key and the query of views that have each kind of stored table, and some of those on others.
+const VIEWS: [(&str, &str, &str); 6] = [
+    (
+        "tallies",
+        "post",
+        "SELECT post, count(*), sum(weight), min(weight), max(weight) FROM votes GROUP BY post",
+    ),
+    ("shares", "post", "SELECT post, sum(100 / weight) FROM votes GROUP BY post"),
+    ("total", "", "SELECT count(*), sum(weight) FROM votes"),
+    (
+        "most_voted",
+        "topic",
+        "SELECT topic, id, n FROM (
+           SELECT topic, id, n, row_number() OVER (PARTITION BY topic ORDER BY n DESC, id) AS place
+           FROM posts JOIN (SELECT post, count(*) AS n FROM votes GROUP BY post) v ON post = id
+         ) ranked WHERE place <= 5",
+    ),
+    (
+        "by_karma",
+        "topic",
+        "SELECT topic, id, karma FROM (
+           SELECT topic, p.id, karma,
+                  row_number() OVER (PARTITION BY topic ORDER BY karma DESC, p.id) AS place
+           FROM posts p JOIN authors a ON a.id = author
+         ) ranked WHERE place <= 15",
+    ),
+    (
+        "earned",
+        "author",
+        "SELECT author, sum(weight) FROM votes v JOIN posts p ON p.id = v.post GROUP BY author",
+    ),
+];
+
+/// The keys that are read: every topic and author, and the posts that the writers vote on.
+const KEYS: u64 = 24;
+
+fn create_view(&(name, key, query): &(&str, &str, &str)) -> String {
+    let key = if key.is_empty() { String::new() } else { format!("WITH (key = '{key}')") };
+    format!("CREATE MATERIALIZED VIEW {name} {key} AS {query};")
+}
+
+fn create_views() -> String {
+    VIEWS.iter().map(create_view).collect()
+}
+
+/// A cluster with the tables and their rows.
+fn site() -> Result<(Cluster, Client)> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(TABLES)?;
+    client.batch_execute(ROWS)?;
+    Ok((cluster, client))
+}
+
+/// The `nth` write. Most go to a few posts, so that writers meet on their stored rows.
+fn write(nth: u64) -> String {
+    let (new, old, post) = (1_000_000 + nth, nth * 7919 % 3000, nth / 8 % KEYS);
+    match nth % 8 {
+        0..3 => {
+            format!("INSERT INTO votes (id, post, weight) VALUES ({new}, {post}, 1 + {nth} % 13)")
+        }
+        3 => format!("DELETE FROM votes WHERE id IN ({old}, {new} - 82)"),
+        4 => format!("UPDATE votes SET post = {post}, weight = weight + 1 WHERE id = {old}"),
+        5 => format!("UPDATE posts SET topic = {nth} % 7 WHERE id = {post}"),
+        6 => format!("UPDATE posts SET author = 1 + {old} % 20 WHERE id = {post}"),
+        _ => format!("UPDATE authors SET karma = {old} % 47 WHERE id = 1 + {post} % 20"),
+    }
+}
+
+/// Counts the writes of [`under_writes`].
+struct Writes(AtomicU64);
+
+impl Writes {
+    /// Waits until every kind of write has been made a few more times.
+    fn some_more(&self) -> Result<()> {
+        let from = self.0.load(Relaxed);
+        wait_for("writes", || {
+            ensure!(self.0.load(Relaxed) >= from + 32, "too few");
+            Ok(())
+        })
+    }
+}
+
+/// Runs `change` while each of `writers` writes. A write may fail only with one of the codes `allowed`.
+fn under_writes(
+    writers: Vec<Client>,
+    allowed: &[&str],
+    change: impl FnOnce(&Writes) -> Result<()>,
+) -> Result<()> {
+    let (stop, writes) = (&AtomicBool::new(false), &Writes(AtomicU64::new(0)));
+    thread::scope(|scope| {
+        let start = |mut writer: Client| {
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    let sql = write(writes.0.fetch_add(1, Relaxed));
+                    let code = code(writer.batch_execute(&sql));
+                    ensure!(code == "ok" || allowed.contains(&&*code), "{sql}: {code}");
+                }
+                Ok(())
+            })
+        };
+        let writers = Vec::from_iter(writers.into_iter().map(start));
+        let changed =
+            writes.some_more().and_then(|()| change(writes)).and_then(|()| writes.some_more());
+        stop.store(true, Relaxed);
+        writers.into_iter().try_for_each(|writer| writer.join().unwrap()).and(changed)
+    })
+}
+
+fn everyone(cluster: &Cluster) -> Result<Vec<Client>> {
+    (0..cluster.workers.len()).map(|worker| connect(cluster, worker)).collect()
+}
+
+struct Oracle {
+    client: Client,
+    _server: Postgres,
+}
+
+impl Oracle {
+    fn start() -> Result<Oracle> {
+        let server = Postgres::start()?;
+        let mut client = server.connect()?;
+        client.batch_execute(&TABLES.replace(" int", " bigint"))?;
+        Ok(Oracle { client, _server: server })
+    }
+
+    /// Compares the views, but for those that are `failing`, with their queries over the tables.
+    fn compare(&mut self, weir: &mut Client, failing: &[&str]) -> Result<()> {
+        self.client.batch_execute("TRUNCATE authors, posts, votes")?;
+        for table in
+            ["authors (id, karma)", "posts (id, author, topic)", "votes (id, post, weight)"]
+        {
+            let mut copy = self.client.copy_in(&format!("COPY {table} FROM STDIN"))?;
+            io::copy(&mut weir.copy_out(&format!("COPY {table} TO STDOUT"))?, &mut copy)?;
+            copy.finish()?;
+        }
+        self.client.batch_execute("ANALYZE authors, posts, votes")?;
+        for (name, key, query) in VIEWS.iter().filter(|(name, ..)| !failing.contains(name)) {
+            for value in 0..if key.is_empty() { 1 } else { KEYS } {
+                let test = if key.is_empty() { "true".into() } else { format!("{key} = {value}") };
+                let read = format!("SELECT * FROM {name} WHERE {test}");
+                let computed = format!("SELECT * FROM ({query}) q WHERE {test}");
+                let mut both = [text_rows(weir, &read)?, text_rows(&mut self.client, &computed)?];
+                both.iter_mut().for_each(|rows| rows.sort());
+                let [found, expected] = both;
+                ensure!(found == expected, "{read} gives {found:?}, and not {expected:?}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Compares them at one snapshot, whatever is being written or built.
+    fn check_now(&mut self, weir: &mut Client, failing: &[&str]) -> Result<()> {
+        weir.batch_execute("BEGIN READ ONLY")?;
+        self.compare(weir, failing)?;
+        Ok(weir.batch_execute("COMMIT")?)
+    }
+
+    /// Compares them as they are now, and again once the stored tables have been built under writes.
+    fn check_until_built(&mut self, weir: &mut Client, writes: &Writes) -> Result<()> {
+        self.check_now(weir, &[])?;
+        wait_until_built(weir)?;
+        writes.some_more()?;
+        self.check_now(weir, &[])
+    }
+
+    /// Compares them through every worker's caches. The writers must have stopped.
+    fn check_at_rest(&mut self, cluster: &Cluster) -> Result<()> {
+        everyone(cluster)?.iter_mut().try_for_each(|weir| {
+            wait_until_built(weir)?;
+            self.compare(weir, &[])
+        })
+    }
+}
+
+/// How a key of the view is read.
+fn plan(client: &mut Client, view: &str) -> Result<String> {
+    let (_, key, _) = VIEWS.iter().find(|(name, ..)| *name == view).unwrap();
+    let test = if key.is_empty() { "true".into() } else { format!("{key} = 1") };
+    let lines = text_rows(client, &format!("EXPLAIN SELECT * FROM {view} WHERE {test}"))?;
+    Ok(Vec::from_iter(lines.into_iter().flatten().flatten()).join("\n"))
+}
+
+fn state(client: &mut Client, view: &str) -> Result<String> {
+    Ok(client
+        .query_one(&format!("SELECT condition FROM weir_views WHERE name = '{view}'"), &[])?
+        .get(0))
+}
+
+/// Waits until every view is read from stored tables.
+fn wait_until_built(client: &mut Client) -> Result<()> {
+    VIEWS.iter().try_for_each(|(view, ..)| {
+        wait_for("stored tables to be built", || {
+            let (state, plan) = (state(client, view)?, plan(client, view)?);
+            ensure!(state == "serving" && plan.contains("stored_"), "{view} is {state}:\n{plan}");
+            Ok(())
+        })
+    })
+}
+
+fn wait_for_state(client: &mut Client, view: &str, expected: &str) -> Result<()> {
+    wait_for(expected, || {
+        let state = state(client, view)?;
+        ensure!(state == expected, "{view} is {state}");
+        Ok(())
+    })
+}
+
+fn copy_staged(
+    client: &mut Client,
+    table: &str,
+    lines: impl Iterator<Item = String>,
+) -> Result<()> {
+    client.batch_execute("SET weir.copy = 'staged'")?;
+    let mut copy = client.copy_in(&format!("COPY {table} FROM STDIN"))?;
+    lines.into_iter().try_for_each(|line| writeln!(copy, "{line}"))?;
+    Ok(copy.finish().map(drop)?)
+}
+
+#[test]
+fn a_staged_copy_and_a_truncate_change_rows_unseen() -> Result<()> {
+    let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
+    let votes =
+        |from: u64| (from..from + 2000).map(|id| format!("{id}\t{}\t{}", id % 31, 1 + id % 17));
+    under_writes(everyone(&cluster)?, &[], |writes| {
+        client.batch_execute(&create_views())?;
+        oracle.check_until_built(&mut client, writes)?;
+        // The second comes while the tables are being built for the first.
+        copy_staged(&mut client, "votes (id, post, weight)", votes(10_000))?;
+        copy_staged(&mut client, "votes (id, post, weight)", votes(20_000))?;
+        oracle.check_until_built(&mut client, writes)?;
+        for table in ["votes", "authors"] {
+            client.batch_execute(&format!("TRUNCATE {table}"))?;
+        }
+        oracle.check_until_built(&mut client, writes)?;
+        copy_staged(&mut client, "authors", (0..=20).map(|id| format!("{id}\t{id}")))?;
+        oracle.check_until_built(&mut client, writes)
+    })?;
+    oracle.check_at_rest(&cluster)
+}
+
+#[test]
+fn a_restore_builds_them_again() -> Result<()> {
+    let ((source, mut client), folder) = (site()?, tempfile::tempdir()?);
+    let run = |verb: &str, cluster: &Cluster| {
+        let url = format!("--url=postgresql://weir@{}/weir", cluster.workers[0].sql());
+        let mut command = Command::new(env!("CARGO_BIN_EXE_weir"));
+        let output = command.arg(verb).arg(folder.path()).arg(url).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    client.batch_execute(&create_views())?;
+    under_writes(everyone(&source)?, &[], |_| run("backup", &source))?;
+    drop(source);
+
+    let (target, mut oracle) = (cluster()?, Oracle::start()?);
+    run("restore", &target)?;
+    // The writers repeat the ids that they gave to votes in the source.
+    under_writes(everyone(&target)?, &["23505"], |writes| {
+        oracle.check_until_built(&mut connect(&target, 1)?, writes)
+    })?;
+    oracle.check_at_rest(&target)
+}
+
+#[test]
+fn a_build_outlives_the_worker_that_runs_it_and_the_leader() -> Result<()> {
+    let ((mut cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
+    client.batch_execute(&create_views())?;
+    let writers = vec![connect(&cluster, 2)?, connect(&cluster, 2)?];
+    let mut watcher = connect(&cluster, 2)?;
+    under_writes(writers, &["57P03", "40003"], |writes| {
+        // One of these two sees builds through, unless it is the third, and each builds some shards.
+        for (victim, from) in [(0, 10_000), (1, 20_000)] {
+            let mut loader = connect(&cluster, victim)?;
+            watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 10")?;
+            let load = thread::spawn(move || {
+                let votes = (from..from + 5000).map(|id| format!("{id}\t{}\t7", id % 2000));
+                copy_staged(&mut loader, "votes (id, post, weight)", votes)
+            });
+            let leader = cluster.leader()?;
+            wait_for_state(&mut watcher, "earned", "building")?;
+            writes.some_more()?;
+            ensure!(state(&mut watcher, "earned")? == "building", "the build was not interrupted");
+            cluster.workers[victim].kill()?;
+            cluster.voters[leader].kill()?;
+            drop(load.join().unwrap());
+            cluster.voters[leader].start()?;
+            wait_for("a leader", || {
+                Ok(watcher.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?)
+            })?;
+            cluster.workers[victim].start()?;
+            cluster.wait_healthy()?;
+            oracle.check_until_built(&mut watcher, writes)?;
+        }
+        Ok(())
+    })?;
+    oracle.check_at_rest(&cluster)?;
+    cluster.check_alive()
+}
+
+#[test]
+fn an_aborted_migration_leaves_none_half_built() -> Result<()> {
+    let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
+    let (first, rest) =
+        (create_view(&VIEWS[0]), String::from_iter(VIEWS[1..].iter().map(create_view)));
+    under_writes(everyone(&cluster)?, &[], |writes| {
+        client.batch_execute(&first)?;
+        // Its stored tables are being built, and kept by the writers, when old rows turn out to break it.
+        let broken = format!("{rest} ALTER TABLE votes ADD UNIQUE (spare)");
+        ensure!(code(client.batch_execute(&broken)) == "23505");
+
+        client.batch_execute("CREATE INDEX ON votes (post); CREATE INDEX ON posts (author)")?;
+        client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 10")?;
+        let (mut other, sql) = (connect(&cluster, 1)?, create_view(&VIEWS[5]));
+        let statement = thread::spawn(move || code(other.batch_execute(&sql)));
+        let building = "SELECT id FROM weir_migrations WHERE phase = 'building'";
+        let id = wait_for("the build", || number(&mut client, building))?;
+        writes.some_more()?;
+        client.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
+        ensure!(statement.join().unwrap() == "57014");
+        client.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
+        writes.some_more()?;
+        client.batch_execute(&rest)?;
+        oracle.check_until_built(&mut client, writes)
+    })?;
+    oracle.check_at_rest(&cluster)
+}
+
+#[test]
+fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
+    let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
+    client.batch_execute(&create_views())?;
+    under_writes(everyone(&cluster)?, &[], |writes| {
+        for change in [
+            "ALTER TABLE votes DROP spare; ALTER TABLE posts DROP spare",
+            "ALTER TABLE votes ADD bonus int DEFAULT 3;
+             CREATE MATERIALIZED VIEW bonuses WITH (key = 'post') AS
+             SELECT post, count(*), sum(bonus) FROM votes GROUP BY post",
+            // The first column goes from under a stored table, and no other may go with that.
+            "ALTER TABLE votes DROP bonus CASCADE",
+            "ALTER TABLE votes ALTER weight TYPE bigint, ALTER post TYPE bigint",
+            "ALTER TABLE authors ALTER karma TYPE bigint; ALTER TABLE posts ALTER id TYPE bigint",
+            "INSERT INTO posts VALUES (1e10, 1, 1); INSERT INTO authors VALUES (21, 1e10);
+             INSERT INTO posts VALUES (-1, 21, 2);
+             INSERT INTO votes SELECT -g, 1e10, 4e18 FROM generate_series(1, 99) g;
+             INSERT INTO votes SELECT -g, 2, 4e18 FROM generate_series(100, 104) g",
+        ] {
+            client.batch_execute(change)?;
+            oracle.check_until_built(&mut client, writes)?;
+        }
+        Ok(())
+    })?;
+    oracle.check_at_rest(&cluster)
+}
+
+#[test]
+fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
+    let ((cluster, mut client), mut oracle) = (site()?, Oracle::start()?);
+    client.batch_execute(&create_views())?;
+    under_writes(everyone(&cluster)?, &[], |writes| {
+        client.batch_execute("INSERT INTO votes (id, post, weight) VALUES (-1, 3, 0)")?;
+        wait_for_state(&mut client, "shares", "suspended")?;
+        // Only a read that needs the row fails.
+        ensure!(code(client.batch_execute("SELECT * FROM shares WHERE post = 3")) == "22012");
+        client.batch_execute("SELECT * FROM shares WHERE post = 4")?;
+        oracle.check_now(&mut client, &["shares"])?;
+        client.batch_execute("DELETE FROM votes WHERE id = -1")?;
+        oracle.check_until_built(&mut client, writes)?;
+
+        for karma in [1000, -1000] {
+            client.batch_execute(&format!("UPDATE authors SET karma = {karma} WHERE id = 0"))?;
+            ensure!(
+                state(&mut client, "by_karma")? != "serving",
+                "2,000 rows were changed in step"
+            );
+            oracle.check_until_built(&mut client, writes)?;
+        }
+        Ok(())
+    })?;
+    oracle.check_at_rest(&cluster)
+}
