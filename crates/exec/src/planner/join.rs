@@ -205,7 +205,8 @@ impl Planner<'_> {
             return Ok(candidate);
         }
         let is_keyed = each < CATEGORY_ROWS && !arguments.is_empty();
-        if leads && is_keyed && candidate.right.ordered > 0 {
+        // Merging lists of one row each would only be a sort, and would hide the need for a ranking.
+        if leads && is_keyed && candidate.right.ordered > 0 && !candidate.right.is_single {
             let placed = |key: &SortKey| {
                 let column = key.column + source.columns.start;
                 let column = candidate.layout.iter().position(|&known| known == column);
