@@ -360,8 +360,16 @@ impl Session {
         match result {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) => {
-                let validation = self.data().workspace.validation();
-                let refusal = self.worker.submit(validation).await.err();
+                let data = self.data();
+                let (validation, run) = (data.workspace.validation(), data.pinned.elapsed());
+                // A batch is run again until this holds, which on a busy table takes precedence.
+                let refusal = match self.in_block() {
+                    true => self.worker.submit(validation).await,
+                    false => {
+                        self.worker.contend(validation, run, Retry::Ours, &mut self.losses).await
+                    }
+                }
+                .err();
                 let conflict = self.refused(refusal.ok_or(error)?).await;
                 let workspace = &self.data().workspace;
                 workspace.check_tables_remain(&workspace.step().state.catalog)?;
