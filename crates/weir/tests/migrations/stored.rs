@@ -44,13 +44,9 @@ const VIEWS: [(&str, &str, &str); 6] = [
          ) ranked WHERE place <= 5",
     ),
     (
-        "by_karma",
+        "standings",
         "topic",
-        "SELECT topic, id, karma FROM (
-           SELECT topic, p.id, karma,
-                  row_number() OVER (PARTITION BY topic ORDER BY karma DESC, p.id) AS place
-           FROM posts p JOIN authors a ON a.id = author
-         ) ranked WHERE place <= 15",
+        "SELECT topic, sum(p.id % 10 * karma) FROM posts p JOIN authors a ON a.id = author GROUP BY topic",
     ),
     (
         "earned",
@@ -220,7 +216,10 @@ fn wait_until_built(client: &mut Client) -> Result<()> {
     VIEWS.iter().try_for_each(|(view, ..)| {
         wait_for("stored tables to be built", || {
             let (state, plan) = (state(client, view)?, plan(client, view)?);
-            ensure!(state == "serving" && plan.contains("stored_"), "{view} is {state}:\n{plan}");
+            ensure!(
+                state == "serving" && plan.contains("Scan stored_"),
+                "{view} is {state}:\n{plan}"
+            );
             Ok(())
         })
     })
@@ -333,7 +332,7 @@ fn an_aborted_migration_leaves_none_half_built() -> Result<()> {
         (create_view(&VIEWS[0]), String::from_iter(VIEWS[1..].iter().map(create_view)));
     under_writes(everyone(&cluster)?, &[], |writes| {
         client.batch_execute(&first)?;
-        // Its stored tables are being built, and kept by the writers, when old rows turn out to break it.
+        // This one fails before it is declared, on rows that keep changing. The next is cancelled midway.
         let broken = format!("{rest} ALTER TABLE votes ADD UNIQUE (spare)");
         ensure!(code(client.batch_execute(&broken)) == "23505");
 
@@ -370,13 +369,18 @@ fn the_columns_of_their_sources_are_dropped_added_and_widened() -> Result<()> {
             "ALTER TABLE authors ALTER karma TYPE bigint; ALTER TABLE posts ALTER id TYPE bigint",
             "INSERT INTO posts VALUES (1e10, 1, 1); INSERT INTO authors VALUES (21, 1e10);
              INSERT INTO posts VALUES (-1, 21, 2);
-             INSERT INTO votes SELECT -g, 1e10, 4e18 FROM generate_series(1, 99) g;
-             INSERT INTO votes SELECT -g, 2, 4e18 FROM generate_series(100, 104) g",
+             INSERT INTO votes SELECT -g, 1e10, 1e10 FROM generate_series(1, 99) g",
         ] {
             client.batch_execute(change)?;
             oracle.check_until_built(&mut client, writes)?;
         }
-        Ok(())
+        // A sum of the old type could not hold these.
+        client.batch_execute(
+            "INSERT INTO votes SELECT -g, 2, 4e18 FROM generate_series(100, 104) g",
+        )?;
+        oracle.check_now(&mut client, &[])?;
+        client.batch_execute("DELETE FROM votes WHERE id <= -100")?;
+        oracle.check_until_built(&mut client, writes)
     })?;
     oracle.check_at_rest(&cluster)
 }
@@ -398,7 +402,7 @@ fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
         for karma in [1000, -1000] {
             client.batch_execute(&format!("UPDATE authors SET karma = {karma} WHERE id = 0"))?;
             ensure!(
-                state(&mut client, "by_karma")? != "serving",
+                state(&mut client, "standings")? != "serving",
                 "2,000 rows were changed in step"
             );
             oracle.check_until_built(&mut client, writes)?;
