@@ -8,7 +8,7 @@ use weir_plan::{JoinKey, JoinKind, Plan};
 
 use super::facts::{as_restriction, restriction};
 use super::pushdown::{self, Movable, reads_only, split};
-use crate::algebra::{conjunction, extend, filter};
+use crate::algebra::{conjunction, distinct, extend, filter};
 
 /// What `key` says of `left ++ right`.
 pub(crate) fn key_condition(key: &JoinKey, left_width: usize) -> Expr {
@@ -26,7 +26,7 @@ pub(super) fn push(join: Plan, mut predicates: Vec<Expr>, movable: Movable) -> P
     if let Some(order) = better_order(&join, &predicates) {
         return pushdown::push(reorder(join, &order), predicates, movable);
     }
-    let Plan::Join { mut kind, left, right, on, residual } = join else {
+    let Plan::Join { mut kind, left, mut right, on, residual } = join else {
         unreachable!("the caller matched a join")
     };
     let width = left.width();
@@ -53,12 +53,50 @@ pub(super) fn push(join: Plan, mut predicates: Vec<Expr>, movable: Movable) -> P
             to_left.extend(known.map(|test| test.map_columns(|_| left_column)));
         }
     }
+    // A subquery must not fail for an outer row that is not wanted.
+    if keys.null_safe.contains(&true) && right.operators().flat_map(Plan::exprs).any(Expr::can_fail)
+    {
+        let (taken, matched): (Vec<_>, Vec<_>) = keys.column_pairs().unzip();
+        let mut tests = to_left.clone();
+        Expr::keep_leakproof(&mut tests);
+        if !tests.is_empty() && !taken.is_empty() {
+            let domain = |outer: Plan| distinct(outer.select(taken.clone()));
+            let (all, wanted) = (domain(*left.clone()), domain(filter(*left.clone(), tests)));
+            narrow(&mut right, &matched, (&all, &wanted));
+        }
+    }
     let left = pushdown::push(*left, to_left, movable);
     for (left_column, right_column) in keys.column_pairs() {
         to_right.extend(restriction(&left, left_column).map(|t| t.map_columns(|_| right_column)));
     }
     let right = pushdown::push(*right, to_right, movable);
     filter(keys.join(kind, left, right, conditions), above)
+}
+
+/// Puts the `wanted` rows of a subquery's domain in the place of `all`, wherever those become the `columns`
+/// of `plan`. Rows that have wanted values in those columns stay as they were.
+fn narrow(plan: &mut Plan, columns: &[usize], (all, wanted): (&Plan, &Plan)) {
+    if columns.iter().copied().eq(0..plan.width()) && plan == all {
+        return *plan = wanted.clone();
+    }
+    let into = |input: &mut Plan, origin: &dyn Fn(usize) -> Option<usize>| {
+        if let Some(columns) = columns.iter().map(|&c| origin(c)).collect::<Option<Vec<_>>>() {
+            narrow(input, &columns, (all, wanted));
+        }
+    };
+    match plan {
+        Plan::Filter { input, .. } => into(input, &Some),
+        Plan::Project { input, exprs } => into(input, &|c| exprs[c].as_column()),
+        Plan::Aggregate { input, group, .. } => into(input, &|c| group.get(c).copied()),
+        Plan::TopK { input, top } => into(input, &|c| top.partition.contains(&c).then_some(c)),
+        Plan::Union(inputs) => inputs.iter_mut().for_each(|input| into(input, &Some)),
+        Plan::Join { left, right, on, .. } => {
+            let width = left.width();
+            into(left, &|c| (c < width).then_some(c));
+            into(right, &|c| Some(on.iter().find(|key| key.left == c)?.right));
+        }
+        _ => {}
+    }
 }
 
 /// The equalities between the two sides of a join, each side's expression over that side alone.

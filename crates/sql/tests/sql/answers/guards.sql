@@ -36,4 +36,5 @@ INSERT INTO c VALUES (1), (9);
 SELECT * FROM c, LATERAL (SELECT sum(10 / y) FROM b WHERE k = x) s WHERE x < 5;
 SELECT * FROM c LEFT JOIN LATERAL (SELECT 10 / y FROM b WHERE k = x ORDER BY 1 LIMIT 1) s ON true WHERE x < 5;
 SELECT sum((SELECT sum(10 / y) FROM b WHERE k = x)) FILTER (WHERE x < 5) FROM c;
+SELECT t.id, s.* FROM b t, LATERAL (SELECT sum(10 / y) FROM b WHERE k = t.k) s WHERE t.word = '7';
 SELECT (1, 2) IN ((SELECT 1, 2));
