@@ -160,6 +160,22 @@ impl Step {
         }
     }
 
+    /// The rows of `self`, which have `width` columns, if some `tests` of the parameters alone pass.
+    /// Otherwise it is not run.
+    pub fn only_if(self, tests: Vec<Expr>, width: usize) -> Step {
+        if tests.is_empty() {
+            return self;
+        }
+        Step::Join(Box::new(Join {
+            kind: JoinKind::Inner,
+            left: Step::Values(vec![Vec::new()]).filter(tests),
+            right: self,
+            right_width: width,
+            method: Method::Probe(Vec::new()),
+            residual: Vec::new(),
+        }))
+    }
+
     /// `exprs`, computed for each row of `self`, whose rows have `width` columns.
     pub fn project(self, width: usize, exprs: Vec<Expr>) -> Step {
         let are_columns = |exprs: &[Expr]| exprs.iter().all(|expr| expr.as_column().is_some());

@@ -202,6 +202,13 @@ impl<'p> Block<'p> {
         }
     }
 
+    /// Takes out the tests that read no row, and so say whether any need be read.
+    pub fn take_constant_tests(&mut self) -> Vec<Expr> {
+        let is_constant =
+            |test: &mut Test| test.after == 0 && test.owner.is_none() && test.is_leakproof;
+        self.tests.extract_if(.., is_constant).map(|test| test.expr).collect()
+    }
+
     pub fn make_inner(&mut self, nth: usize) {
         self.sources[nth].kind = JoinKind::Inner;
         self.tests.iter_mut().for_each(|test| _ = test.owner.take_if(|owner| *owner == nth));

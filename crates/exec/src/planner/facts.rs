@@ -23,6 +23,11 @@ pub(super) fn is_known(expr: &Expr) -> bool {
     expr.is_constant() && !expr.can_fail()
 }
 
+/// Whether `test` is a comparison with NULL, as it becomes in the padded half of a full join.
+pub(super) fn is_never_true(test: &Expr) -> bool {
+    matches!(test, Expr::Compare(_, a, b) if **a == Expr::NULL || **b == Expr::NULL)
+}
+
 pub(super) fn has_params(expr: &Expr) -> bool {
     expr.contains(&|node| matches!(node, Expr::Param(_) | Expr::Now))
 }

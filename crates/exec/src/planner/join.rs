@@ -14,7 +14,7 @@ use weir_types::Result;
 use super::Planner;
 use super::block::{Block, Sources};
 use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
-use super::facts::{as_equality, equality};
+use super::facts::{as_equality, equality, is_unique};
 use crate::limits::MAX_STARTS_TRIED;
 use crate::step::{HashKey, Join, Method, Step};
 
@@ -90,7 +90,8 @@ impl Planner<'_> {
         for start in inner.clone().take(MAX_STARTS_TRIED) {
             if !best.is_keyed() && self.tries_left > 0 && start != visits[0].source {
                 let other = self.join_all(&task, &[start], None)?;
-                if other.0.cost < best.cost {
+                let margin = if self.is_fallible_value(block, start) { 2.0 } else { 1.0 };
+                if margin * other.0.cost < best.cost {
                     (best, visits) = other;
                 }
             }
@@ -102,6 +103,9 @@ impl Planner<'_> {
             let needed = needed_before(&visits, leader);
             let counts = (0..needed.len().min(MAX_STARTS_TRIED)).chain([needed.len() - 1]).dedup();
             for start in counts.map(|count| [&needed[..count], &[leader]].concat()) {
+                if self.tries_left == 0 {
+                    return Ok(best);
+                }
                 let (mut led, _) = self.join_all(&task, &start, Some(leader))?;
                 // However they are joined, the rows are the same. The least guess has seen every key.
                 led.rows = led.rows.min(best.rows);
@@ -111,6 +115,15 @@ impl Planner<'_> {
             }
         }
         Ok(best)
+    }
+
+    /// Whether source `nth` is like a subquery's one value, which might fail. That comes first only if it
+    /// spares reading a table. Otherwise it is computed once there is a row that needs it.
+    fn is_fallible_value(&self, block: &Block, nth: usize) -> bool {
+        let plan = &block.sources[nth].plan;
+        nth > 0
+            && is_unique(plan, &[], &self.catalog)
+            && plan.operators().flat_map(Plan::exprs).any(Expr::can_fail)
     }
 
     /// Joins the sources in `start`, and then the others.
@@ -128,6 +141,9 @@ impl Planner<'_> {
         while joined.sources != block.all() {
             let mut best: Option<Candidate> = None;
             for nth in (0..block.sources.len()).filter(|&nth| joined.may_add(block, nth)) {
+                if joined.sources == 0 && self.is_fallible_value(block, nth) {
+                    continue;
+                }
                 let candidate = self.candidate(task, &joined, nth, false)?;
                 let weight = |candidate: &Candidate| candidate.cost + candidate.rows;
                 best = best.filter(|best| weight(best) <= weight(&candidate)).or(Some(candidate));

@@ -110,7 +110,13 @@ impl<'a> Planner<'a> {
     /// The rows of `plan` that pass `tests`, none of which can fail.
     fn plan(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
         match Block::of(plan, &tests, &want.order)? {
-            Some(block) => self.best_variant(block, want),
+            Some(mut block) => {
+                let (gates, width) = (block.take_constant_tests(), block.outputs.len());
+                if gates.iter().any(facts::is_never_true) {
+                    return Ok(Planned::leaf(Step::Values(Vec::new()), 0.0));
+                }
+                Ok(self.best_variant(block, want)?.wrap(|step| step.only_if(gates, width)))
+            }
             None => self.source(plan, tests, want),
         }
     }

@@ -26,7 +26,6 @@ impl Planner<'_> {
             {
                 return Ok(best);
             }
-            let rows = best.rows;
             let variants = [
                 from_lists(&block)?,
                 from_subqueries(&block),
@@ -34,7 +33,9 @@ impl Planner<'_> {
             ];
             for variant in variants.into_iter().flatten().take(MAX_VARIANTS) {
                 let mut planned = self.arrange(&variant, want)?;
-                planned.rows = planned.rows.min(rows);
+                // The rows are the same, and the least guess has seen every key.
+                best.rows = best.rows.min(planned.rows);
+                planned.rows = best.rows;
                 if planned.effort(want) < 0.9 * best.effort(want) {
                     (best, chosen) = (planned, Some(variant));
                 }
@@ -43,7 +44,7 @@ impl Planner<'_> {
             block = chosen;
         }
         let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
-        let is_poor = best.effort(want) > PAGE_ROWS.powi(4) && is_repeatable;
+        let is_poor = best.effort(want) > PAGE_ROWS.powi(4) && is_repeatable && self.tries_left > 0;
         for branches in splits(&block, want).into_iter().filter(|_| is_poor) {
             let mut planned = Vec::new();
             for test in branches {

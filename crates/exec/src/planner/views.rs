@@ -1,7 +1,7 @@
 //! Gets a plan ready: settles its ties, takes its constants out, and puts views' definitions in.
 
 use weir_expr::{Expr, SortKey};
-use weir_plan::{Numbering, Plan};
+use weir_plan::{Numbering, Plan, Top};
 use weir_types::{Error, Result, SqlState, Value};
 
 use super::facts::{as_pin, has_params, is_unique};
@@ -21,6 +21,15 @@ impl Planner<'_> {
     /// Makes each limit keep the same rows however it is planned: ties are broken by a column that tells
     /// the rows apart, or else by all. A statement's `outermost` limit may keep any.
     fn settle_ties(&self, plan: &mut Plan, outermost: bool) {
+        // An offset skips a fixed number of rows, even where the limit after it keeps ties.
+        if let Plan::TopK { input, top } = plan
+            && top.with_ties
+            && top.numbering.is_none()
+            && let Some(offset) = top.offset.take()
+        {
+            let skip = Top { offset: Some(offset), limit: None, with_ties: false, ..top.clone() };
+            **input = std::mem::replace(&mut **input, Plan::unit()).top_k(skip);
+        }
         if let Plan::TopK { input, top } = plan
             && !(outermost && top.partition.is_empty() && top.numbering.is_none())
             && !top.with_ties

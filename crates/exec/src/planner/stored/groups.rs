@@ -61,11 +61,28 @@ impl Planner<'_> {
             let all = Plan::Union(partial.collect::<Option<_>>()?);
             return Some(all.aggregate((0..group.len()).collect(), merge).project(finish));
         }
+        let nested = nested_to_the_right(input, aggregates);
+        if let Some(stored) =
+            nested.and_then(|join| self.stored_aggregate(&join, group, aggregates))
+        {
+            return Some(stored);
+        }
         self.aggregate_early(input, group, aggregates).or_else(|| {
             let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
-            let mapped = self.stored_join(input, &read.collect_vec())?;
+            let join = self.with_distinct_partner(input);
+            let mapped = self.stored_join(join.as_ref().unwrap_or(input), &read.collect_vec())?;
             self.stored_groups(mapped, group, aggregates)
         })
+    }
+
+    /// A semi or an anti `join`, with the stored distinct keys of its right side in place of that. A left
+    /// row then refers to one row at most.
+    fn with_distinct_partner(&mut self, join: &Plan) -> Option<Plan> {
+        let Plan::Join { kind, left, right, on, residual: None } = join else { return None };
+        (!kind.keeps_right() && !on.is_empty()).then_some(())?;
+        let (mut on, mut by) = (on.clone(), Vec::new());
+        on.iter_mut().for_each(|key| key.right = place(&mut by, key.right));
+        Some(Plan::clone(left).join(*kind, self.stored_aggregate(right, &by, &[])?, on, None))
     }
 
     /// Each `count(DISTINCT x)` on its own, and the other aggregates together, joined by their groups.
@@ -369,6 +386,34 @@ fn counts_distinct(aggregate: &Aggregate) -> bool {
 /// The aggregates of one class can be stored together.
 fn class_of(aggregate: &Aggregate) -> Option<&Aggregate> {
     counts_distinct(aggregate).then_some(aggregate)
+}
+
+/// `(a LEFT JOIN b) LEFT JOIN c` as `a LEFT JOIN (b LEFT JOIN c)`, if `c` is joined to `b` alone and the
+/// `aggregates` read nothing of `a`. They can then be moved below the join with `a`.
+fn nested_to_the_right(join: &Plan, aggregates: &[Aggregate]) -> Option<Plan> {
+    let Plan::Join { kind: JoinKind::Left, left, right: c, on: of_c, residual: None } = join else {
+        return None;
+    };
+    let (first, mut kept) = match &**left {
+        Plan::Project { input, exprs } => {
+            (&**input, exprs.iter().map(Expr::as_column).collect::<Option<Vec<_>>>()?)
+        }
+        first => (first, (0..first.width()).collect()),
+    };
+    let Plan::Join { kind: JoinKind::Left, left: a, right: b, on, residual: None } = first else {
+        return None;
+    };
+    kept.extend(first.width()..first.width() + c.width());
+    // The padding of `b` must find no partner in `c`, so no key may match NULL.
+    let moved = |key: &JoinKey| {
+        let left = kept[key.left].checked_sub(a.width()).filter(|_| !key.null_safe)?;
+        Some(JoinKey { left, ..*key })
+    };
+    let of_c =
+        of_c.iter().map(moved).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())?;
+    aggregates.iter().flat_map(Aggregate::columns).all(|c| kept[c] >= a.width()).then_some(())?;
+    let rest = Plan::clone(b).join(JoinKind::Left, Plan::clone(c), of_c, None);
+    Some(Plan::clone(a).join(JoinKind::Left, rest, on.clone(), None).select(kept))
 }
 
 /// An aggregate of a projection as one of its input, if it is grouped by plain columns of that.
