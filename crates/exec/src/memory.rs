@@ -1,6 +1,6 @@
 //! A whole database in memory, for tests. It answers as the store does, only slowly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
@@ -24,10 +24,15 @@ const PAGE_ROWS: usize = 50;
 pub struct MemorySnapshot {
     catalog: Arc<Catalog>,
     rows: Arc<BTreeMap<(TableId, Key), Row>>,
+    /// The rows of each index that has been read since its table last changed.
+    sorted: Arc<Mutex<BTreeMap<IndexId, Arc<Entries>>>>,
     shared: Arc<Counters>,
     /// Makes the rows of system tables, which are otherwise empty.
     pub system_rows: Option<SystemRows>,
 }
+
+/// Packed rows, by their sort keys.
+type Entries = BTreeMap<Key, PackedRow>;
 
 type SystemRows = fn(TableId, &Catalog) -> Vec<Row>;
 
@@ -47,7 +52,9 @@ impl MemorySnapshot {
 
     /// Replaces the catalog. Every index holds every row at once.
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
-        self.catalog = catalog;
+        if !Arc::ptr_eq(&self.catalog, &catalog) {
+            (self.catalog, self.sorted) = (catalog, Arc::default());
+        }
     }
 
     /// A transaction on the present rows, with all the memory that it wants.
@@ -57,6 +64,10 @@ impl MemorySnapshot {
 
     /// Applies a transaction's changes, each of which must start from the row that is there.
     pub fn apply(&mut self, changes: &[Change]) {
+        let (changed, mut sorted) =
+            (BTreeSet::from_iter(changes.iter().map(|c| c.table)), self.sorted.lock().clone());
+        sorted.retain(|&id, _| self.catalog.index(id).is_some_and(|i| !changed.contains(&i.table)));
+        self.sorted = Arc::new(sorted.into());
         let rows = Arc::make_mut(&mut self.rows);
         for Change { table, before, after } in changes {
             let table = self.catalog.table(*table).expect("a change is to a table");
@@ -77,21 +88,25 @@ impl MemorySnapshot {
         (take(&self.shared.requests), take(&self.shared.rows_read))
     }
 
-    /// The packed rows of an index, by their sort keys.
-    fn entries(&self, index: IndexId) -> impl Iterator<Item = (Key, PackedRow)> {
+    fn entries(&self, index: IndexId) -> Arc<Entries> {
+        self.sorted.lock().entry(index).or_insert_with(|| Arc::new(self.sort(index))).clone()
+    }
+
+    fn sort(&self, index: IndexId) -> Entries {
         let index = self.catalog.index(index).expect("a read is of an index");
         let (order, rows) =
             (RowOrder::of(index, &self.catalog), self.rows.range((index.table, Key::EMPTY)..));
         let rows =
             rows.take_while(|((id, _), _)| *id == index.table).map(|(_, row)| PackedRow::pack(row));
-        BTreeMap::from_iter(rows.map(|row| (order.key(row.as_bytes()), row))).into_iter()
+        rows.map(|row| (order.key(row.as_bytes()), row)).collect()
     }
 
     /// One page of the answer, from `resume` on.
     fn page(&self, lookup: &Lookup, resume: &[u8]) -> Page {
         let table =
             self.catalog.index(lookup.index).and_then(|index| self.catalog.table(index.table));
-        let mut entries = self.entries(lookup.index).filter(|(key, _)| {
+        let entries = self.entries(lookup.index);
+        let mut entries = entries.iter().filter(|(key, _)| {
             key.as_bytes() >= resume
                 && match &lookup.target {
                     Target::Key(prefix) => key.as_bytes().starts_with(prefix.as_bytes()),
@@ -109,9 +124,8 @@ impl MemorySnapshot {
 
     fn prefix(&self, range: &Range) -> Prefix {
         let (start, end) = range.span();
-        let mut rows = Vec::from_iter(
-            self.entries(range.index).filter(|(key, _)| (&start..&end).contains(&key)),
-        );
+        let entries = self.entries(range.index);
+        let mut rows = Vec::from_iter(entries.range(start.clone()..end.max(start)));
         if range.reverse {
             rows.reverse();
         }
@@ -129,7 +143,8 @@ impl MemorySnapshot {
         Ok(())
     }
 
-    fn take_in(&mut self, Consequences { mut derived, unfit, .. }: Consequences) {
+    /// Applies the changes to stored tables, and suspends those that cannot follow.
+    pub fn take_in(&mut self, Consequences { mut derived, unfit, .. }: Consequences) {
         derived.changes.retain(|change| self.catalog.table(change.table).is_some());
         self.apply(&derived.changes);
         unfit

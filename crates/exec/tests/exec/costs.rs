@@ -46,9 +46,9 @@ fn a_write_by_primary_key_makes_one_request() {
 fn a_key_reaches_the_tables_through_every_operator() {
     let mut database = stories();
     for (sql, rows) in [
-        ("SELECT * FROM tally WHERE id = 7", 6),
-        ("SELECT * FROM tally WHERE id IN (7, 8)", 12),
-        ("SELECT * FROM tally JOIN users u ON u.id = author WHERE u.name = 'u9'", 19),
+        ("SELECT * FROM tally WHERE id = 7", 2),
+        ("SELECT * FROM tally WHERE id IN (7, 8)", 4),
+        ("SELECT * FROM tally JOIN users u ON u.id = author WHERE u.name = 'u9'", 7),
         ("SELECT * FROM stories WHERE id IN (SELECT story FROM votes WHERE voter = 3)", 30),
         (
             "SELECT k, count(*) FROM users u JOIN
@@ -104,7 +104,7 @@ fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
     for sql in [
         "SELECT g FROM generate_series(1, 50000) g ORDER BY -g",
         "SELECT DISTINCT g FROM generate_series(1, 50000) g",
-        "SELECT * FROM users JOIN generate_series(1, 50000) g ON g = id + 1",
+        "SELECT * FROM generate_series(1, 50000) h JOIN generate_series(1, 50000) g ON g = h + 1",
         "INSERT INTO votes SELECT g, -1 FROM generate_series(1, 50000) g",
     ] {
         assert_eq!(run(sql), Err(SqlState::OUT_OF_MEMORY), "{sql}");
@@ -113,6 +113,7 @@ fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
         "SELECT g FROM generate_series(1, 50000) g ORDER BY -g LIMIT 10",
         "SELECT g % 10, max(g) FROM generate_series(1, 50000) g GROUP BY 1",
         "SELECT * FROM votes ORDER BY story",
+        "SELECT * FROM users JOIN generate_series(1, 50000) g ON g = id + 1",
     ] {
         assert_eq!(run(sql), Ok(()), "{sql}");
     }

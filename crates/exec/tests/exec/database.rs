@@ -5,17 +5,12 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use futures::executor::block_on;
 use itertools::Itertools;
-use weir_exec::{MemorySnapshot, Savepoint, Transaction};
+use weir_exec::{MemorySnapshot, Savepoint, Transaction, advise};
 use weir_expr::Context;
-use weir_plan::Constraint;
-use weir_plan::{Catalog, Edit, ObjectId, Query};
-use weir_sql::ddl::{Compile, unused_indexes};
+use weir_plan::{Catalog, Constraint, Edit};
+use weir_sql::ddl::unused;
 use weir_sql::{Environment, Statement};
 use weir_types::{Result, Row};
-
-const COMPILE: Compile = |plan, key, catalog, index_for| {
-    weir_dataflow::compile(plan, key, catalog, index_for).map(|made| (made.flow, made.notices))
-};
 
 struct NoSettings;
 
@@ -43,8 +38,7 @@ impl Open {
         let (transaction, context) = (&mut self.transaction, Context::default());
         let written = match &statement {
             Statement::Query { query, .. } => {
-                let plan = weir_sql::inline_views(&query.plan, &self.catalog)?;
-                let rows = transaction.query(&Query { plan, ..query.clone() }, &context)?;
+                let rows = transaction.query(query, &context)?;
                 return Ok(show(&statement, &block_on(rows.try_concat())?));
             }
             Statement::Insert(insert) => block_on(transaction.insert(insert, &context))?,
@@ -62,7 +56,7 @@ impl Open {
         match statement {
             Statement::Ddl(ddl) => {
                 let before = self.catalog.clone();
-                self.catalog = Arc::new(ddl.apply(&before, 0, COMPILE)?.0);
+                self.catalog = Arc::new(ddl.apply(&before, 0, advise)?.0);
                 self.transaction.set_catalog(self.catalog.clone());
                 for constraint in Constraint::added(&before, &self.catalog) {
                     block_on(self.transaction.verify(&constraint, 0))?;
@@ -97,6 +91,8 @@ fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
 #[derive(Default)]
 pub struct Database {
     pub snapshot: MemorySnapshot,
+    /// Whether stale stored tables are left so, rather than built after each commit.
+    pub defers_builds: bool,
     open: Option<Open>,
 }
 
@@ -135,13 +131,18 @@ impl Database {
         Ok(Vec::new())
     }
 
-    fn commit(&mut self, Open { transaction, mut catalog, .. }: Open) {
-        let unused = unused_indexes(&catalog).into_iter().map(ObjectId::Index);
-        Arc::make_mut(&mut catalog).apply(&unused.map(Edit::Remove).collect_vec());
+    pub fn commit(&mut self, Open { transaction, mut catalog, .. }: Open) {
+        let unused = unused(&catalog, |_| false).into_iter().map(Edit::Remove).collect_vec();
+        if !unused.is_empty() {
+            Arc::make_mut(&mut catalog).apply(&unused);
+        }
         self.snapshot.set_catalog(catalog);
         for (sequence, count) in transaction.private_draws() {
             block_on(weir_exec::Snapshot::draw(&self.snapshot, sequence, count as usize)).unwrap();
         }
-        self.snapshot.apply(&transaction.finish().1);
+        block_on(self.snapshot.commit(&transaction, &transaction.finish().1)).unwrap();
+        if !self.defers_builds {
+            block_on(self.snapshot.build());
+        }
     }
 }

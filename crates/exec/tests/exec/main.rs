@@ -2,7 +2,11 @@
 
 mod costs;
 mod database;
+mod differential;
+mod generate;
 mod isolation;
 mod oracle;
 mod recheck;
+mod reference;
+mod shapes;
 mod views;

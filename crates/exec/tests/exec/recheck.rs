@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::executor::block_on;
 use weir_exec::{Budget, MemorySnapshot, Page, Recheck, Snapshot, Transaction};
-use weir_plan::{Catalog, Constraint, Found, Index, Lookup, Table};
+use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Table};
 use weir_types::{IndexId, Result, SequenceId};
 
 use crate::database::Database;
@@ -20,8 +20,14 @@ impl Snapshot for Unfilled {
         self.0.shard_count()
     }
 
-    async fn lookup(&self, lookups: Vec<Lookup>) -> Result<Vec<Found>> {
-        self.0.lookup(lookups).await
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let mut prefixes = self.0.ranges(ranges.clone()).await?;
+        for (range, prefix) in ranges.iter().zip(&mut prefixes) {
+            if range.index == self.1 {
+                *prefix = Prefix { is_complete: true, ..Prefix::default() };
+            }
+        }
+        Ok(prefixes)
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {

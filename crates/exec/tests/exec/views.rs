@@ -20,7 +20,9 @@ fn tallies() -> Database {
 }
 
 fn indexes(database: &Database) -> String {
-    database.snapshot.catalog().indexes().map(|index| &index.name).join(" ")
+    let catalog = database.snapshot.catalog();
+    let indexes = catalog.tables().flat_map(|table| catalog.indexes_of(table.id));
+    indexes.map(|index| &index.name).join(" ")
 }
 
 fn readers(database: &Database, view: &str) -> Vec<ReaderId> {
@@ -29,7 +31,13 @@ fn readers(database: &Database, view: &str) -> Vec<ReaderId> {
 
 #[test]
 fn an_index_changes_hands_and_goes_with_its_last_user() {
-    let mut database = tallies();
+    let mut database = Database::after(
+        "CREATE TABLE votes (voter int, story int, PRIMARY KEY (voter, story));
+         CREATE MATERIALIZED VIEW tally WITH (key = 'story') AS
+           SELECT story, count(*) AS n FROM votes GROUP BY story;
+         CREATE MATERIALIZED VIEW best AS SELECT story, n FROM tally ORDER BY n DESC LIMIT 1",
+    );
+    assert_eq!(database.snapshot.catalog().stored_tables().count(), 1);
     assert_eq!(indexes(&database), "votes_pkey votes_story_auto");
     database.run("CREATE INDEX mine ON votes (story)").unwrap();
     assert_eq!(indexes(&database), "votes_pkey mine");
@@ -38,6 +46,8 @@ fn an_index_changes_hands_and_goes_with_its_last_user() {
     database.run("DROP INDEX votes_story_auto").unwrap_err();
     database.run("DROP MATERIALIZED VIEW tally CASCADE").unwrap();
     assert_eq!(indexes(&database), "votes_pkey");
+    assert_eq!(database.snapshot.catalog().indexes().count(), 1);
+    assert_eq!(database.snapshot.catalog().stored_tables().count(), 0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use pg_query::{NodeEnum, ParserOptions};
 use weir_exec::{MemorySnapshot, Written};
 use weir_expr::Context;
-use weir_plan::{Catalog, OutputColumn, Query};
+use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Bound, Environment, Statement, SystemTable};
 use weir_types::{Notice, Result, Row};
 
@@ -74,9 +74,7 @@ impl Database {
         let (mut transaction, context) = (self.snapshot.begin(), Context::default());
         let written = match statement {
             Statement::Query { query, .. } => {
-                let plan = weir_sql::inline_views(&query.plan, self.catalog())?;
-                let rows = transaction.query(&Query { plan, ..query.clone() }, &context)?;
-                let rows: Vec<Row> = rows.try_concat().await?;
+                let rows: Vec<Row> = transaction.query(query, &context)?.try_concat().await?;
                 Written { count: rows.len() as u64, rows }
             }
             Statement::Insert(insert) => transaction.insert(insert, &context).await?,
@@ -85,17 +83,14 @@ impl Database {
             Statement::Truncate(tables) => transaction.truncate(tables).await?,
             Statement::Ddl(ddl) => {
                 let catalog;
-                (catalog, self.notices) =
-                    ddl.apply(self.catalog(), 0, |plan, key, catalog, index| {
-                        let compiled = weir_dataflow::compile(plan, key, catalog, index)?;
-                        Ok((compiled.flow, compiled.notices))
-                    })?;
+                (catalog, self.notices) = ddl.apply(self.catalog(), 0, weir_exec::advise)?;
                 self.snapshot.set_catalog(Arc::new(catalog));
                 Written::default()
             }
             other => panic!("{other:?} needs a session"),
         };
-        self.snapshot.apply(&transaction.finish().1);
+        self.snapshot.commit(&transaction, &transaction.finish().1).await?;
+        self.snapshot.build().await;
         Ok(written)
     }
 }

@@ -1,0 +1,425 @@
+//! Views agree with recomputation, whatever is written and however far their stored tables are built.
+//!
+//! A run interleaves transactions, new views, suspensions and the steps of builds. It reads every view
+//! whole, by every key and by the page. `WEIR_SEEDS=a..b` chooses the runs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use futures::executor::block_on;
+use itertools::Itertools;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use weir_exec::{Budget, Explanation, Pass, Program, Snapshot, Transaction, advise};
+use weir_expr::{Context, Expr, SortKey};
+use weir_harness::RandomSql;
+use weir_plan::{
+    Catalog, Corrections, Edit, OutputColumn, Plan, Query, Reader, Staleness, Top, Upkeep, View,
+};
+use weir_types::{
+    Change, PackedRow, Position, ReaderId, Result, Row, ShardId, SqlState, TableId, Type, Value,
+    ViewId,
+};
+
+use crate::database::Database;
+use crate::generate::{Generator, VALUES};
+use crate::reference::{self, Data};
+
+/// Table `s` has enough rows to fill more than a page of the store.
+const TABLES: &str = "
+    CREATE TABLE r (a bigint PRIMARY KEY, b bigint, c bigint, d bigint);
+    CREATE TABLE s (a bigint PRIMARY KEY, b bigint, c bigint, d bigint);
+    CREATE TABLE t (a bigint, b bigint, c bigint, d bigint, PRIMARY KEY (b, a))";
+const IDS_OF_S: usize = 90;
+
+/// A pass over one shard of a stored table.
+struct Build {
+    table: TableId,
+    shard: u16,
+    began: u64,
+    /// Where it goes on, unless it has come to the end of the shard.
+    pass: Option<Pass>,
+    /// The wrong rows that it has measured, and has yet to correct.
+    measured: Option<Vec<Change>>,
+}
+
+struct Run {
+    seed: u64,
+    database: Database,
+    random: Generator,
+    build: Option<Build>,
+    /// The reads that were compared, and those of them that had rows and used a stored table.
+    reads: usize,
+    stored_reads: usize,
+}
+
+fn query_of(plan: Plan, order: Vec<SortKey>) -> Query {
+    let column = OutputColumn { name: String::new(), ty: Type::Int8 };
+    Query { columns: vec![column; plan.width()], plan, order }
+}
+
+fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> Result<Vec<Row>> {
+    block_on(transaction.query(query, context)?.try_concat())
+}
+
+impl Run {
+    fn new(seed: u64, schema: &str) -> Run {
+        let mut database = Database::after(schema);
+        database.defers_builds = true;
+        let tables = database.snapshot.catalog().tables().map(|table| table.id).collect();
+        let random = Generator::new(StdRng::seed_from_u64(seed), tables);
+        let mut run = Run { seed, database, random, build: None, reads: 0, stored_reads: 0 };
+        for _ in 0..run.random.below(40) {
+            let sql = run.write();
+            _ = run.database.run(&sql);
+        }
+        run
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.database.snapshot.catalog().clone()
+    }
+
+    fn edit(&mut self, edit: impl FnOnce(&mut Catalog)) {
+        let mut catalog = Catalog::clone(&self.catalog());
+        edit(&mut catalog);
+        self.database.snapshot.set_catalog(Arc::new(catalog));
+    }
+
+    /// A random write, which may break a primary key.
+    fn write(&mut self) -> String {
+        let (catalog, random) = (self.catalog(), &mut self.random);
+        let nth = random.below(random.tables.len());
+        let table = catalog.table(random.tables[nth]).unwrap();
+        let (name, key) = (&table.name, &catalog.primary_key(table).columns);
+        let ids = if name == "s" { IDS_OF_S } else { VALUES as usize + 1 };
+        let value = |random: &mut Generator, column: usize| match key.contains(&column) {
+            true if random.one_in(2) => random.below(ids).to_string(),
+            true => random.below(VALUES as usize).to_string(),
+            false => random.value().as_int().map_or("NULL".to_owned(), |n| n.to_string()),
+        };
+        let pair = |random: &mut Generator| {
+            let column = random.below(table.columns.len());
+            format!("{} = {}", table.columns[column].name, value(random, column))
+        };
+        match random.below(7) {
+            0 => format!("DELETE FROM {name} WHERE {}", pair(random)),
+            1..4 => format!("UPDATE {name} SET {} WHERE {}", pair(random), pair(random)),
+            _ => {
+                let count = 1 + random.below(ids / 2);
+                let row = |_| (0..table.columns.len()).map(|c| value(random, c)).join(", ");
+                let rows = (0..count).map(row).join("), (");
+                format!("INSERT INTO {name} VALUES ({rows}) ON CONFLICT DO NOTHING")
+            }
+        }
+    }
+
+    /// Adds a view with two keys, and an order for each.
+    fn add_view(&mut self, plan: Plan) {
+        let (catalog, width) = (self.catalog(), plan.width());
+        let mut ids = catalog.ids();
+        let id = ViewId(ids.allocate());
+        let mut view = View {
+            id,
+            name: format!("v{}", id.0),
+            definition: Default::default(),
+            query: query_of(self.random.settled(plan), Vec::new()),
+            key_origins: Vec::new(),
+            uses: Vec::new(),
+            materialized: true,
+            readers: Vec::new(),
+            comment: None,
+        };
+        for _ in 0..2 {
+            let key = self.random.columns(width, 2).into_iter().unique().collect();
+            let (id, orders) = (ReaderId(ids.allocate()), vec![self.random.order(width)]);
+            let mut reader = Reader { id, name: None, key, orders, indexes: Vec::new() };
+            let advice = advise(&view, &reader, &self.catalog(), &mut || ids.allocate()).unwrap();
+            reader.indexes = advice.indexes;
+            view.readers.push(reader);
+            let edits = advice.made.into_iter().map(Edit::Put).chain([view.clone().into()]);
+            self.edit(|catalog| catalog.apply(&edits.collect_vec()));
+        }
+    }
+
+    /// Takes the next step of some stale table's build. Writes may come between any two.
+    fn build_a_little(&mut self) {
+        let catalog = self.catalog();
+        let is_current = |build: &Build| {
+            catalog.stale().get(&build.table) == Some(&Staleness::Building(build.began))
+        };
+        let Some(mut build) = self.build.take().filter(is_current) else {
+            let nth = self.random.below(catalog.stale().len().max(1));
+            let Some(&table) = catalog.stale().keys().nth(nth) else { return };
+            self.edit(|catalog| catalog.keep_up(table, Upkeep::Rebuild));
+            let Staleness::Building(began) = self.catalog().stale()[&table] else { unreachable!() };
+            let pass = Some(Pass::default());
+            self.build = Some(Build { table, shard: 0, began, pass, measured: None });
+            return;
+        };
+        let (table, shard, began) = (build.table, ShardId(build.shard), build.began);
+        let transaction = self.database.snapshot.begin();
+        if let Some(rows) = build.measured.take() {
+            let measured_at = Position(0);
+            let corrections = Corrections { table, shard, began, builder: 0, measured_at, rows };
+            let consequences = block_on(transaction.consequences(&[], Some(corrections), &[]));
+            self.database.snapshot.take_in(consequences.unwrap());
+        } else if let Some(pass) = build.pass.take() {
+            let Ok((rows, rest)) = block_on(transaction.measure((table, shard), pass, &[])) else {
+                assert!(self.random.fallible, "seed {}: a build failed", self.seed);
+                return self.edit(|catalog| catalog.keep_up(table, Upkeep::Suspend));
+            };
+            (build.measured, build.pass) = (Some(rows), rest);
+        } else if build.shard + 1 < self.database.snapshot.shard_count() {
+            (build.shard, build.pass) = (build.shard + 1, Some(Pass::default()));
+        } else {
+            return self.edit(|catalog| catalog.keep_up(table, Upkeep::Built(began)));
+        }
+        self.build = Some(build);
+    }
+
+    /// Commits a few transactions, with builds going on between them, and then checks every view.
+    fn step(&mut self) {
+        let stored = self.catalog().stored_tables().map(|table| table.id).collect_vec();
+        if !stored.is_empty() && self.random.one_in(4) {
+            let table = stored[self.random.below(stored.len())];
+            self.edit(|catalog| catalog.keep_up(table, Upkeep::Suspend));
+        }
+        for _ in 0..4 {
+            let most = if self.random.one_in(3) { 4 } else { 15 * stored.len() + 1 };
+            (0..self.random.below(most)).for_each(|_| self.build_a_little());
+            let mut open = self.database.begin();
+            for _ in 0..1 + self.random.below(3) {
+                _ = open.run(&self.write());
+            }
+            if self.random.one_in(12) {
+                self.check(&open.transaction);
+            }
+            self.database.commit(open);
+        }
+        self.check(&self.database.snapshot.begin());
+    }
+
+    fn check(&mut self, transaction: &Transaction) {
+        let (catalog, time) = (self.catalog(), self.random.below(12) as i64);
+        let rows = catalog.tables().map(|table| {
+            let all = Plan::Table { id: table.id, width: table.columns.len() };
+            (
+                table.id,
+                rows_of(transaction, &query_of(all, Vec::new()), &Context::at(time)).unwrap(),
+            )
+        });
+        let data = Data { catalog: &catalog, rows: rows.collect(), time };
+        for view in catalog.views() {
+            let Some(mut all) = reference::evaluate(&view.query.plan, &data) else { continue };
+            // Which of some tied rows a view keeps is not for the reference to say, but it must be the
+            // same however the view is read. The filter makes its last limit not the statement's own.
+            if self.random.has_ties {
+                let plain = query_of(view.query.plan.clone().filter(Expr::TRUE), Vec::new());
+                let Ok(rows) = rows_of(transaction, &plain, &Context::at(time)) else { continue };
+                all = rows;
+            }
+            let width = view.query.columns.len();
+            all = all.iter().map(|row| row[..width].into()).collect();
+            let whole = Plan::View { id: view.id, width };
+            self.compare(transaction, (view, whole.clone()), &[(Vec::new(), all.clone())], time);
+            for reader in &view.readers {
+                let pin = |(at, &c): (usize, &usize)| Expr::Column(c).equals(Expr::Param(at));
+                let keyed = whole.clone().filter(Expr::and(reader.key.iter().enumerate().map(pin)));
+                let key_of = |row: &Row| reader.key.iter().map(|&c| row[c].clone()).collect_vec();
+                let absent = (0..VALUES).map(|n| vec![Value::Int(n); reader.key.len()]);
+                let rows_at = |key: Vec<Value>| {
+                    let rows =
+                        all.iter().filter(|row| key_of(row) == key && !key.contains(&Value::Null));
+                    (key.clone(), rows.cloned().collect_vec())
+                };
+                // A key of another type than `bigint` could not be compared with those.
+                let is_whole =
+                    |row: &Row| key_of(row).iter().all(|v| v.is_null() || v.as_int().is_some());
+                let absent = absent.filter(|_| {
+                    !all.is_empty() && all.iter().all(is_whole) || view.uses.is_empty()
+                });
+                let mut keys =
+                    all.iter().map(key_of).chain(absent).unique().map(rows_at).collect_vec();
+                self.compare(transaction, (view, keyed.clone()), &keys, time);
+
+                let asked =
+                    reader.orders.first().cloned().unwrap_or_else(|| self.random.order(width));
+                let order =
+                    asked.into_iter().chain((0..width).map(SortKey::ascending)).collect_vec();
+                let count = 1 + self.random.below(3);
+                for (_, rows) in &mut keys {
+                    reference::sort(rows, &order);
+                    rows.truncate(count);
+                }
+                let top = Top { order, limit: Some(Expr::literal(count as i64)), ..Top::default() };
+                self.compare(transaction, (view, keyed.top_k(top)), &keys, time);
+            }
+        }
+    }
+
+    /// Checks that a `read` of `view` gives the expected rows for each list of parameters.
+    fn compare(
+        &mut self,
+        transaction: &Transaction,
+        (view, read): (&View, Plan),
+        expected: &[(Vec<Value>, Vec<Row>)],
+        time: i64,
+    ) {
+        let order = if let Plan::TopK { top, .. } = &read { top.order.clone() } else { Vec::new() };
+        let (catalog, query) = (self.catalog(), query_of(read, order));
+        let program = Program::of(&query, &catalog).expect("it reads a view");
+        let explanation = Explanation::of(&query.plan, &query.order, &catalog).unwrap();
+        let (snapshot, budget) =
+            (Arc::new(self.database.snapshot.clone()), Budget::new(usize::MAX));
+        for (nth, (params, expected)) in expected.iter().enumerate() {
+            let context = Context::new(params, time);
+            // A transaction plans anew for each key, which is slow, so it gets only the first few.
+            let mut outcomes = Vec::from_iter(
+                (nth < 2 || transaction.has_writes())
+                    .then(|| rows_of(transaction, &query, &context)),
+            );
+            if !transaction.has_writes() {
+                let packed =
+                    block_on(program.run(snapshot.clone(), (&budget, usize::MAX), &context));
+                let unpack = |row: &[u8]| PackedRow::values_of(row).collect();
+                outcomes.push(packed.map(|rows| rows.unwrap().iter().map(unpack).collect()));
+            }
+            for outcome in outcomes {
+                let (mut outcome, mut expected) = (outcome, expected.clone());
+                if query.order.is_empty() {
+                    outcome.iter_mut().chain([&mut expected]).for_each(|rows| rows.sort());
+                }
+                match outcome {
+                    Err(error)
+                        if self.random.fallible && error.code == SqlState::DIVISION_BY_ZERO => {}
+                    _ => assert!(
+                        outcome.as_ref() == Ok(&expected),
+                        "seed {}, key {params:?}:\n{outcome:?} is not\n{expected:?}\n{}\n{}\n{}\n{}",
+                        self.seed,
+                        view.definition.sql,
+                        view.query.plan.display(&catalog),
+                        query.plan.display(&catalog),
+                        explanation.steps,
+                    ),
+                }
+            }
+            self.reads += 1;
+            self.stored_reads +=
+                usize::from(!explanation.stored.is_empty() && !expected.is_empty());
+        }
+    }
+}
+
+/// Makes a run of each seed, and checks that enough of their reads were of stored tables.
+fn for_seeds(usual: Range<u64>, run: impl Fn(u64) -> Run) {
+    let chosen = std::env::var("WEIR_SEEDS").ok().map(|seeds| {
+        let (first, end) = seeds.split_once("..").expect("seeds are given as a..b");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let runs = chosen.clone().unwrap_or(usual).map(run).map(|run| (run.reads, run.stored_reads));
+    let (reads, stored) = runs.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
+    println!("{reads} reads, of which {stored} found rows in stored tables");
+    assert!(chosen.is_some() || stored > reads / 40);
+}
+
+#[test]
+fn random_plans() {
+    for_seeds(0..30, |seed| {
+        let mut run = Run::new(seed, TABLES);
+        let mut plan = run.random.view();
+        for step in 0..8 {
+            if step < 4 {
+                run.add_view(plan.clone());
+                let is_sibling = run.random.one_in(2);
+                plan = if is_sibling { run.random.sibling(&plan) } else { run.random.view() };
+            }
+            run.step();
+        }
+        run
+    });
+}
+
+#[test]
+fn random_sql() {
+    for_seeds(0..4, |seed| {
+        let mut sql = RandomSql::new(seed);
+        let mut run = Run::new(seed, &sql.schema().join(";"));
+        (run.random.fallible, run.random.has_ties) = (false, false);
+        for key in ["a", "b", "c", "b, c"] {
+            let (name, query) = (key.replace(", ", "_"), sql.top_query(2));
+            let view =
+                format!("CREATE MATERIALIZED VIEW by_{name} WITH (key = '{key}') AS {query}");
+            if let Err(error) = run.database.run(&view) {
+                assert_eq!(error.code, SqlState::STATEMENT_TOO_COMPLEX, "{view}");
+            }
+        }
+        (0..4).for_each(|_| run.step());
+        run
+    });
+}
+
+/// The views that sites have, and those that have broken other systems.
+#[test]
+fn usual_views() {
+    let (schema, views) = include_str!("scripts/views.sql").split_once("-- Views").unwrap();
+    for_seeds(0..6, |seed| {
+        let mut run = Run::new(seed, schema);
+        (run.random.fallible, run.random.has_ties) = (false, false);
+        for view in weir_sql::parse(views).unwrap() {
+            run.database.run(view.text()).unwrap();
+        }
+        (0..10).for_each(|_| run.step());
+        run
+    });
+}
+
+fn stories(view: &str) -> Database {
+    Database::after(&format!(
+        "CREATE TABLE stories (id int PRIMARY KEY, author int, score int);
+         CREATE MATERIALIZED VIEW v WITH (key = 'author') AS {view}"
+    ))
+}
+
+#[test]
+fn a_group_of_equal_values_spelled_differently_does_not_remember_its_first() {
+    let mut database =
+        stories("SELECT author, round(1, score) AS one, count(*) FROM stories GROUP BY 1, 2");
+    for (write, one) in [
+        ("INSERT INTO stories VALUES (1, 7, 3), (2, 7, 1), (3, 7, 2)", "1.0"),
+        ("DELETE FROM stories WHERE id = 2", "1.00"),
+        ("DELETE FROM stories WHERE id = 3", "1.000"),
+    ] {
+        database.run(write).unwrap();
+        assert_eq!(database.run("SELECT one FROM v WHERE author = 7").unwrap(), [one]);
+    }
+}
+
+#[test]
+fn a_row_that_makes_an_expression_fail_spoils_only_its_key_until_it_is_fixed() {
+    let mut database = stories("SELECT author, sum(100 / score) FROM stories GROUP BY author");
+    database.run("INSERT INTO stories VALUES (1, 7, 10), (2, 8, 20), (3, 7, 0)").unwrap();
+    let failure = database.run("SELECT * FROM v WHERE author = 7").unwrap_err();
+    assert_eq!(failure.code, SqlState::DIVISION_BY_ZERO);
+    assert_eq!(database.run("SELECT * FROM v WHERE author = 8").unwrap(), ["8|5"]);
+
+    database.run("UPDATE stories SET score = 50 WHERE id = 3").unwrap();
+    assert!(database.snapshot.catalog().stale().is_empty());
+    assert_eq!(database.run("SELECT * FROM v WHERE author = 7").unwrap(), ["7|12"]);
+}
+
+#[test]
+fn rows_older_than_a_column_are_counted_under_its_default() {
+    let mut database = stories("SELECT author FROM stories");
+    for sql in [
+        "INSERT INTO stories VALUES (1, 7, 0), (2, 7, 0), (3, 7, 0)",
+        "ALTER TABLE stories ADD level int DEFAULT 3",
+        "CREATE MATERIALIZED VIEW levels WITH (key = 'level') AS
+         SELECT level, count(*), max(id) FROM stories GROUP BY level",
+        "UPDATE stories SET level = 4 WHERE id = 3",
+    ] {
+        database.run(sql).unwrap();
+    }
+    assert_eq!(database.run("SELECT * FROM levels ORDER BY level").unwrap(), ["3|2|2", "4|1|3"]);
+}

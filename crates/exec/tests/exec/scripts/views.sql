@@ -1,0 +1,102 @@
+CREATE TABLE users (id bigint PRIMARY KEY, karma bigint);
+CREATE TABLE follows (follower bigint, followee bigint, PRIMARY KEY (follower, followee));
+CREATE TABLE stories (id bigint PRIMARY KEY, author bigint, score bigint);
+CREATE TABLE votes (user_id bigint, story_id bigint, weight bigint, PRIMARY KEY (user_id, story_id));
+CREATE TABLE comments (id bigint PRIMARY KEY, story_id bigint, author bigint, parent bigint);
+-- Views
+CREATE MATERIALIZED VIEW counts WITH (key = 'story_id') AS
+SELECT story_id, count(*) AS n FROM votes GROUP BY story_id;
+CREATE INDEX ON counts (n);
+
+CREATE MATERIALIZED VIEW story_votes WITH (key = 'id') AS
+SELECT s.id, s.author, count(v.user_id) AS votes
+FROM stories s LEFT JOIN votes v ON v.story_id = s.id GROUP BY s.id, s.author;
+CREATE INDEX ON story_votes (author);
+
+CREATE MATERIALIZED VIEW story_page WITH (key = 'id') AS
+SELECT s.id, u.karma, s.votes FROM story_votes s JOIN users u ON u.id = s.author;
+
+CREATE MATERIALIZED VIEW karma WITH (key = 'id') AS
+SELECT u.id, count(v.user_id) AS votes, count(*) AS pairs, sum(v.weight) AS weight, max(v.weight) AS top
+FROM users u LEFT JOIN stories s ON s.author = u.id LEFT JOIN votes v ON v.story_id = s.id GROUP BY u.id;
+
+CREATE MATERIALIZED VIEW applause WITH (key = 'id') AS
+SELECT u.id, count(v.user_id) AS votes, count(*) AS pairs, sum(v.weight) AS weight
+FROM users u LEFT JOIN stories s ON s.author = u.id LEFT JOIN votes v ON v.story_id = s.id GROUP BY u.id;
+
+CREATE MATERIALIZED VIEW discussed WITH (key = 'author') AS
+SELECT author, sum(score) FROM stories WHERE id IN (SELECT parent FROM comments WHERE author > 0) GROUP BY 1;
+
+CREATE MATERIALIZED VIEW received WITH (key = 'author') AS
+SELECT s.author, sum(v.weight + s.score) AS total, min(v.weight) AS least
+FROM votes v JOIN stories s ON s.id = v.story_id GROUP BY s.author;
+
+CREATE MATERIALIZED VIEW strangers WITH (key = 'story_id') AS
+SELECT v.story_id, count(*) - count(u.karma) AS n FROM votes v LEFT JOIN users u ON u.id = v.user_id GROUP BY 1;
+
+CREATE MATERIALIZED VIEW extremes WITH (key = 'author') AS
+SELECT author, min(score), max(score), count(*), count(DISTINCT score) AS scores, avg(score) FROM stories GROUP BY 1;
+
+CREATE MATERIALIZED VIEW totals AS SELECT count(*), min(parent), max(id), count(DISTINCT author) AS authors FROM comments;
+
+CREATE MATERIALIZED VIEW fans WITH (key = 'author, user_id') AS
+SELECT s.author, v.user_id, s.id FROM stories s JOIN votes v ON v.story_id = s.id;
+
+CREATE MATERIALIZED VIEW activity WITH (key = 'story_id') AS
+SELECT story_id, count(*), max(who)
+FROM (SELECT story_id, user_id AS who FROM votes UNION ALL SELECT story_id, author FROM comments) a GROUP BY 1;
+
+CREATE MATERIALIZED VIEW diamond WITH (key = 'story_id') AS
+SELECT story_id, a.n, 1 / (a.n - b.n + 1) AS one FROM counts a JOIN counts b USING (story_id);
+
+CREATE MATERIALIZED VIEW pairs WITH (key = 'story_id') AS
+SELECT story_id, count(*) FROM votes a JOIN votes b USING (story_id) GROUP BY 1;
+
+CREATE MATERIALIZED VIEW replies WITH (key = 'author') AS
+SELECT p.author, count(*), sum(c.story_id - p.story_id) FROM comments c JOIN comments p ON p.id = c.parent GROUP BY 1;
+
+CREATE MATERIALIZED VIEW alike WITH (key = 'id') AS
+SELECT s.id, u.id AS u FROM stories s JOIN users u ON u.karma IS NOT DISTINCT FROM s.score;
+
+CREATE MATERIALIZED VIEW either WITH (key = 'story_id') AS
+SELECT story_id, v.user_id, c.id FROM votes v FULL JOIN comments c USING (story_id);
+
+CREATE MATERIALIZED VIEW unvoted WITH (key = 'author') AS
+SELECT author, count(*) FROM stories s WHERE NOT EXISTS (SELECT FROM votes WHERE story_id = s.id) GROUP BY 1;
+
+CREATE MATERIALIZED VIEW leaves WITH (key = 'story_id') AS
+SELECT story_id, id FROM comments WHERE id NOT IN (SELECT parent FROM comments WHERE parent > 0);
+
+CREATE MATERIALIZED VIEW counted_apart WITH (key = 'id') AS
+SELECT s.id, (SELECT count(*) FROM follows WHERE followee = s.author) AS followers,
+       EXISTS (SELECT FROM comments c WHERE c.story_id = s.id) AS discussed
+FROM stories s;
+
+CREATE MATERIALIZED VIEW best_two WITH (key = 'author') AS
+SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY author ORDER BY votes DESC, id) AS place FROM story_votes) s
+WHERE place <= 2;
+
+CREATE MATERIALIZED VIEW timeline WITH (key = 'follower') AS
+SELECT * FROM (
+    SELECT f.follower, s.id, row_number() OVER (PARTITION BY f.follower ORDER BY s.id DESC) AS place
+    FROM follows f JOIN stories s ON s.author = f.followee
+) s WHERE place <= 3;
+
+CREATE MATERIALIZED VIEW for_you WITH (key = 'follower') AS
+SELECT * FROM (
+    SELECT f.follower, s.id, coalesce(c.n, 0) AS n,
+           row_number() OVER (PARTITION BY f.follower ORDER BY coalesce(c.n, 0) DESC, s.id DESC) AS place
+    FROM stories s LEFT JOIN counts c ON c.story_id = s.id JOIN follows f ON f.followee = s.author
+) s WHERE place <= 3;
+
+CREATE MATERIALIZED VIEW latest_comments WITH (key = 'story_id') AS
+SELECT s.id AS story_id, c.id, u.karma
+FROM stories s, LATERAL (SELECT * FROM comments WHERE story_id = s.id ORDER BY id DESC LIMIT 2) c
+JOIN users u ON u.id = c.author;
+
+CREATE MATERIALIZED VIEW favourite WITH (key = 'author') AS
+SELECT DISTINCT ON (author) author, id FROM stories ORDER BY author, score DESC NULLS LAST, id;
+
+CREATE MATERIALIZED VIEW front_page AS SELECT id, votes FROM story_votes ORDER BY votes DESC, id LIMIT 3 OFFSET 1;
+
+CREATE MATERIALIZED VIEW doubled WITH (key = 'twice') AS SELECT 2 * score AS twice, id FROM stories;
