@@ -21,6 +21,8 @@ pub enum Bug {
     ReadWithoutProof,
     /// The leader commits changes whatever has become of the rows that they were made from.
     SkipConflictCheck,
+    /// The leader keeps a gateway's changes to stored rows, although those rows have changed since.
+    SkipRedoOfStoredRow,
     /// A read disregards what its session has written and seen.
     IgnoreSessionFloor,
 }

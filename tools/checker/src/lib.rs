@@ -11,6 +11,7 @@ mod ballast;
 mod client;
 mod connection;
 mod drill;
+mod gauges;
 mod history;
 mod migrations;
 mod model;

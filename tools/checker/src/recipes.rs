@@ -152,6 +152,18 @@ const GROUPS: &[Recipe] = &[
             Vec::from_iter(joined.reduce(|x, y| [x[0].min(y[0]), x[1] + y[1], x[2].max(y[2])]))
         },
     },
+    // Its groups are stored above a stored join, in which one account changes several rows.
+    Recipe {
+        name: "weighted",
+        sql: "SELECT p.round, p.author AS id, count(*) AS a, sum(p.score * u.balance)::bigint AS b \
+              FROM posts p JOIN accounts u ON u.id = p.author GROUP BY p.round, p.author",
+        rows: |s| {
+            let row = |(id, balance): (i64, i64)| {
+                [id, count(scores(s, id)), balance * scores(s, id).sum::<i64>()]
+            };
+            accounts(s).map(row).filter(|[_, posts, _]| *posts > 0).collect()
+        },
+    },
     Recipe {
         name: "distinct",
         sql: "SELECT DISTINCT round, voter AS id, post % 2 AS a, 0::bigint AS b FROM votes",
@@ -271,6 +283,17 @@ const RANKINGS: &[Recipe] = &[
             let rank = |own| 1 + count(accounts(s).filter(|(_, balance)| *balance < own));
             let ranked = accounts(s).map(|(id, balance)| [id, balance, rank(balance)]);
             ranked.filter(|[_, _, rank]| *rank <= 2).collect()
+        },
+    },
+    // It is read by merging a list of posts for each account.
+    Recipe {
+        name: "timeline",
+        sql: "SELECT * FROM (SELECT u.round, p.id, p.score AS a, row_number() OVER \
+              (PARTITION BY u.round ORDER BY p.score DESC, p.id) AS b FROM accounts u \
+              JOIN posts p ON p.author = u.id) ranked WHERE b <= 3",
+        rows: |s| {
+            let ranked = best_first(posts(s).filter(|(_, p)| s.accounts.contains_key(&p.author)));
+            (1..=3).zip(ranked).map(|(rank, (id, p))| [id, p.score, rank]).collect()
         },
     },
     Recipe {

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3, join5};
+use futures::future::{join, join_all, join5};
 use itertools::{Itertools, chain};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::ballast::{self, Ballast};
 use crate::client::{Client, Run};
 use crate::connection::Connect;
+use crate::gauges::{self, Gauges};
 use crate::history::History;
-use crate::migrations::migrate;
+use crate::migrations::{Applied, apply, migrate};
 use crate::model::{Part, Query, Reply, Shape, Source, Statement};
 use crate::races::{self, Races};
 use crate::report::{Kind, Report, Violation};
@@ -100,6 +101,7 @@ pub struct Workload<C> {
     next_round: Cell<Instant>,
     ballast: Ballast,
     races: Races,
+    gauges: Gauges,
     /// Retired rounds that may have rows, since their deletion failed or a write is in doubt.
     in_doubt: RefCell<BTreeSet<i64>>,
 }
@@ -133,6 +135,7 @@ impl<C: Connect> Workload<C> {
             next_round,
             ballast,
             races: Races::default(),
+            gauges: Gauges::new(),
             in_doubt: RefCell::default(),
         }
     }
@@ -146,7 +149,8 @@ impl<C: Connect> Workload<C> {
     pub async fn set_up(&self) -> Result<(), Violation> {
         let schema = sql::schema(self.config.groups, &self.drawn);
         let ballast = self.ballast.schema(self.config.ballast_padding);
-        for text in chain!(schema, ballast, Tickets::schema(), Races::schema(), tide::schema()) {
+        let beside = chain!(Tickets::schema(), Races::schema(), tide::schema(), Gauges::schema());
+        for text in chain!(schema, ballast, beside) {
             self.insist(&text).await?;
         }
         self.insist(uncontended::SCHEMA).await?;
@@ -195,14 +199,40 @@ impl<C: Connect> Workload<C> {
                 sleep(self.config.pause * 30).await;
             }
         };
+        let gauges = (0..gauges::WRITERS).map(async |writer| {
+            while !stop() {
+                self.gauges.raise(&self.run, writer, self.config.timeout).await;
+                self.keep_time(self.config.pause * 5).await;
+            }
+        });
         join5(
             join_all(groups),
             migrations,
             churn,
             join_all(clerks),
-            join3(tide, races, uncontended),
+            join5(tide, races, uncontended, join_all(gauges), self.suspend_gauges(&stop)),
         )
         .await;
+    }
+
+    /// Has the stored tables of the gauges suspended again and again, and lets them be rebuilt.
+    async fn suspend_gauges(&self, stop: &impl Fn() -> bool) {
+        let (mut rng, mut rest) = (self.run.fork_rng(), self.config.pause * 30);
+        while !stop() {
+            apply(&self.run, &self.gauges.set_divisor(0), stop).await;
+            // Sometimes for so long that the first rebuild fails.
+            sleep(self.config.pause.mul_f64(12.0 * rng.random::<f64>())).await;
+            let mend = self.gauges.set_divisor(1);
+            while !stop() && apply(&self.run, &mend, stop).await == Applied::Perhaps {
+                sleep(RETRY_PAUSE).await;
+            }
+            // The cluster waits twice as long before each rebuild, and so must this.
+            let until = Instant::now() + rest;
+            rest *= 2;
+            while !stop() && Instant::now() < until {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
     }
 
     /// Sleeps until the next multiple of `beat`, so that those who do wake together, and race.
@@ -253,7 +283,7 @@ impl<C: Connect> Workload<C> {
         histories
     }
 
-    /// Checks that the tables hold no other rounds than these, and all of the races and the ballast.
+    /// Checks that the tables hold no other rounds than these, and all of the races, the gauges and the ballast.
     async fn check_remains(&self, rounds: &BTreeSet<i64>) -> Result<(), Violation> {
         for table in sql::TABLES.map(sql::name) {
             let rows = self.insist(&format!("SELECT DISTINCT round FROM {table}")).await?;
@@ -266,6 +296,14 @@ impl<C: Connect> Workload<C> {
         self.races
             .judge_all(rows)
             .map_err(|detail| Violation { kind: Kind::WrongAnswer, detail })?;
+        self.insist(&self.gauges.set_divisor(1)).await?;
+        for select in [gauges::TOTALS, gauges::RANKING] {
+            let (counts, rows) = (self.gauges.counts(), self.insist(select).await?);
+            if !self.gauges.allows(&counts, select, &rows) {
+                let detail = format!("{rows:?} for {select}, at {counts:?}");
+                return Err(Violation { kind: Kind::WrongAnswer, detail });
+            }
+        }
         let rows = self.insist(ballast::SUMMARY).await?;
         let detail = format!("the ballast is {rows:?}");
         self.ballast

@@ -11,8 +11,6 @@ use weir_worker::Worker;
 
 /// How many of a statement's different answers are remembered.
 const REMEMBERED: usize = 16;
-/// How many of a worker's answers are compared at a time.
-const SAMPLED: usize = 256;
 
 #[derive(Default)]
 pub struct Editions(BTreeMap<Vec<u8>, VecDeque<Answer>>);
@@ -20,11 +18,9 @@ pub struct Editions(BTreeMap<Vec<u8>, VecDeque<Answer>>);
 impl Editions {
     /// Compares what `worker` has at hand with what any worker has had lately.
     pub fn compare(&mut self, worker: &Worker) -> Result<()> {
-        worker
-            .views()
-            .sample_answers(SAMPLED)
-            .into_iter()
-            .try_for_each(|(name, answer)| self.add(name, answer))
+        // All of them: the first few of a large cache would be the same old answers every time.
+        let answers = worker.views().sample_answers(usize::MAX);
+        answers.into_iter().try_for_each(|(name, answer)| self.add(name, answer))
     }
 
     fn add(&mut self, name: Vec<u8>, mut new: Answer) -> Result<()> {

@@ -44,6 +44,7 @@ pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
     await_health(&mut world)?;
     await_service(&mut world, &workload)?;
     stop.set(true);
+    let rebuilds = world.rebuilds;
     world.join("the clients stop", clients)?;
     let report = world.perform("all is read again", async move { workload.settle().await })?;
     report.verdict(MIN_ROUNDS)?;
@@ -54,7 +55,8 @@ pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
     let (shape, seconds, digest) = (&world.shape, world.now() / 1000, world.network.digest());
     Ok(format!(
         "{} voters, {} workers, {seconds} s, {faults} faults, {reads} reads, {writes} writes, \
-         {transactions} transactions, {migrations} migrations, digest {digest:016x}",
+         {transactions} transactions, {migrations} migrations, {rebuilds} rebuilds, \
+         digest {digest:016x}",
         shape.voters, shape.workers
     ))
 }

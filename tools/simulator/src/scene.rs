@@ -9,9 +9,11 @@ use clap::ValueEnum;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
+use weir_checker::{Config, Workload};
 
 use crate::convergence::await_health;
 use crate::network::{Millis, Name};
+use crate::run::Gateways;
 use crate::shape::Shape;
 use crate::sql;
 use crate::world::World;
@@ -39,6 +41,8 @@ pub enum Scene {
     ChangeWhileCutOff,
     /// A staleness bound that is raised for the cluster keeps it serving for that long, and no longer.
     RaisedBound,
+    /// The checker's views are read in every way in which an answer can be made.
+    EveryWayToAnswer,
 }
 
 impl Scene {
@@ -62,6 +66,7 @@ impl Scene {
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::RaisedBound => raised_bound(world),
+            Scene::EveryWayToAnswer => every_way_to_answer(world),
         }
     }
 }
@@ -270,4 +275,32 @@ fn raised_bound(world: &mut World) -> Result<String> {
         expect_refusal(world, worker, read)?;
     }
     Ok("every worker answered, and then refused".to_owned())
+}
+
+/// Keeps a change to the planner from leaving one of these ways untested under faults.
+fn every_way_to_answer(world: &mut World) -> Result<String> {
+    /// A read, and what its explanation must mention.
+    const WAYS: [(&str, &[&str]); 7] = [
+        ("keyed_posts WHERE id = 1", &["Scan posts (id)"]),
+        ("keyed_totals WHERE round = 1", &["groups of accounts", "min(", "max("]),
+        ("keyed_weighted WHERE round = 1", &["rows of posts joined to accounts", "groups of"]),
+        ("keyed_most_voted WHERE round = 1", &["groups of votes", "rows of posts joined to"]),
+        ("keyed_timeline WHERE round = 1", &["by merging lists"]),
+        ("panel_totals WHERE panel = 1", &["groups of gauges", "min(", "max("]),
+        ("ranked_gauges WHERE panel = 1 ORDER BY worth DESC LIMIT 3", &["rows of gauges"]),
+    ];
+    // There are fewer recipes than this, so it has them all.
+    let workload = Workload::new(Gateways::of(world), Config { recipes: 100, ..Config::new(0) });
+    world.perform("the schema is created", async move { workload.set_up().await })??;
+    for (read, marks) in WAYS {
+        let network = world.network.clone();
+        let plan = world.perform("a read is explained", async move {
+            let client = sql::connect(&network, Name::Worker(0)).await?;
+            client.batch_execute("SET weir.consistency = 'strict'").await?;
+            let lines = client.query(&format!("EXPLAIN SELECT * FROM {read}"), &[]).await?;
+            anyhow::Ok(Vec::from_iter(lines.iter().map(|line| line.get::<_, &str>(0))).join("\n"))
+        })??;
+        ensure!(marks.iter().all(|mark| plan.contains(mark)), "{read} lacks {marks:?}:\n{plan}");
+    }
+    Ok(format!("{} reads are planned as intended", WAYS.len()))
 }

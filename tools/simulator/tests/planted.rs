@@ -57,6 +57,24 @@ fn skipping_the_conflict_check() {
 }
 
 #[test]
+fn skipping_the_redo_of_a_stored_row() {
+    is_caught(Bug::SkipRedoOfStoredRow, "step-a-clock", &[WrongAnswer]);
+}
+
+#[test]
 fn ignoring_the_sessions_floor() {
     is_caught(Bug::IgnoreSessionFloor, "congest", &[Consistency]);
+}
+
+/// Here it is the comparison of the workers' cached answers that is on trial.
+#[test]
+fn a_wrong_answer_is_seen_in_the_cache() {
+    let is_seen = |seed: u64| {
+        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+        simulate.args([&seed.to_string(), "--log", "off", "--faults", "step-a-clock"]);
+        simulate.env("WEIR_PLANTED_BUG", format!("{:?}", Bug::SkipChangeAfterFill));
+        let complaint = String::from_utf8(simulate.output().unwrap().stderr).unwrap();
+        complaint.contains("two answers to one statement disagree")
+    };
+    assert!((0..SEEDS).any(is_seen));
 }

@@ -15,7 +15,9 @@ fn simulate(arguments: &[&str]) -> String {
 
 #[test]
 fn a_sample_passes() {
-    simulate(&["0..12"]);
+    let summary = simulate(&["0..12"]);
+    let has_rebuilt = |line: &&str| line.contains(" rebuilds") && !line.contains(" 0 rebuilds");
+    assert!(summary.lines().filter(has_rebuilt).count() >= 6, "too few rebuilds:\n{summary}");
 }
 
 #[test]
@@ -34,6 +36,7 @@ fn every_scene_passes() {
         "change-while-down",
         "change-while-cut-off",
         "raised-bound",
+        "every-way-to-answer",
     ] {
         simulate(&["0..2", "--scene", scene]);
     }

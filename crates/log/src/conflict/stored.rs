@@ -6,6 +6,7 @@
 
 use weir_cluster::{Command, Submission};
 use weir_plan::{Catalog, Corrections, Fact, Question, Upkeep};
+use weir_planted::Bug;
 use weir_types::{Change, HashMap, Position, ShardId, TableId};
 
 use super::latest::{LatestRows, token_of};
@@ -33,6 +34,9 @@ impl Known<'_> {
     /// derived from has changed. Gives `None` if that takes a row which is not known.
     pub fn redo(&self, submission: &mut Submission, must: bool) -> Option<()> {
         let Submission { changes, commands, derived, .. } = submission;
+        if Bug::SkipRedoOfStoredRow.is_planted() {
+            return Some(());
+        }
         if !must
             && derived
                 .facts
