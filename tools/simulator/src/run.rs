@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::{io, rc::Rc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use weir_checker::{Config, Connect, Counts, Workload};
 use weir_net::Socket;
@@ -11,13 +11,15 @@ use weir_net::Socket;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::editions::Editions;
 use crate::faults::{Fault, Nemesis};
-use crate::network::{Name, Network};
+use crate::network::{Millis, Name, Network};
 use crate::shape::one_of;
 use crate::world::World;
 
 /// The least that the clients must get done: in the whole run, and once the cluster has healed.
 pub const MIN_ROUNDS: u64 = 4;
 const CALM_WRITES: u64 = 30;
+/// Long enough for a round to end, unless a fault holds it up.
+const ROUND_MS: Millis = 5000;
 
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
 pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
@@ -32,24 +34,36 @@ pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
         watched.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
     });
 
+    let error = match play(&mut world, &workload, faults) {
+        Err(error) if checker_only => error,
+        outcome => return outcome,
+    };
+    // A quick check beside the rounds often fails first. The rounds under way still get their verdicts.
+    world.run_for(ROUND_MS);
+    let later = workload.report().violations.into_iter().skip(1);
+    bail!("{error:#}{}", String::from_iter(later.map(|violation| format!("\n{violation}"))))
+}
+
+fn play(world: &mut World, workload: &Rc<Workload<Gateways>>, faults: &[Fault]) -> Result<String> {
     let stop = Rc::new(Cell::new(false));
     let clients = world.outside.spawn({
         let (workload, stop) = (workload.clone(), stop.clone());
         async move { workload.run(|| stop.get()).await }
     });
-    let mut nemesis = Nemesis::new(&mut world, faults);
-    nemesis.rage(&mut world)?;
+    let mut nemesis = Nemesis::new(world, faults);
+    nemesis.rage(world)?;
     let faults = nemesis.faults;
-    nemesis.relent(&mut world)?;
-    await_health(&mut world)?;
-    await_service(&mut world, &workload)?;
+    nemesis.relent(world)?;
+    await_health(world)?;
+    await_service(world, workload)?;
     stop.set(true);
     let rebuilds = world.rebuilds;
     world.join("the clients stop", clients)?;
-    let report = world.perform("all is read again", async move { workload.settle().await })?;
+    let settler = workload.clone();
+    let report = world.perform("all is read again", async move { settler.settle().await })?;
     report.verdict(MIN_ROUNDS)?;
-    await_health(&mut world)?;
-    await_equal_replicas(&mut world)?;
+    await_health(world)?;
+    await_equal_replicas(world)?;
 
     let Counts { reads, writes, transactions, migrations, .. } = report.counts;
     let (shape, seconds, digest) = (&world.shape, world.now() / 1000, world.network.digest());

@@ -12,8 +12,9 @@ use weir_planted::Bug;
 const SEEDS: u64 = 40;
 const LOST_WRITE: &[Kind] = &[Unserializable, WrongAnswer, Stale, Consistency];
 
-fn is_caught(bug: Bug, faults: &str, expected: &[Kind]) {
-    let complaint = |seed: u64| {
+/// What the checker says of each seed in turn. Each violation starts a line, with its kind.
+fn complaints(bug: Bug, faults: &str) -> impl Iterator<Item = String> {
+    let complaint = move |seed: u64| {
         let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
         simulate.args([&seed.to_string(), "--log", "off", "--checker-only", "--faults", faults]);
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
@@ -21,9 +22,14 @@ fn is_caught(bug: Bug, faults: &str, expected: &[Kind]) {
         println!("{bug:?}, seed {seed}: {:.200}", complaint.lines().next().unwrap_or("passed"));
         complaint
     };
+    (0..SEEDS).map(complaint)
+}
+
+/// In some seed, the first violation is of an `expected` kind.
+fn is_caught(bug: Bug, faults: &str, expected: &[Kind]) {
     let is_expected =
         |text: String| expected.iter().any(|kind| text.starts_with(&format!("{kind:?}:")));
-    assert!((0..SEEDS).map(complaint).any(is_expected));
+    assert!(complaints(bug, faults).any(is_expected));
 }
 
 #[test]
@@ -51,9 +57,12 @@ fn reading_without_a_proof_of_freshness() {
     is_caught(Bug::ReadWithoutProof, "isolate", &[Stale]);
 }
 
+/// The races and the tickets notice this before any round has ended, but the search must too.
 #[test]
 fn skipping_the_conflict_check() {
-    is_caught(Bug::SkipConflictCheck, "step-a-clock", &[Unserializable]);
+    let by_search = format!("{Unserializable:?}: round ");
+    let is_found = |text: String| text.lines().any(|line| line.starts_with(&by_search));
+    assert!(complaints(Bug::SkipConflictCheck, "step-a-clock").any(is_found));
 }
 
 #[test]
