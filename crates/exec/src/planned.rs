@@ -12,6 +12,7 @@ use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
 use crate::cursor::Evaluation;
+use crate::limits::{TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES};
 use crate::planner::{Compiled, Planner, bound};
 use crate::scope::{Scope, Shared};
 use crate::{RowStream, Snapshot};
@@ -84,7 +85,10 @@ impl Program {
         let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
         let (params, mut lease) = scope.arguments(&self.compiled, context)?;
         let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
-        let (mut packer, mut packed) = (Packer::default(), Vec::new());
+        let (mut packer, mut packed) = (
+            Packer::with_capacity(TYPICAL_ANSWER_BYTES),
+            Vec::with_capacity(TYPICAL_ANSWER_BYTES / 8),
+        );
         while let Some(rows) = evaluation.next_batch().await? {
             let before = packer.size().1;
             for row in rows {
@@ -95,7 +99,7 @@ impl Program {
                     return Ok(None);
                 }
             }
-            if packer.size().1 > crate::limits::UNCHARGED_BYTES {
+            if packer.size().1 > UNCHARGED_BYTES {
                 lease.grow(packer.size().1 - before)?;
             }
         }

@@ -135,7 +135,7 @@ impl Scope {
 
     /// Whether the table is older than the transaction.
     pub fn is_stored(&self, table: TableId) -> bool {
-        self.shared.stored.table(table).is_some()
+        Arc::ptr_eq(&self.catalog, &self.shared.stored) || self.shared.stored.table(table).is_some()
     }
 
     /// Whether the snapshot's rows of `table` are all that there is to it.

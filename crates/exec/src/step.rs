@@ -64,6 +64,8 @@ pub(crate) struct Scan {
     pub columns: Vec<usize>,
     /// How many rows to ask for at first.
     pub first_rows: usize,
+    /// Whether its key has at most one row.
+    pub is_single: bool,
 }
 
 /// A column is not NULL, and lies between these values. Each comes with whether the column may equal it.

@@ -5,6 +5,8 @@
 //! length and that many bytes. Bytes come only from our own checksummed frames and files, so
 //! malformed ones are a broken invariant.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -106,13 +108,14 @@ impl PackedRow {
 
     /// Some columns of an encoding that is borrowed. They must be `wanted` in ascending order, and are
     /// taken from `missing` if the row is older than they are.
-    pub fn pick(bytes: &[u8], wanted: &[usize], missing: &[Value]) -> Row {
+    #[inline]
+    pub fn pick(bytes: &[u8], wanted: &[usize], missing: &[Value]) -> impl Iterator<Item = Value> {
         let (mut columns, mut passed) = (Columns::of(bytes), 0);
-        let value = |&number: &usize| {
+        let value = move |&number: &usize| {
             let column = columns.nth(number - std::mem::replace(&mut passed, number + 1));
             column.map_or_else(|| missing[number].clone(), Column::decode)
         };
-        wanted.iter().map(value).collect()
+        wanted.iter().map(value)
     }
 
     /// One column, or `None` if the row is older than it.
@@ -139,8 +142,28 @@ impl PackedRow {
 /// Packed rows, each after its length. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedRows {
-    bytes: Bytes,
+    /// Its count of references lies beside the first row, so reading that takes one miss of the CPU's cache.
+    #[serde(with = "as_bytes")]
+    bytes: Option<Arc<[u8]>>,
     count: usize,
+}
+
+/// Encodes bytes all at once, rather than as a list of numbers.
+mod as_bytes {
+    use super::{Arc, Bytes, Deserialize};
+
+    pub fn serialize<S: serde::Serializer>(
+        bytes: &Option<Arc<[u8]>>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytes.as_deref().unwrap_or_default())
+    }
+
+    pub fn deserialize<'a, D: serde::Deserializer<'a>>(
+        from: D,
+    ) -> Result<Option<Arc<[u8]>>, D::Error> {
+        Bytes::deserialize(from).map(|bytes| (!bytes.is_empty()).then(|| bytes[..].into()))
+    }
 }
 
 /// Gathers [`PackedRows`].
@@ -151,6 +174,11 @@ pub struct Packer {
 }
 
 impl Packer {
+    /// One with room for `bytes`.
+    pub fn with_capacity(bytes: usize) -> Packer {
+        Packer { bytes: Vec::with_capacity(bytes), count: 0 }
+    }
+
     /// Appends a row that is packed already.
     pub fn push(&mut self, row: &[u8]) {
         put_varint(&mut self.bytes, row.len() as u64);
@@ -165,7 +193,7 @@ impl Packer {
 
     /// The rows, in no more memory than they need.
     pub fn finish(self) -> PackedRows {
-        PackedRows { bytes: self.bytes.into_boxed_slice().into(), count: self.count }
+        PackedRows { bytes: (self.count > 0).then(|| self.bytes.into()), count: self.count }
     }
 }
 
@@ -189,16 +217,18 @@ impl PackedRows {
     }
 
     /// The bytes that they take.
+    #[inline]
     pub fn heap_size(&self) -> usize {
-        self.bytes.len()
+        self.bytes.as_deref().map_or(0, <[u8]>::len)
     }
 
     /// The row at `offset`, unless that is the end. Moves `offset`, which starts at zero, to the next.
     #[inline]
     pub fn next_at(&self, offset: &mut usize) -> Option<&[u8]> {
-        let mut rest = Some(&self.bytes[*offset..]).filter(|rest| !rest.is_empty())?;
+        let bytes = self.bytes.as_deref()?;
+        let mut rest = Some(&bytes[*offset..]).filter(|rest| !rest.is_empty())?;
         let length = take_varint(&mut rest) as usize;
-        *offset = self.bytes.len() - rest.len() + length;
+        *offset = bytes.len() - rest.len() + length;
         Some(&rest[..length])
     }
 
@@ -234,6 +264,7 @@ fn put_bytes(out: &mut Vec<u8>, tag: u8, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+#[inline]
 fn take_varint(bytes: &mut &[u8]) -> u64 {
     let mut number = 0;
     for shift in (0..64).step_by(7) {

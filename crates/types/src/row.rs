@@ -28,6 +28,7 @@ impl Row {
 impl Deref for Row {
     type Target = [Value];
 
+    #[inline]
     fn deref(&self) -> &[Value] {
         &self.0
     }

@@ -52,7 +52,11 @@ impl Cached {
             self.upto = self.upto.max(Position(end.0.saturating_sub(1)));
             self.dependencies.take_if(|_| end <= position);
         }
-        let Some(answer) = self.answer() else { return Verdict::TooLarge };
+        let Some(answer) = self.answer() else {
+            // Its rows may have become fewer, which is worth finding out now and then.
+            let is_due = self.upto < position && time >= self.grace_ends;
+            return if is_due { Verdict::Miss } else { Verdict::TooLarge };
+        };
         match self.upto {
             upto if upto < floor => Verdict::Miss,
             upto if upto >= position => Verdict::Hit(answer),

@@ -32,6 +32,7 @@ impl Dependency {
     }
 
     /// The first position at which the version is not known to be true, of those that the cache has reached.
+    #[inline]
     pub fn end(&self) -> Position {
         Position(self.0.load(Acquire))
     }
@@ -185,7 +186,8 @@ fn patched(
             Err(at) => rows.insert(at, row),
         }
     }
-    let mut packer = Packer::default();
+    let mut packer =
+        Packer::with_capacity(head.rows.heap_size() + 2 * after.map_or(0, <[u8]>::len));
     rows.iter().take(most).for_each(|row| packer.push(row));
     Some(Prefix { rows: packer.finish(), is_complete: head.is_complete && rows.len() <= most })
 }

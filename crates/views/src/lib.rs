@@ -41,7 +41,9 @@ use crate::answers::{Cached, Name, Verdict};
 use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
-use crate::limits::{ENTRY_BYTES, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, RESIZE_INTERVAL};
+use crate::limits::{
+    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, RESIZE_INTERVAL,
+};
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
 use crate::scheduler::Scheduler;
@@ -276,11 +278,16 @@ impl Views {
     /// The use of every view that is read here. Lag is reckoned up to `now` on the log's clock.
     pub async fn usage(&self, now: i64) -> BTreeMap<ReaderId, Usage> {
         let mut all = self.meter().rates();
-        self.for_each_answer(|name, cached| {
-            let usage = all.entry(cached.reader).or_default();
-            usage.keys += 1;
-            usage.bytes += (ENTRY_BYTES + name.len() + cached.heap_size()) as u64;
-        });
+        // A large cache is judged by a sample of it, since reads wait for a section's lock.
+        let most = MAX_ANSWERS_COUNTED / self.0.answers.sections().count();
+        for section in self.0.answers.sections() {
+            let weight = section.len().div_ceil(most);
+            for (name, cached) in section.iter().take(section.len() / weight.max(1)) {
+                let usage = all.entry(cached.reader).or_default();
+                usage.keys += weight as u64;
+                usage.bytes += (weight * (ENTRY_BYTES + name.len() + cached.heap_size())) as u64;
+            }
+        }
         let lag = Duration::from_micros(now.saturating_sub(self.0.cells.now().1).max(0) as u64);
         all.values_mut().for_each(|usage| usage.lag = lag);
         all
@@ -302,13 +309,6 @@ impl Views {
             }
         }
         sample
-    }
-
-    fn for_each_answer(&self, mut visit: impl FnMut(&Name, &Cached)) {
-        self.0
-            .answers
-            .sections()
-            .for_each(|section| section.iter().for_each(|(name, cached)| visit(name, cached)));
     }
 
     /// Gives the caches the room that running statements leave, for ever.

@@ -10,6 +10,9 @@ pub const ENTRY_BYTES: usize = 200;
 /// How often the caches look how much room they have, if nothing tells them sooner.
 pub const RESIZE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The most answers that are looked at, to tell how many each view has.
+pub const MAX_ANSWERS_COUNTED: usize = 32 << 10;
+
 /// A larger head is not cached.
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
 /// A head is dropped once so many changes have been made to it since it was read. That is about what

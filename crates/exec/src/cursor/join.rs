@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use weir_expr::Expr;
 use weir_plan::JoinKind;
-use weir_types::{HashMap, Key, Lease, Result, Row, Value};
+use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
 
 use super::merge::Merge;
 use super::{BoxCursor, Cursor, Next, Run, concat, pull};
-use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES};
-use crate::step::{HashKey, Join, Method};
+use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES, ROW_FUEL};
+use crate::step::{HashKey, Join, Method, Step};
 
 pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
     let (left, params) = (Some(super::open(&join.left, params)), params.clone());
@@ -21,6 +21,7 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
             params,
             probes: VecDeque::new(),
             lookahead: FIRST_LOOKAHEAD,
+            scratch: Vec::new(),
             lease: None,
         }),
         Method::Merge(arguments, order) => {
@@ -118,6 +119,8 @@ struct Probe<'a> {
     /// An error that was met ahead of its turn stands in the queue, since its turn may never come.
     probes: VecDeque<Result<Started<'a>>>,
     lookahead: usize,
+    /// Room for the parameters of a lookup.
+    scratch: Vec<Value>,
     lease: Option<Lease>,
 }
 
@@ -129,10 +132,9 @@ struct Started<'a> {
 }
 
 impl<'a> Probe<'a> {
-    /// Adds the next left row to the queue, and says whether there was one.
-    fn start_next(&mut self, run: &mut Run) -> bool {
-        let Some(left) = &mut self.left else { return false };
-        let started = match left.next(run) {
+    /// Adds what the left side has said to the queue, and says whether that was a row or an error.
+    fn start(&mut self, said: Result<Next>, run: &Run) -> bool {
+        let started = match said {
             Ok(Next::Pending) => return false,
             Ok(Next::End) => {
                 self.left = None;
@@ -150,11 +152,44 @@ impl<'a> Probe<'a> {
         true
     }
 
+    fn next_left(&mut self, run: &mut Run) -> Result<Next> {
+        self.left.as_mut().map_or(Ok(Next::End), |left| left.next(run))
+    }
+
+    /// What the join makes of a `left` row, if it only looks up one row by its key, and that is at hand.
+    fn look_up(&mut self, left: &Row, run: &Run) -> Option<Option<Row>> {
+        let Step::Scan(scan) = &self.join.right else { return None };
+        (scan.is_single && self.join.residual.is_empty()).then_some(())?;
+        self.scratch.clear();
+        self.scratch.extend_from_slice(&self.params);
+        for argument in self.arguments {
+            self.scratch.push(left[argument.as_column()?].clone());
+        }
+        let prefix = scan.only_row(&self.scratch, run)?;
+        fuel::count(ROW_FUEL);
+        let own = left.iter().cloned();
+        Some(match (self.join.kind, prefix.rows.next_at(&mut 0)) {
+            (JoinKind::Inner | JoinKind::Left, Some(right)) => {
+                Some(own.chain(scan.pick(right)).collect())
+            }
+            (JoinKind::Left, None) => {
+                Some(own.chain(std::iter::repeat_n(Value::Null, self.join.right_width)).collect())
+            }
+            (JoinKind::Semi, Some(_)) | (JoinKind::Anti, None) => Some(left.clone()),
+            (JoinKind::Inner | JoinKind::Semi, None) | (JoinKind::Anti, Some(_)) => None,
+        })
+    }
+
     fn look_ahead(&mut self, run: &mut Run) -> Result<()> {
         let mut bytes = 0;
         for at in 1..self.lookahead {
-            let may_start = bytes < LOOKAHEAD_BYTES;
-            if run.is_spent() || at == self.probes.len() && !(may_start && self.start_next(run)) {
+            let (may_start, is_spent, is_past_end) =
+                (bytes < LOOKAHEAD_BYTES, run.is_spent(), at == self.probes.len());
+            let mut start_next = || {
+                let said = self.next_left(run);
+                self.start(said, run)
+            };
+            if is_spent || is_past_end && !(may_start && start_next()) {
                 break;
             }
             let Ok(probe) = &mut self.probes[at] else { break };
@@ -173,8 +208,14 @@ impl<'a> Probe<'a> {
 impl Cursor for Probe<'_> {
     fn next(&mut self, run: &mut Run) -> Result<Next> {
         loop {
-            if self.probes.is_empty() && !self.start_next(run) {
-                return Ok(if self.left.is_some() { Next::Pending } else { Next::End });
+            if self.probes.is_empty() {
+                let Some(input) = &mut self.left else { return Ok(Next::End) };
+                let left = pull!(input, run);
+                match self.look_up(&left, run) {
+                    Some(Some(row)) => return Ok(Next::Row(row)),
+                    Some(None) => continue,
+                    None => _ = self.start(Ok(Next::Row(left)), run),
+                }
             }
             let probe = self.probes[0].as_mut().map_err(|error| error.clone())?;
             let right = match probe.said.take().unwrap_or_else(|| probe.right.next(run))? {

@@ -4,10 +4,12 @@
 //! wanted it asks for a longer head, and past the longest for the rows after the last that it has seen.
 //! A read is recorded before it is made.
 
+use std::borrow::Cow;
 use std::iter::Peekable;
 
+use weir_expr::Expr;
 use weir_plan::{Prefix, Range};
-use weir_types::{Key, Lease, PackedRow, Result, Row};
+use weir_types::{Key, Lease, PackedRow, Result, Row, Value};
 
 use super::{Cursor, Next, Run, Ticket};
 use crate::limits::{HEAD_GROWTH, MAX_HEAD_ROWS, PAGE_ROWS};
@@ -20,6 +22,8 @@ pub(super) struct ScanCursor<'a> {
     reading: Option<Reading>,
 }
 
+type OwnRows = Peekable<std::vec::IntoIter<(Key, PackedRow)>>;
+
 struct Reading {
     /// What was last asked for.
     range: Range,
@@ -28,13 +32,13 @@ struct Reading {
     prefix: Prefix,
     offset: usize,
     last_offset: usize,
-    _lease: Option<Lease>,
+    _lease: Option<Box<Lease>>,
     /// The sort keys that the bounds allow: from the first, and below the second.
-    span: Option<(Key, Key)>,
+    span: Option<Box<(Key, Key)>>,
     /// Whether a row within that span has been seen.
     has_entered: bool,
     /// The transaction's own rows that are yet to be given, if it has written to the table.
-    own: Option<Peekable<std::vec::IntoIter<(Key, PackedRow)>>>,
+    own: Option<Box<OwnRows>>,
 }
 
 impl<'a> ScanCursor<'a> {
@@ -49,7 +53,7 @@ impl<'a> ScanCursor<'a> {
         let span = match bounds {
             Some(bounds) => match self.span(bounds, &key, run)? {
                 None => return Ok(None),
-                span => span,
+                span => span.map(Box::new),
             },
             None => None,
         };
@@ -59,7 +63,7 @@ impl<'a> ScanCursor<'a> {
             let packed = rows.map(|row| PackedRow::pack(&row));
             let mut own = Vec::from_iter(packed.map(|row| (order.key(row.as_bytes()), row)));
             own.sort_unstable_by(|(a, _), (b, _)| if *reverse { b.cmp(a) } else { a.cmp(b) });
-            own.into_iter().peekable()
+            Box::new(own.into_iter().peekable())
         });
         let range =
             Range { index: access.index, key, reverse: *reverse, bounds: None, rows: *first_rows };
@@ -104,11 +108,32 @@ impl<'a> ScanCursor<'a> {
     }
 }
 
+impl Scan {
+    /// Its columns of a packed row.
+    pub(super) fn pick(&self, row: &[u8]) -> impl Iterator<Item = Value> {
+        PackedRow::pick(row, &self.columns, &self.order.missing)
+    }
+
+    /// All its rows, if it has at most one and that can be told without waiting. This spares a cursor.
+    pub(super) fn only_row(&self, params: &[Value], run: &Run) -> Option<Prefix> {
+        let Access { table, index, .. } = self.access;
+        (self.is_single && run.scope.is_stored(table) && !run.scope.overlay.touches(table))
+            .then_some(())?;
+        let range = Range::head(index, key_of(&self.access, run, params).ok()??, self.first_rows);
+        let prefix =
+            run.scope.shared.snapshot.at_hand(&range).filter(|prefix| prefix.is_complete)?;
+        run.scope.record_read(&self.access, &range.key).then_some(prefix)
+    }
+}
+
 /// The key that `access` reads, unless it has a NULL that matches nothing.
-pub(super) fn key_of(access: &Access, run: &Run, params: &Row) -> Result<Option<Key>> {
+pub(super) fn key_of(access: &Access, run: &Run, params: &[Value]) -> Result<Option<Key>> {
     let (mut key, context) = (Key::EMPTY, run.context(params));
     for (expr, null_safe) in &access.key {
-        let value = expr.eval(&[], &context)?;
+        let value = match expr {
+            Expr::Param(number) => Cow::Borrowed(&params[*number]),
+            _ => Cow::Owned(expr.eval(&[], &context)?),
+        };
         if value.is_null() && !null_safe {
             return Ok(None);
         }
@@ -129,7 +154,8 @@ impl Reading {
 
     fn receive(&mut self, prefix: Prefix, run: &Run) -> Result<()> {
         self._lease = None;
-        self._lease = run.charge(prefix.rows.heap_size() + self.range.key.heap_size())?;
+        self._lease =
+            run.charge(prefix.rows.heap_size() + self.range.key.heap_size())?.map(Box::new);
         // A longer head starts with the same bytes as the shorter one, so reading goes on where it was.
         // It can be no longer after all, if its rows are large.
         let is_longer_head = self.range.bounds.is_none();
@@ -149,7 +175,7 @@ impl Reading {
         if self.range.bounds.is_none() && has_started && self.range.rows < MAX_HEAD_ROWS {
             self.range.rows = rows.min(MAX_HEAD_ROWS);
         } else {
-            self.range.bounds = self.span.clone().map(Box::new);
+            self.range.bounds = self.span.clone();
             if has_started {
                 let last = self.prefix.rows.next_at(&mut { self.last_offset }).expect("one came");
                 self.range = self.range.after(&scan.order.key(last));
@@ -180,7 +206,7 @@ impl Reading {
                 continue;
             };
             let mut is_wanted = true;
-            if let Some((start, end)) = &self.span {
+            if let Some((start, end)) = self.span.as_deref() {
                 let key = scan.order.prefix(row, scan.access.key.len() + 1);
                 let (is_below, is_above) = (key < *start, key >= *end);
                 if if scan.reverse { is_below } else { is_above } {
@@ -209,7 +235,7 @@ impl Cursor for ScanCursor<'_> {
         let Some(has_row) = reading.seek(scan, run)? else { return Ok(Next::Pending) };
         let mut next = reading.offset;
         let stored = reading.prefix.rows.next_at(&mut next).filter(|_| has_row);
-        let pick = |row: &[u8]| Next::Row(PackedRow::pick(row, &scan.columns, &scan.order.missing));
+        let pick = |row: &[u8]| Next::Row(scan.pick(row).collect());
         let comes_first = |(key, _): &(Key, PackedRow)| {
             stored.is_none_or(|stored| (*key < scan.order.key(stored)) != scan.reverse)
         };

@@ -90,7 +90,15 @@ impl Planner<'_> {
             };
             let (order, columns) = (RowOrder::of(&fit.index, &self.catalog), columns.clone());
             let (reverse, bounds) = (fit.reverse, fit.bounds);
-            Step::Scan(Box::new(Scan { access, order, reverse, bounds, columns, first_rows }))
+            Step::Scan(Box::new(Scan {
+                access,
+                order,
+                reverse,
+                bounds,
+                columns,
+                first_rows,
+                is_single: fit.is_single,
+            }))
         };
         let placed =
             |test: &Expr| test.map_columns(|c| columns.partition_point(|&known| known < c));

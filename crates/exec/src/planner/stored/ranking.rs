@@ -3,8 +3,8 @@
 //!
 //! The stored join has a row for each row of a *root* table, with its key, the values to sort by, and the
 //! columns by which it is looked up. Only partners with the root's own primary key take part, so a write
-//! changes one stored row. It is added to the block as one more source, equal to the root in the columns
-//! that they share. Nothing is taken away, so the block's rows stay the same.
+//! changes one stored row. It is added to the block as one more source, joined to the root by that key.
+//! No source is taken away, so the block's rows stay the same.
 
 use std::borrow::Cow;
 
@@ -24,6 +24,8 @@ use crate::planner::facts::{as_equality, equality, is_known};
 /// What a stored join would have to hold for one root.
 struct Ranking {
     root: usize,
+    /// How many columns its primary key has.
+    key_columns: usize,
     /// The sources that are its partners.
     partners: Vec<usize>,
     /// The block's expressions that it is to be sorted or looked up by.
@@ -172,7 +174,15 @@ impl Planner<'_> {
         let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
         let computed =
             computed.map(|expr| placed(expr, &layout).expect("its columns are read")).collect();
-        Some(Ranking { root, partners, exprs, layout, tests, join: StoredJoin { parts, computed } })
+        Some(Ranking {
+            root,
+            key_columns: root_key.len(),
+            partners,
+            exprs,
+            layout,
+            tests,
+            join: StoredJoin { parts, computed },
+        })
     }
 }
 
@@ -242,12 +252,17 @@ impl Ranking {
         };
         let mut tests = Vec::new();
         for (at, kept) in join.parts[0].columns.iter().enumerate() {
-            let column = kept.as_column().filter(|&column| column < root.len());
-            tests.extend(
-                column.map(|c| {
-                    equality(Expr::Column(start + at), Expr::Column(root.start + c), true)
-                }),
-            );
+            let Some(column) = kept.as_column().filter(|&c| c < root.len()).map(|c| root.start + c)
+            else {
+                continue;
+            };
+            if at < self.key_columns {
+                tests.push(equality(Expr::Column(start + at), Expr::Column(column), true));
+                continue;
+            }
+            // Once the two are joined by the key, what is true of the copy is true of the root's own.
+            let classes = variant.classes.iter_mut().flat_map(|class| &mut class.columns);
+            classes.filter(|member| **member == column).for_each(|member| *member = start + at);
         }
         for (at, &nth) in self.partners.iter().enumerate() {
             let marker = Expr::Column(start + join.start_of(at + 1));
