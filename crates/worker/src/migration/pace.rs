@@ -13,8 +13,9 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep};
-use weir_log::Stream;
+use weir_log::{Step, Stream};
 use weir_net::Host;
+use weir_plan::Staleness;
 use weir_store::Backfills;
 
 const WINDOW: Duration = Duration::from_millis(400);
@@ -135,11 +136,20 @@ impl Traffic {
             }
             let ended = stream.wait_for(began.position.next()).await;
             let steps = stream.after(began.position).await;
-            let others =
-                steps.map_or(true, |steps| steps.iter().any(|s| !s.entry.changes.is_empty()));
-            let backfilling = [began, ended]
-                .iter()
-                .any(|step| !step.state.migrations.is_empty() || step.state.placement.copies() > 0);
+            // The corrections of a build are no client's writes.
+            let is_clients = |step: &Arc<Step>| {
+                let catalog = &step.state.catalog;
+                let is_users =
+                    |id| catalog.table(id).is_some_and(|table| table.derivation.is_none());
+                step.entry.changes.by_table(catalog, is_users).next().is_some()
+            };
+            let others = steps.map_or(true, |steps| steps.iter().any(is_clients));
+            let backfilling = [began, ended].iter().map(|step| &step.state).any(|state| {
+                let is_building = |staleness| matches!(staleness, &Staleness::Building(_));
+                !state.migrations.is_empty()
+                    || state.placement.copies() > 0
+                    || state.catalog.stale().values().any(is_building)
+            });
             let windows = [&self.commits, &self.reads, &self.threads].map(Delays::take);
             let share = throttle.after(windows, backfilling, others);
             backfills.set_share(share);
