@@ -117,8 +117,10 @@ impl Run<'_> {
     }
 
     fn has_requests(&self) -> bool {
-        !(self.ranges.is_empty() && self.rounds.is_empty())
-            || !(self.system_tables.is_empty() && self.draws.is_empty())
+        !(self.ranges.is_empty()
+            && self.rounds.is_empty()
+            && self.system_tables.is_empty()
+            && self.draws.is_empty())
     }
 
     async fn make_requests(&mut self) -> Result<()> {

@@ -233,12 +233,14 @@ impl Cursor for Chain<'_> {
     }
 }
 
+type Yielded = Box<dyn Iterator<Item = Vec<Value>> + Send>;
+
 struct FlatMap<'a> {
     input: BoxCursor<'a>,
     function: &'a TableFunction,
     params: Row,
     /// An input row, and what the function has yet to yield for it.
-    current: Option<(Row, Box<dyn Iterator<Item = Vec<Value>> + Send>)>,
+    current: Option<(Row, Yielded)>,
 }
 
 impl Cursor for FlatMap<'_> {

@@ -93,9 +93,10 @@ impl<'a> Planner<'a> {
             self.reads_views |= matches!(operator, Plan::View { .. });
             for expr in operator.exprs() {
                 self.has_volatile |= expr.is_volatile();
-                expr.visit(&mut |node| match node {
-                    Expr::Param(number) => self.params = self.params.max(number + 1),
-                    _ => {}
+                expr.visit(&mut |node| {
+                    if let Expr::Param(number) = node {
+                        self.params = self.params.max(number + 1);
+                    }
                 });
             }
         }

@@ -29,7 +29,7 @@ impl Planner<'_> {
             let variants = [
                 from_lists(&block)?,
                 from_subqueries(&block),
-                self.from_stored(&block, want, &best)?,
+                self.with_rankings(&block, want, &best)?,
             ];
             for variant in variants.into_iter().flatten().take(MAX_VARIANTS) {
                 let mut planned = self.arrange(&variant, want)?;

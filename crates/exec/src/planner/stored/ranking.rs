@@ -39,7 +39,7 @@ struct Ranking {
 
 impl Planner<'_> {
     /// `block` with a stored join added, in each way that might beat its `best` plan so far.
-    pub(in crate::planner) fn from_stored<'p>(
+    pub(in crate::planner) fn with_rankings<'p>(
         &mut self,
         block: &Block<'p>,
         want: &Want,
@@ -76,6 +76,26 @@ impl Planner<'_> {
         Ok(variants)
     }
 
+    /// Source `nth`, if it is one row of a table that has the root's primary key. Also says which column
+    /// of the root's key each of its own is, and whether NULL matches there.
+    fn partner(
+        &self,
+        block: &Block,
+        (root_key, root_start): (&[usize], usize),
+        nth: usize,
+    ) -> Option<(Mapped, Vec<usize>, bool)> {
+        let in_key = |column: usize| root_key.iter().position(|&c| c + root_start == column);
+        let (mapped, start) =
+            (Mapped::of(&block.sources[nth].plan)?, block.sources[nth].columns.start);
+        let key = &self.catalog.primary_key(self.catalog.table(mapped.table)?).columns;
+        let key =
+            key.iter().map(|&c| Some(start + mapped.place_of(c)?)).collect::<Option<Vec<_>>>()?;
+        let (key, null_safe) = links(block, nth, &key, &in_key)?;
+        let is_fit =
+            key.iter().unique().count() == root_key.len() && mapped.tests.iter().all(is_storable);
+        is_fit.then_some((mapped, key, null_safe))
+    }
+
     fn ranking(&self, block: &Block, root: usize, is_ordered: bool) -> Option<Ranking> {
         let (Plan::Table { id, .. }, JoinKind::Inner) =
             (&*block.sources[root].plan, block.sources[root].kind)
@@ -84,20 +104,7 @@ impl Planner<'_> {
         };
         let (table, own) = (self.catalog.table(*id)?, block.sources[root].columns.clone());
         let root_key = &self.catalog.primary_key(table).columns;
-        let in_key = |column: usize| root_key.iter().position(|&c| c + own.start == column);
-        let partner = |nth: usize| {
-            let (mapped, start) =
-                (Mapped::of(&block.sources[nth].plan)?, block.sources[nth].columns.start);
-            let key = &self.catalog.primary_key(self.catalog.table(mapped.table)?).columns;
-            let key = key
-                .iter()
-                .map(|&c| Some(start + mapped.place_of(c)?))
-                .collect::<Option<Vec<_>>>()?;
-            let (key, null_safe) = links(block, nth, &key, &in_key)?;
-            let is_fit = key.iter().unique().count() == root_key.len()
-                && mapped.tests.iter().all(is_storable);
-            is_fit.then_some((mapped, key, null_safe))
-        };
+        let partner = |nth: usize| self.partner(block, (root_key, own.start), nth);
         // A partner's copy of a column of the root is read from the root.
         let at_root = |expr: &Expr| {
             expr.map_columns(|c| match expr.as_column() {
@@ -109,11 +116,8 @@ impl Planner<'_> {
             is_storable(expr)
                 && members(block.sources_of(expr)).all(|nth| nth == root || partner(nth).is_some())
         };
-        let order = block
-            .order
-            .iter()
-            .map(|(expr, _)| expr)
-            .filter(|expr| is_ordered && !block.is_fixed(expr));
+        let order = block.order.iter().map(|(expr, _)| expr);
+        let order = order.filter(|expr| is_ordered && !block.is_fixed(expr));
         let pinned = computed_pins(block).map(|(expr, ..)| expr.clone()).filter(is_within);
         let exprs = pinned.chain(order.map(at_root).take_while(is_within)).unique().collect_vec();
         // There is nothing to gain if the root has it all.
