@@ -367,8 +367,8 @@ impl Connection {
         let (mut count, mut delivery) = (0, Delivery::default());
         while Some(count) != max_rows {
             if let Some(row) = rows.next_row() {
-                delivery.admit(&row, columns, self.session.budget())?;
-                self.wire.output.row(&row, columns, request.formats, self.session.zone());
+                delivery.admit(row, columns, self.session.budget())?;
+                self.wire.output.row(row, columns, request.formats, self.session.zone());
                 count += 1;
                 if self.wire.is_full() {
                     Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget()))

@@ -234,8 +234,8 @@ impl Connection {
                         let message = "could not repeat a batch whose results have grown";
                         return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
                     } else if let Some(row) = rows.next_row() {
-                        delivery.admit(&row, columns, self.session.budget())?;
-                        reply.row(&row, columns, formats, self.session.zone());
+                        delivery.admit(row, columns, self.session.budget())?;
+                        reply.row(row, columns, formats, self.session.zone());
                         count += 1;
                     } else {
                         self.session.fetch(&mut rows).await?;

@@ -104,7 +104,7 @@ impl Connection {
         let (mut count, mut delivery) = (0, crate::wire::Delivery::default());
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
-                delivery.admit(&row, &columns, self.session.budget())?;
+                delivery.admit(row, &columns, self.session.budget())?;
                 let values = (0..columns.len()).map(|index| &row[index]);
                 self.wire.output.frame(b'd', |body| encoder.row(values, body));
                 count += 1;
