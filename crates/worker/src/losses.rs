@@ -14,7 +14,7 @@ use weir_types::Position;
 
 /// How often a transaction loses before it asks, if it reads much and if it reads little.
 const WIDE_LOSSES: u32 = 2;
-const NARROW_LOSSES: u32 = 8;
+pub(crate) const NARROW_LOSSES: u32 = 8;
 const NARROW_READS: usize = 64;
 /// Rivals wait for twice the last run and this much more, for the round trips.
 const SLACK: Duration = Duration::from_millis(100);

@@ -88,3 +88,22 @@ fn a_copy_too_large_for_memory_loses_no_write_that_came_meanwhile() {
         LINES + 7
     });
 }
+
+#[test]
+fn the_maximum_of_a_busy_group_is_built_and_can_be_deleted() {
+    under_writes(&cluster(), |client| {
+        for sql in [
+            "SET statement_timeout = '60s'",
+            "ALTER TABLE t ADD g int DEFAULT 0",
+            "CREATE MATERIALIZED VIEW most WITH (key = 'g') AS SELECT g, max(n) FROM t GROUP BY g",
+        ] {
+            client.batch_execute(sql).unwrap();
+        }
+        // Nobody else touches this row, so only the search for the next maximum can conflict.
+        for _ in 0..3 {
+            client.batch_execute("INSERT INTO t VALUES (-1, 1000000000)").unwrap();
+            client.batch_execute("BEGIN; DELETE FROM t WHERE id = -1; COMMIT").unwrap();
+        }
+        0
+    });
+}

@@ -18,7 +18,7 @@ use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
 use super::check::{Background, Task, passes};
 use super::{Migrations, cut_off};
-use crate::losses::{Losses, Retry};
+use crate::losses::{Losses, NARROW_LOSSES, Retry};
 use crate::room::Room;
 
 #[cfg(test)]
@@ -26,8 +26,9 @@ mod tests;
 
 /// The most rows that one submission corrects.
 const MAX_CORRECTIONS: usize = 1024;
-/// How often it is tried before its rows are measured again.
-const MAX_TRIES: usize = 8;
+/// How often it is tried before its rows are measured again. The `min` or `max` of a busy group can be
+/// corrected only once the log holds its writers back.
+const MAX_TRIES: u32 = 2 * NARROW_LOSSES;
 /// A table that has been suspended is built again after a pause, which doubles for as long as it keeps
 /// being suspended.
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::from_secs(600);

@@ -12,7 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_cluster::{MigrationId, Submission};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
@@ -42,6 +42,7 @@ pub(crate) struct Committing {
 }
 
 /// Whether a transaction can go to the log.
+#[expect(clippy::large_enum_variant, reason = "nearly every write is ready")]
 pub(crate) enum Readiness {
     /// It can, as this.
     Ready(Submission),
@@ -73,12 +74,19 @@ impl Committing {
         guard: &Guard,
     ) -> Result<Position> {
         let worker = self.workspace.worker().clone();
-        let mut attempts = 0..MAX_ATTEMPTS;
+        let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
         loop {
+            let started = Instant::now();
             match guard.run(self.prepare(None)).await? {
                 Readiness::Ready(submission) => {
                     let submission = Submission { reads_any_schema: true, ..submission };
-                    match worker.contend(submission, run, self.retry, losses).await {
+                    // If it has lost though its statements' reads hold, only the commit is repeated, and
+                    // that here. So it may hold back the writers of a group whose maximum it looks up.
+                    let (run, retry) = match std::mem::take(&mut is_first) {
+                        true => (run, self.retry),
+                        false => (started.elapsed(), Retry::Ours),
+                    };
+                    match worker.contend(submission, run, retry, losses).await {
                         Err(Refusal::Conflict { .. })
                             if self.may_be_outdated() && attempts.next().is_some() => {}
                         verdict => return Ok(verdict?),
