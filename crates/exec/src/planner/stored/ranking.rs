@@ -138,19 +138,8 @@ impl Planner<'_> {
         read.iter()
             .filter(|c| own.contains(c))
             .for_each(|&column| _ = place(&mut layout, Some(column)));
-        let is_of_root = |test: &&crate::planner::block::Test| {
-            test.owner.is_none()
-                && test.is_leakproof
-                && test.after == 1 << root
-                && is_storable(&test.expr)
-        };
-        let tests = block
-            .tests
-            .iter()
-            .filter(is_of_root)
-            .map(|test| test.expr.map_columns(|c| c - own.start));
-        let (tests, kept) =
-            (tests.collect_vec(), columns(layout.iter().flatten().map(|c| c - own.start)));
+        let tests = storable_tests(block, root);
+        let kept = columns(layout.iter().flatten().map(|c| c - own.start));
         let filter = in_turn(tests.clone());
         let mut parts =
             vec![Part { table: *id, key: Vec::new(), null_safe: false, filter, columns: kept }];
@@ -188,6 +177,14 @@ impl Planner<'_> {
             join: StoredJoin { parts, computed },
         })
     }
+}
+
+/// The tests of source `root` alone that a stored join can apply, over that source's own columns.
+fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
+    let start = block.sources[root].columns.start;
+    let own = block.tests.iter().filter(|test| test.owner.is_none() && test.after == 1 << root);
+    let storable = own.filter(|test| test.is_leakproof && is_storable(&test.expr));
+    storable.map(|test| test.expr.map_columns(|c| c - start)).collect()
 }
 
 /// An expression over a block's columns as one over those of a stored join, if that has them all.
