@@ -43,7 +43,9 @@ harm, and the leader refuses the second.
 - An independent reading found three wrong answers in the first version. A group that lost its rows between the pass over the stored table and the pass over
   its source was in neither list, so both are now listed at one snapshot. The leader could redo a join with a row of a table that had since been truncated.
   And a `min` whose filter failed was stored as NULL.
-- Creating 300 views took 160 s where the first design took 14. The throttle took a build's own corrections for clients' writes, and gave it a tenth of the time.
+- Creating the 300 views of the site, at 20,000 accounts on 5 cores, takes 105 s where the first design took 12. We blamed the throttle, which took a build's
+  own corrections for clients' writes. That was a bug, but mending it only brought the time down from 160 s. The rest is work: the workers are busy throughout, and
+  each reads 12 million rows. Every view waits for its own tables, and each table is a pass over its source and a write of every group through the log.
 
 ## What it does not do
 

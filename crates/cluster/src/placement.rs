@@ -17,9 +17,6 @@ use crate::tree::Tree;
 /// Copies of each shard, given enough workers.
 const REPLICATION: usize = 3;
 
-/// How many of a shard's replicas keep its share of each whole view.
-const KEEPERS: usize = 2;
-
 /// Names a member. A worker that leaves and joins again gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u32);
@@ -158,18 +155,6 @@ impl Placement {
     pub fn live_replicas(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
         let serving = self.replicas(shard).iter().filter(|replica| replica.serving);
         serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
-    }
-
-    /// The workers that are to keep the shard's share of each whole view.
-    ///
-    /// One that is down stays among them until it is given up, as it stays a replica: it mostly
-    /// returns, and building a copy would cost its peers most just when they carry its load. Only
-    /// while none of them is up does another replica stand in.
-    pub fn keepers(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
-        let may_keep = |r: &&Replica| r.serving && (!r.leaving || self.is_up(r.worker));
-        let chosen = self.replicas(shard).iter().filter(may_keep).take(KEEPERS).map(|r| r.worker);
-        let is_orphan = !chosen.clone().any(|worker| self.is_up(worker));
-        chosen.chain(self.shard_home(shard).filter(|_| is_orphan))
     }
 
     /// The shards that `worker` is to hold, in order.

@@ -74,9 +74,11 @@ async fn describe(
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let (heading, order) = match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-            let reader = ViewQuery::of(query, catalog).and_then(|read| catalog.reader(read.reader));
-            let cached = reader.map(|(view, reader)| {
-                format!("Read {}, cached until its rows change", title(view, reader))
+            let cached = ViewQuery::of(query, catalog).and_then(|read| {
+                let (view, reader) = catalog.reader(read.reader)?;
+                let end =
+                    if read.program.reads_clock() { "the time moves" } else { "its rows change" };
+                Some(format!("Read {}, cached until {end}", title(view, reader)))
             });
             (cached.unwrap_or_else(|| "Compute once, from a snapshot".to_owned()), &query.order[..])
         }

@@ -69,23 +69,6 @@ fn a_worker_that_returns_is_up_only_once_it_is_warm() {
 }
 
 #[test]
-fn whole_views_move_only_when_a_keeper_is_given_up_or_none_is_left() {
-    let mut rig = Rig::new(&["a"; 7]);
-    let keepers = |rig: &Rig| Vec::from_iter(rig.placement().keepers(ShardId(0)));
-    let replicas = Vec::from_iter(rig.placement().live_replicas(ShardId(0)));
-    let [first, second] = [0, 1].map(|n| replicas[n].0 as usize);
-    rig.worker(first).silent = true;
-    rig.run_ms(10_000);
-    assert_eq!(keepers(&rig), replicas[..2]);
-    rig.worker(second).silent = true;
-    rig.run_ms(2000);
-    assert_eq!(keepers(&rig), replicas);
-    rig.worker(second).silent = false;
-    rig.settle();
-    assert_eq!(keepers(&rig), replicas[1..]);
-}
-
-#[test]
 fn a_worker_that_stays_away_is_replaced_by_all_the_others() {
     let mut rig = Rig::new(&["a"; 7]);
     let held = rig.loads()[2];
