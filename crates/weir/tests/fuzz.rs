@@ -50,3 +50,18 @@ fn random_histories_agree_with_postgres_while_keys_are_held() {
 fn random_histories_agree_with_postgres_while_keys_are_evicted() {
     keeps_its_promises("4KiB", 6..12);
 }
+
+#[test]
+fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
+    let script = "a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int, i2 int)\n\
+                  a: CREATE VIEW v0 AS SELECT i2 FROM t1\n\
+                  a: SET weir.copy = 'staged'\n\
+                  a: BEGIN\n\
+                  a: SELECT * FROM v0\n\
+                  c: ALTER TABLE t1 DROP i2 CASCADE\n\
+                  a: COPY t1 (id, i1, i2) FROM STDIN CSV -- 9,5,2\n\
+                  a: COMMIT";
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    let tally = tester.replay(&script.parse().unwrap()).unwrap();
+    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+}

@@ -17,6 +17,7 @@
 //!   committed later. It may also fail with the error that the two together give in PostgreSQL.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
 //!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
+//!   It may also fail at its statement for a column that has been dropped since its snapshot.
 //! - If a statement can fail for several rows or constraints, any error of classes 21 to 23 will do.
 //!   So will either error of a few statements with two faults: see `oracle::same_error`.
 //!

@@ -74,6 +74,23 @@ impl Transaction<'_> {
         self.texts().filter_map(|sql| sql.split_once(" DROP ")).any(|(_, rest)| is_column(rest))
     }
 
+    /// Whether it drops a column that `copy` lists, and `copy` failed with the error that names it.
+    pub fn drops_column_missed_by(&self, copy: &Exchange) -> bool {
+        let Reply::Failed { code, message } = &copy.reply else { return false };
+        let Some((_, column, _, table, _)) = message.split('"').collect_tuple() else {
+            return false;
+        };
+        let words = |sql: &'_ str| sql.split([' ', ',', '(', ')']).map(str::to_owned).collect_vec();
+        let drops = |sql: &str| {
+            sql.starts_with(&format!("ALTER TABLE {table} "))
+                && words(sql).windows(2).any(|pair| pair == ["DROP", column])
+        };
+        code == "42703"
+            && copy.sql.starts_with(&format!("COPY {table} "))
+            && words(&copy.sql).iter().any(|word| word == column)
+            && self.texts().any(drops)
+    }
+
     /// The `ROLLBACK TO` that undoes the statement `at`. A block has one savepoint at a time.
     pub fn undoing(&self, at: usize) -> Option<usize> {
         let is_about_savepoint = |s: &Exchange| {

@@ -302,6 +302,11 @@ impl Search<'_> {
             let is_excused = all.iter().any(|it| it.migrates_during(&time) && it.drops_a_column());
             return Ok((!is_excused).then_some(Mismatch { at, theirs: Reply::DONE }));
         }
+        if all.iter().any(|it| it.migrates_during(&time) && it.drops_column_missed_by(ours)) {
+            // A staged `COPY` gets that error at once. Its block's earlier statements may not be
+            // possible after the migration, so PostgreSQL cannot be asked.
+            return Ok(None);
+        }
         if ours.reply.code() == Some("42P01")
             && all.iter().any(|it| it.migrates_during(&time) && it.drops_a_table())
         {
