@@ -34,6 +34,7 @@ pub(crate) use self::editor::describe;
 pub use self::index::unused_indexes;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::image;
+pub use self::widen::widens;
 
 /// Finds or makes an index that starts with the given columns of a table.
 pub type IndexFor<'a> = dyn FnMut(TableId, &[usize]) -> IndexId + 'a;

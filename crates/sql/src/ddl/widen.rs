@@ -98,7 +98,7 @@ impl Editor {
 }
 
 /// Whether every value of `from` is, as it is stored, the same value of `to`.
-fn widens(from: &Type, to: &Type) -> bool {
+pub fn widens(from: &Type, to: &Type) -> bool {
     match (from, to) {
         (Type::Int2, Type::Int4 | Type::Int8)
         | (Type::Int4, Type::Int8)

@@ -447,3 +447,25 @@ fn a_default_goes_on_drawing_from_a_sequence_that_is_dropped_meanwhile() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_lone_copy_fills_a_column_that_was_dropped_and_added_again() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    for mode in ["auto", "staged"] {
+        loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+        for (ty, outcome, expected) in
+            [("int", "ok", "1,7"), ("bigint", "ok", "1,7"), ("date", "42703", "")]
+        {
+            admin.batch_execute(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int)",
+            )?;
+            let mut copy = loader.copy_in("COPY t (a, id) FROM STDIN")?;
+            admin.batch_execute(&format!("ALTER TABLE t DROP a; ALTER TABLE t ADD a {ty}"))?;
+            writeln!(copy, "7\t1")?;
+            assert_eq!(code(copy.finish()), outcome, "{mode} {ty}");
+            assert_eq!(rows(&mut admin, "SELECT * FROM t")?, expected, "{mode} {ty}");
+        }
+    }
+    Ok(())
+}

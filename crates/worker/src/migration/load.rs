@@ -150,6 +150,12 @@ impl Load {
         })
     }
 
+    /// Has `copy`, a newer binding of the same statement, make the rows.
+    pub(crate) fn rebind(&mut self, copy: &CopyIn) {
+        assert_eq!(copy.table, self.copy.table);
+        self.copy = copy.clone();
+    }
+
     /// Stages some lines of the `COPY`.
     pub async fn add(&mut self, lines: &[Row]) -> Result<()> {
         let guard = self.guard.clone();

@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
-use weir_plan::CopyIn;
+use weir_expr::Expr;
+use weir_plan::{Catalog, Column, CopyIn, OutputColumn};
 use weir_sql::Statement;
+use weir_sql::ddl::widens;
 use weir_types::Result;
 
 use super::{Input, Session};
 use crate::migration::Load;
 use crate::outcome::{Outcome, Tag};
-use crate::statement::{Binding, Prepared};
+use crate::statement::{Binding, Prepared, Source};
 
 /// Packed rows are about as long as the client's data, and must fit in one entry with their keys.
 const MAX_HELD_BYTES: usize = weir_log::MAX_SUBMISSION_BYTES / 2;
@@ -37,7 +39,7 @@ pub struct Gathered {
 
 /// A `COPY` that has begun.
 #[derive(Clone)]
-pub struct Copying(Arc<Binding>);
+pub struct Copying(Arc<Binding>, Arc<Source>);
 
 impl Copying {
     /// What it needs from the client, and makes of that.
@@ -57,7 +59,28 @@ impl Session {
             Some(catalog) => catalog.clone(),
             None => self.guard.run(self.worker.latest()).await?.state.catalog.clone(),
         };
-        self.bind_source(&statement.source, &catalog).await.map(Copying)
+        self.bind_copy(&statement.source, &catalog).await
+    }
+
+    async fn bind_copy(&mut self, source: &Arc<Source>, catalog: &Arc<Catalog>) -> Result<Copying> {
+        Ok(Copying(self.bind_source(source, catalog).await?, source.clone()))
+    }
+
+    /// The `COPY` as if it had begun under `catalog`, if a column that it fills has been dropped, and
+    /// another of that name can take the values that have been decoded for it.
+    async fn refit(&mut self, begun: &Copying, catalog: &Arc<Catalog>) -> Option<Copying> {
+        let old = begun.plan();
+        let is_lost =
+            |(expr, column): (&Expr, &Column)| column.dropped && !expr.columns().is_empty();
+        if !old.row.iter().zip(&catalog.table(old.table)?.columns).any(is_lost) {
+            return None;
+        }
+        let anew = self.bind_copy(&begun.1, catalog).await.ok()?;
+        let new = anew.plan();
+        let fits =
+            |(a, b): (&OutputColumn, &OutputColumn)| a.name == b.name && widens(&a.ty, &b.ty);
+        let is_alike = (old.table, old.fields.len()) == (new.table, new.fields.len());
+        (is_alike && old.fields.iter().zip(&new.fields).all(fits)).then_some(anew)
     }
 
     /// The binding by which a write is to run now.
@@ -70,10 +93,13 @@ impl Session {
         let catalog = self.catalog();
         self.check_still_allowed(&begun.0)?;
         if !self.has_changed_catalog() {
+            if let Some(anew) = Box::pin(self.refit(begun, &catalog)).await {
+                return Ok(anew.0);
+            }
             return Ok(Arc::new(begun.0.carried_over(catalog, self.worker.catalog_since())));
         }
         // A batch that is run again makes its tables and columns anew, under other ids.
-        let anew = Copying(self.bind_source(&statement.source, &catalog).await?);
+        let anew = self.bind_copy(&statement.source, &catalog).await?;
         if anew.plan().fields != begun.plan().fields {
             return Err(Prepared::outdated());
         }
@@ -98,10 +124,18 @@ impl Session {
     pub async fn begin_load(&mut self, copying: &Copying) -> Result<Load> {
         self.check_writable("COPY")?;
         self.start_clock();
+        let has_snapshot = self.pinned_catalog().is_some();
         let observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
         let bounds = (self.guard.clone(), self.room.clone());
-        Load::begin(&self.worker, bounds, copying.plan(), observed, self.now()).await
+        let mut load =
+            Load::begin(&self.worker, bounds, copying.plan(), observed, self.now()).await?;
+        // It may have waited for a migration. From here on, changes to the table wait for it.
+        let catalog = self.worker.stream().head().state.catalog.clone();
+        if !has_snapshot && let Some(anew) = self.refit(copying, &catalog).await {
+            load.rebind(anew.plan());
+        }
+        Ok(load)
     }
 
     /// Ends a `COPY` whose rows are all staged, and with it its transaction if it `commits`.
