@@ -9,7 +9,7 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Found, Lookup, Query, Read, Target};
+use weir_plan::{Catalog, Found, Lookup, Query, Read, Table, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -65,13 +65,12 @@ impl Workspace {
     /// Fails if a table of `known` that the transaction has used has been dropped since. To the log that
     /// is a conflict like any other, but running the transaction again would not help.
     pub(crate) fn check_tables_remain(&self, known: &Catalog) -> Result<()> {
-        let latest = self.worker().stream().head().state.catalog.clone();
-        let tables = self.transaction.tables().into_iter();
-        let mut dropped = tables.filter(|&table| latest.table(table).is_none());
-        let Some(table) = dropped.find_map(|table| known.table(table)) else { return Ok(()) };
-        let message = format!("relation \"{}\" does not exist", table.name);
-        Err(Error::new(SqlState::UNDEFINED_TABLE, message)
-            .with_detail("It was dropped while this transaction was open."))
+        check_remain(&self.tables(known), self.worker())
+    }
+
+    /// The tables of `known` that the transaction has used.
+    fn tables(&self, known: &Catalog) -> Vec<Arc<Table>> {
+        self.transaction.tables().into_iter().filter_map(|id| known.table(id).cloned()).collect()
     }
 
     /// Computes a query from the tables.
@@ -151,8 +150,9 @@ impl Workspace {
     }
 
     /// What has been read so far, and at which position.
-    pub(crate) fn observed(&self) -> (Vec<Read>, Position) {
-        (self.transaction.reads(), self.step().position)
+    pub(crate) fn observed(&self) -> Observed {
+        let (reads, step) = (self.transaction.reads(), self.step());
+        Observed { reads, tables: self.tables(&step.state.catalog), snapshot: step.position }
     }
 
     /// Asks the log only whether the rows that have been read so far are still current.
@@ -167,6 +167,25 @@ impl Workspace {
         let (reads, changes) = self.transaction.finish();
         Submission { reads, changes, amendments, ..self.snapshot.submission() }
     }
+}
+
+/// What a transaction has read, and a position up to which none of it has changed.
+pub(crate) struct Observed {
+    pub reads: Vec<Read>,
+    /// The tables that the reads are of.
+    pub tables: Vec<Arc<Table>>,
+    pub snapshot: Position,
+}
+
+/// Fails if `worker` knows that one of the `tables` of an open transaction has been dropped.
+pub(crate) fn check_remain(tables: &[Arc<Table>], worker: &Worker) -> Result<()> {
+    let latest = worker.stream().head().state.catalog.clone();
+    let Some(table) = tables.iter().find(|table| latest.table(table.id).is_none()) else {
+        return Ok(());
+    };
+    let message = format!("relation \"{}\" does not exist", table.name);
+    Err(Error::new(SqlState::UNDEFINED_TABLE, message)
+        .with_detail("It was dropped while this transaction was open."))
 }
 
 async fn run_write(

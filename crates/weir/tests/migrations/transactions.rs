@@ -469,3 +469,25 @@ fn a_lone_copy_fills_a_column_that_was_dropped_and_added_again() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_staged_copy_is_told_that_a_table_which_its_transaction_read_is_gone() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    loader.batch_execute("SET weir.copy = 'staged'")?;
+    for (before, after, expected) in
+        [("DROP TABLE old", "", ["42P01", "ok"]), ("", "DROP TABLE old", ["ok", "42P01"])]
+    {
+        admin.batch_execute("CREATE TABLE old (id int PRIMARY KEY)")?;
+        loader.batch_execute("BEGIN; SELECT FROM old")?;
+        admin.batch_execute(before)?;
+        let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+        writeln!(copy, "1")?;
+        let copied = code(copy.finish());
+        admin.batch_execute(after)?;
+        assert_eq!([copied, codes(&mut loader, "COMMIT")], expected);
+    }
+    assert_eq!(rows(&mut admin, "SELECT * FROM t")?, "");
+    Ok(())
+}

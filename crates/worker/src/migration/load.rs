@@ -26,7 +26,7 @@ use crate::Worker;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::room::Room;
-use crate::workspace::{Purpose, Workspace};
+use crate::workspace::{Observed, Purpose, Workspace, check_remain};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// With 200 workers, the largest flight gives each about 100 KB.
@@ -49,12 +49,6 @@ pub struct Load {
     reported: (Instant, u64),
 }
 
-/// What a load's transaction has read, and a position up to which none of it has changed.
-struct Observed {
-    reads: Vec<Read>,
-    snapshot: Position,
-}
-
 impl Observed {
     fn submission(&self, migrations: &Migrations) -> Submission {
         let empty = migrations.empty_submission(self.snapshot);
@@ -62,9 +56,14 @@ impl Observed {
     }
 
     /// Moves the snapshot up to the committed `position`, if the reads hold there.
-    async fn advance(&mut self, migrations: &Migrations, position: Position) -> Result<()> {
+    async fn advance(&mut self, worker: &Worker, position: Position) -> Result<()> {
         if !self.reads.is_empty() {
-            migrations.0.stream.submit(self.submission(migrations)).await.map_err(harmless)?;
+            let verdict = worker.stream().submit(self.submission(worker.migrations())).await;
+            if let Err(Refusal::Conflict { at }) = verdict {
+                worker.catch_up(at).await;
+                check_remain(&self.tables, worker)?;
+            }
+            verdict.map_err(harmless)?;
         }
         self.snapshot = position;
         Ok(())
@@ -75,6 +74,7 @@ impl Migrations {
     /// Declares a load into `table`, once no migration is changing that.
     async fn declare_load(
         &self,
+        worker: &Worker,
         table: &Table,
         observed: &mut Observed,
     ) -> Result<(Hold, Position)> {
@@ -96,7 +96,7 @@ impl Migrations {
             let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table.id));
             let migration = Some(Migration { holder, loads, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
-            observed.advance(self, draft.origin().position).await?;
+            observed.advance(worker, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
             if let Some(declared) = self.race(declaration, observed.submission(self)).await? {
                 return Ok((hold, declared));
@@ -121,18 +121,16 @@ async fn lease_flights(room: &Room) -> Result<(Lease, usize)> {
 }
 
 impl Load {
-    /// Begins to stage the rows of `copy`. It will commit only if `reads` are still as
-    /// they were at `snapshot`.
+    /// Begins to stage the rows of `copy`. It will commit only if what was `observed` still holds.
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, room): (Guard, Room),
         copy: &CopyIn,
-        (reads, snapshot): (Vec<Read>, Position),
+        mut observed: Observed,
         now: i64,
     ) -> Result<Load> {
         let (flights, flight_bytes) = guard.run(lease_flights(&room)).await?;
-        let mut observed = Observed { reads, snapshot };
-        let declaring = worker.migrations().declare_load(&copy.bound, &mut observed);
+        let declaring = worker.migrations().declare_load(worker, &copy.bound, &mut observed);
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
         hold.check(&step)?;
@@ -195,7 +193,7 @@ impl Load {
         let rate = (rows - before) as f64 / then.elapsed().as_secs_f64().max(0.001);
         let loaded = Loaded { rows, rows_per_second: rate as u64, closing };
         let head = self.worker.stream().head();
-        self.observed.advance(migrations, head.position).await?;
+        self.observed.advance(&self.worker, head.position).await?;
         let report = Command::Load(self.hold.id, loaded);
         match migrations.race(report, self.observed.submission(migrations)).await {
             Err(_) if !closing => Ok(false),
@@ -217,14 +215,10 @@ impl Load {
     }
 
     /// Makes the staged rows the table's, if all that its transaction has read is as it was.
-    pub(crate) async fn commit(
-        mut self,
-        guard: Guard,
-        (reads, snapshot): (Vec<Read>, Position),
-    ) -> Result<Position> {
+    pub(crate) async fn commit(mut self, guard: Guard, observed: Observed) -> Result<Position> {
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
-        if reads != self.observed.reads {
-            self.observed = Observed { reads, snapshot };
+        if observed.reads != self.observed.reads {
+            self.observed = observed;
         }
         detached(async move {
             guard.run(self.take_turn()).await.map_err(harmless)?;
@@ -264,7 +258,7 @@ impl Load {
                 (draft, edits) = renew().await?;
                 at = self.worker.stream().head();
             }
-            self.observed.advance(&migrations, at.position).await?;
+            self.observed.advance(&self.worker, at.position).await?;
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
             let commands = vec![renewal, absorption];

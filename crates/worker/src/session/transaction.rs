@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, Read};
+use weir_plan::Catalog;
 use weir_sql::Isolation;
 use weir_types::{Error, Position, Result, SqlState, Value};
 
@@ -28,7 +28,7 @@ use crate::migration::{Committing, Draft, Load, Provisional, Request};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
 use crate::statement::{Prepared, Source};
-use crate::workspace::{Purpose, Workspace};
+use crate::workspace::{Observed, Purpose, Workspace};
 use crate::writes::is_transient;
 
 const MAX_SAVEPOINTS: usize = 4096;
@@ -265,7 +265,7 @@ impl Session {
     }
 
     /// All that the transaction has read, and where. Opens one if need be.
-    pub(super) async fn observed(&mut self) -> Result<(Vec<Read>, Position)> {
+    pub(super) async fn observed(&mut self) -> Result<Observed> {
         self.ensure_snapshot().await?;
         let (guard, now) = (self.guard.clone(), self.now());
         let data = self.data();
