@@ -3,9 +3,9 @@
 use std::io::Write;
 use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use postgres::{Client, NoTls};
-use weir_harness::{Cluster, text_rows};
+use weir_harness::{Cluster, text_rows, wait_for};
 
 use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
 
@@ -489,5 +489,36 @@ fn a_staged_copy_is_told_that_a_table_which_its_transaction_read_is_gone() -> Re
         assert_eq!([copied, codes(&mut loader, "COMMIT")], expected);
     }
     assert_eq!(rows(&mut admin, "SELECT * FROM t")?, "");
+    Ok(())
+}
+
+#[test]
+fn a_staged_copy_does_not_contradict_what_its_transaction_has_read() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    writer.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (3)")?;
+    loader.batch_execute("SET weir.copy = 'staged'")?;
+    for (read, write, id, expected) in [
+        (1, "INSERT INTO t VALUES (1)", 1, "40001"),
+        (1, "INSERT INTO t VALUES (2)", 2, "23505"),
+        (3, "DELETE FROM t WHERE id = 3", 3, "40001"),
+    ] {
+        loader.batch_execute(&format!("BEGIN; SELECT FROM t WHERE id = {read}"))?;
+        let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+        // The write must come after the load has begun, when the reads are first confirmed. The
+        // driver sends only while it is written to, so it is given spaces until then.
+        wait_for("the load", || {
+            copy.write_all(b" ").and_then(|()| copy.flush())?;
+            Ok(writer.query_one("SELECT FROM weir_migrations WHERE phase = 'loading'", &[])?)
+        })?;
+        writer.batch_execute(write)?;
+        writeln!(copy, "{id}")?;
+        assert_eq!(code(copy.finish()), expected, "{write}");
+        loader.batch_execute("ROLLBACK")?;
+        wait_for("its end", || {
+            ensure!(number(&mut writer, "SELECT count(*) FROM weir_migrations")? == 0);
+            Ok(())
+        })?;
+    }
     Ok(())
 }

@@ -211,7 +211,14 @@ impl Load {
     pub(crate) async fn check(&mut self) -> Result<()> {
         let guard = self.guard.clone();
         self.worker.latest().await?;
-        guard.run(self.inspect()).await.map(drop)
+        guard.run(self.inspect()).await?;
+        guard.run(self.confirm_reads()).await
+    }
+
+    /// An inspection sees rows that are newer than the transaction's snapshot. The client may be told
+    /// its outcome only if what the transaction has read is still true.
+    async fn confirm_reads(&mut self) -> Result<()> {
+        self.observed.advance(&self.worker, self.worker.stream().head().position).await
     }
 
     /// Makes the staged rows the table's, if all that its transaction has read is as it was.
@@ -289,6 +296,7 @@ impl Load {
             Ok(absorption) => return Ok(absorption),
             Err(breach) => breach,
         };
+        self.confirm_reads().await?;
         let head = self.worker.stream().head();
         self.hold.check(&head)?;
         let (catalog, row) = (&head.state.catalog, row.unpack());
