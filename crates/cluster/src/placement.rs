@@ -169,14 +169,8 @@ impl Placement {
     /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys
     /// of a replica that comes or goes.
     pub fn home(&self, key: &Key) -> Option<WorkerId> {
-        self.home_among(key, |_| true)
-    }
-
-    /// The worker that would be the home of `key` if only the `eligible` ones were up.
-    pub fn home_among(&self, key: &Key, eligible: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
         let first = key.prefix(1);
         self.live_replicas(key.shard(self.shard_count()))
-            .filter(|&worker| eligible(worker))
             .max_by_key(|worker| xxh3_64_with_seed(first.as_bytes(), u64::from(worker.0)))
     }
 

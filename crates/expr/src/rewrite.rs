@@ -186,11 +186,6 @@ impl Expr {
         if let Self::Compare(Comparison::Eq, a, b) = self { Some((a, b)) } else { None }
     }
 
-    /// The value and the array of `value = ANY (array)`.
-    pub fn as_equals_any(&self) -> Option<(&Expr, &Expr)> {
-        if let Self::Any(Comparison::Eq, value, array) = self { Some((value, array)) } else { None }
-    }
-
     /// Whether evaluating it twice may give two answers. Such an expression needs [`Effects`](crate::Effects).
     pub fn is_volatile(&self) -> bool {
         self.contains(&|expr| match expr {

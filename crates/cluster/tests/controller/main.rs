@@ -5,7 +5,7 @@ mod rig;
 
 use rig::{Rig, address};
 use weir_cluster::{Command, Report};
-use weir_types::{Position, ShardId};
+use weir_types::Position;
 
 const NOTHING: [&str; 0] = [];
 
