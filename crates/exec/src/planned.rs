@@ -75,7 +75,8 @@ impl Program {
         self.compiled.step.all().any(crate::explain::sorts_for_limit)
     }
 
-    /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`.
+    /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`, or if the query must be
+    /// planned for these very parameters.
     pub async fn run(
         &self,
         snapshot: Arc<dyn Snapshot>,
@@ -83,7 +84,10 @@ impl Program {
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
         let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
-        let (params, mut lease) = scope.arguments(&self.compiled, context)?;
+        // A constant that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
+        let Ok((params, mut lease)) = scope.arguments(&self.compiled, context) else {
+            return Ok(None);
+        };
         let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
         let (mut packer, mut packed) = (
             Packer::with_capacity(TYPICAL_ANSWER_BYTES),

@@ -77,7 +77,8 @@ pub struct Answer {
 /// Why a read has no answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReadError {
-    /// It is too large to cache. Compute it from a snapshot instead, and stream it.
+    /// It is too large to cache, or its parameters need a plan of their own. Compute it from a snapshot
+    /// instead, and stream it.
     TooLarge,
     /// The catalog has changed since the query was planned. Do likewise, or plan it again.
     Outdated,
