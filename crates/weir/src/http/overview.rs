@@ -62,12 +62,12 @@ impl Pages {
 type ViewGauge = (&'static str, &'static str, fn(&ViewFacts) -> Option<f64>);
 
 const VIEW_GAUGES: [ViewGauge; 7] = [
-    ("reads_per_second", "Keys read lately", |view| Some(view.reads_per_second)),
+    ("reads_per_second", "Reads lately", |view| Some(view.reads_per_second)),
     ("hit_ratio", "The part of reads whose answer was cached", |view| view.hit_ratio),
     ("lag_seconds", "How far behind the log it is", |view| Some(view.lag_ms / 1e3)),
-    ("bytes", "Memory held", |view| Some(view.bytes as f64)),
-    ("keys", "Keys held", |view| (!view.whole).then_some(view.keys as f64)),
-    ("serving", "0 while it is being built, or does not fit in memory", |view| {
+    ("bytes", "Memory held by its cached answers", |view| Some(view.bytes as f64)),
+    ("keys", "Answers cached", |view| Some(view.keys as f64)),
+    ("serving", "0 while one of its stored tables is being built, or is suspended", |view| {
         Some(u8::from(view.condition == Condition::Serving).into())
     }),
     ("hottest_key_reads_per_second", "Reads of its hottest key", |view| {

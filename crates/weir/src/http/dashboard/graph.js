@@ -16,7 +16,7 @@ export function graph(operators, viewName, point) {
   const width = Math.max(...boxes.map((box) => box.x)) + WIDTH + MARGIN;
   const height = Math.max(...boxes.map((box) => box.y)) + HEIGHT + MARGIN;
   const edges = boxes.flatMap((box) => box.inputs.map((input, at) => edge(boxes[input], box, at)));
-  const size = { width, viewBox: `0 0 ${width} ${height}`, "aria-label": `The dataflow of ${viewName}` };
+  const size = { width, viewBox: `0 0 ${width} ${height}`, "aria-label": `The plan of ${viewName}` };
   const drawing = svg("svg", size, edges, boxes.map((box) => vertex(box, point)));
   drawing.style.minWidth = `${width * LEAST_SCALE}px`;
   return drawing;

@@ -58,8 +58,7 @@ function draw() {
   byId("view").hidden = !view;
   if (!view) return;
 
-  const held = view.whole ? [] : [`${count(view.keys)} keys held`];
-  const about = [view.key ? `by ${view.key}` : "no key", ...held].join(" · ");
+  const about = `${view.key ? `by ${view.key}` : "no key"} · ${count(view.keys)} answers cached`;
   byId("view-heading").replaceChildren(html("h2", {}, view.name, tag(keeping(view))), html("span", { class: "quiet" }, about));
   const trend = (label, field, show) => figure(label, show(view[field]), history.line(`${view.id} ${field}`));
   byId("view-figures").replaceChildren(
