@@ -8,7 +8,7 @@ use weir_types::{PackedRows, Position, ReaderId, Result};
 use crate::Answer;
 use crate::cache::Weigh;
 use crate::cell::Dependency;
-use crate::limits::REFRESH_MICROS;
+use crate::limits::{REFRESH_MICROS, TOUCH_MICROS};
 
 /// What [`Program::name`](weir_exec::Program::name) makes of a statement and its parameters.
 pub type Name = Box<[u8]>;
@@ -31,6 +31,8 @@ pub struct Cached {
     /// whose floor they meet.
     pub computed_at: i64,
     pub grace_ends: i64,
+    /// On that clock, when a hit is next to count as a use of its cells.
+    pub next_touch: i64,
     pub reader: ReaderId,
 }
 
@@ -66,6 +68,16 @@ impl Cached {
         }
     }
 
+    /// The cells that a hit at `time` should count as a use of. Hits do not read them, so they would
+    /// otherwise seem cold, and the answer would be lost with the first to be evicted.
+    pub fn cells_to_touch(&mut self, time: i64) -> &[Dependency] {
+        if time < self.next_touch {
+            return &[];
+        }
+        self.next_touch = time + TOUCH_MICROS;
+        self.dependencies.as_deref().unwrap_or_default()
+    }
+
     pub fn answer(&self) -> Option<Answer> {
         Some(Answer { rows: self.rows.clone()?, since: self.since, upto: self.upto })
     }
@@ -88,11 +100,17 @@ mod tests {
 
     use super::*;
     use crate::cell::{Cell, Part};
+    use crate::cells::CellId;
 
     /// What becomes of reads of an answer that was computed at position 5 and time 0, whose one cell
     /// changes at position 8. Each has a floor, and the position and the time of the cache.
     fn transcript(grace_ends: i64, reads: &[(u64, u64, i64)]) -> Vec<String> {
-        let mut cell = Cell::new(Prefix { is_complete: true, ..Prefix::default() }, Position(3), 0);
+        let mut cell = Cell::new(
+            CellId::ANY,
+            Prefix { is_complete: true, ..Prefix::default() },
+            Position(3),
+            0,
+        );
         let dependencies = Some([cell.read(Position(5), 0).unwrap().dependency.unwrap()].into());
         let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
         let mut cached = Cached {
@@ -102,6 +120,7 @@ mod tests {
             dependencies,
             computed_at: 0,
             grace_ends,
+            next_touch: 0,
             reader: ReaderId(1),
         };
         let order = RowOrder { columns: Vec::new(), missing: Vec::new() };

@@ -50,9 +50,21 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
 
     /// The section that has `key`, if any has.
     pub fn section(&self, key: &(impl Hash + ?Sized)) -> MutexGuard<'_, Section<K, V>> {
+        self.lock_of(key).lock()
+    }
+
+    /// Counts as frequent use of `key`, unless its section is busy.
+    pub fn touch(&self, key: &K) {
+        if let Some(section) = self.lock_of(key).try_lock() {
+            // A section remembers up to two uses, and forgets one each time that its clock comes round.
+            (0..2).for_each(|_| _ = section.get(key));
+        }
+    }
+
+    fn lock_of(&self, key: &(impl Hash + ?Sized)) -> &Mutex<Section<K, V>> {
         // A section's own table goes by the lowest and the highest bits.
         let hash = FixedState::default().hash_one(key) >> 32;
-        self.0[hash as usize % self.0.len()].0.lock()
+        &self.0[hash as usize % self.0.len()].0
     }
 
     /// Each section in turn.

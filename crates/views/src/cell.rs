@@ -16,25 +16,37 @@ use weir_plan::{Prefix, RowOrder};
 use weir_types::{Packer, Position};
 
 use crate::cache::Weigh;
+use crate::cells::CellId;
 use crate::limits::{MAX_HEAD_BYTES, PRIOR_STEPS};
 
-/// Tells whether one version of a cell is still the latest. It holds the position at which it ended.
-#[derive(Clone, Debug)]
-pub struct Dependency(Arc<AtomicU64>);
+/// Tells whether one version of a cell is still the latest.
+#[derive(Clone)]
+pub struct Dependency(Arc<Lifetime>);
+
+struct Lifetime {
+    cell: CellId,
+    /// The position at which the version ended.
+    end: AtomicU64,
+}
 
 impl Dependency {
     const OPEN: u64 = u64::MAX;
     /// The end of a version that was evicted, and so may have changed unseen at any time.
     const LOST: u64 = 0;
 
-    fn new() -> Dependency {
-        Dependency(Arc::new(AtomicU64::new(Self::OPEN)))
+    fn new(cell: CellId) -> Dependency {
+        Dependency(Arc::new(Lifetime { cell, end: AtomicU64::new(Self::OPEN) }))
+    }
+
+    /// The cell that it is a version of.
+    pub fn cell(&self) -> &CellId {
+        &self.0.cell
     }
 
     /// The first position at which the version is not known to be true, of those that the cache has reached.
     #[inline]
     pub fn end(&self) -> Position {
-        Position(self.0.load(Acquire))
+        Position(self.0.end.load(Acquire))
     }
 }
 
@@ -75,12 +87,12 @@ pub struct Cell {
 
 impl Cell {
     /// A cell of what was fetched `at` a position, when so many rows were `wanted`.
-    pub fn new(prefix: Prefix, at: Position, wanted: usize) -> Cell {
+    pub fn new(id: CellId, prefix: Prefix, at: Position, wanted: usize) -> Cell {
         let (wanted, fetched) = (wanted as u32, prefix.rows.len() as u32);
         Cell {
             prefix,
             since: at,
-            dependency: Dependency::new(),
+            dependency: Dependency::new(id),
             prior: None,
             through: at,
             wanted,
@@ -132,7 +144,8 @@ impl Cell {
         let old = std::mem::replace(&mut self.prefix, prefix);
         // Nobody can have read a version that began at the position which is still being applied.
         if self.since < at {
-            std::mem::replace(&mut self.dependency, Dependency::new()).0.store(at.0, Release);
+            let next = Dependency::new(self.dependency.cell().clone());
+            std::mem::replace(&mut self.dependency, next).0.end.store(at.0, Release);
             self.prior = Some(Box::new((old, std::mem::replace(&mut self.since, at))));
         }
         self.unread += 1;
@@ -145,7 +158,7 @@ impl Cell {
 
 impl Drop for Cell {
     fn drop(&mut self) {
-        self.dependency.0.store(Dependency::LOST, Release);
+        self.dependency.0.end.store(Dependency::LOST, Release);
     }
 }
 
@@ -153,7 +166,8 @@ impl Weigh for Cell {
     fn heap_size(&self) -> usize {
         let prior =
             self.prior.as_ref().map_or(0, |prior| size_of_val(&**prior) + prior.0.rows.heap_size());
-        size_of::<[usize; 4]>() + self.prefix.rows.heap_size() + prior
+        let dependency = size_of::<([usize; 2], Lifetime)>() + self.dependency.cell().heap_size();
+        dependency + self.prefix.rows.heap_size() + prior
     }
 }
 

@@ -19,7 +19,7 @@ use weir_store::{Priority, Shards};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, Result, TableId, fuel};
 
 use crate::cache::{Cache, Weigh};
-use crate::cell::{Cell, Delta, Part, Version};
+use crate::cell::{Cell, Delta, Dependency, Part, Version};
 use crate::limits::{
     MAX_CATCH_UP_STEPS, MAX_HEAD_BYTES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
     PATCH_FUEL,
@@ -34,6 +34,9 @@ pub struct CellId {
 }
 
 impl CellId {
+    #[cfg(test)]
+    pub const ANY: CellId = CellId { index: IndexId(1), key: Key::EMPTY, part: Part::Any };
+
     /// That of the head which has the first rows of `range`, unless it does not start at its key's first.
     fn of(range: &Range) -> Option<CellId> {
         let part = if range.reverse { Part::Last } else { Part::First };
@@ -124,6 +127,11 @@ impl Cells {
         self.cache.section(&id).get_mut(&id)?.read(at, range.rows)
     }
 
+    /// Counts as a use of these cells when the cache chooses what to evict. It never waits.
+    pub fn touch(&self, dependencies: &[Dependency]) {
+        dependencies.iter().for_each(|dependency| self.cache.touch(dependency.cell()));
+    }
+
     /// The first rows of each range at `step`, from the store. Those that can be are cached.
     pub async fn fetch(&self, step: &Step, ranges: &[Range]) -> Result<Vec<Version>> {
         self.metrics.upqueries.inc_by(ranges.len() as u64);
@@ -136,7 +144,11 @@ impl Cells {
         let version = |(range, prefix): (&Range, Prefix)| {
             let cached = CellId::of(range).filter(|_| prefix.rows.heap_size() <= MAX_HEAD_BYTES);
             let cached = cached.and_then(|id| {
-                self.install(id, Cell::new(prefix.clone(), step.position, range.rows), step)
+                self.install(
+                    id.clone(),
+                    Cell::new(id, prefix.clone(), step.position, range.rows),
+                    step,
+                )
             });
             let dependency =
                 cached.unwrap_or_else(|| self.watch(range.index, &range.key, step)).dependency;
@@ -150,7 +162,8 @@ impl Cells {
         let (id, at) = (CellId { index, key: key.clone(), part: Part::Any }, step.position);
         let nothing = || Prefix { is_complete: true, ..Prefix::default() };
         let known = self.cache.section(&id).get_mut(&id).map(|mut cell| cell.read(at, 0));
-        let version = known.unwrap_or_else(|| self.install(id, Cell::new(nothing(), at, 0), step));
+        let version = known
+            .unwrap_or_else(|| self.install(id.clone(), Cell::new(id, nothing(), at, 0), step));
         version.unwrap_or_else(|| Version { prefix: nothing(), since: at, dependency: None })
     }
 

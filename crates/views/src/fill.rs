@@ -232,6 +232,7 @@ impl Views {
             computed_at,
             grace_ends: computed_at
                 .saturating_add(((fuel + used.fuel) / 1000).saturating_mul(GRACE_FACTOR) as i64),
+            next_touch: computed_at,
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);

@@ -193,11 +193,11 @@ impl Views {
 
     fn judge(&self, name: &[u8], floor: Position) -> Verdict {
         let now = self.0.cells.now();
-        self.0
-            .answers
-            .section(name)
-            .get_mut(name)
-            .map_or(Verdict::Miss, |mut cached| cached.read(floor, now))
+        let mut section = self.0.answers.section(name);
+        let Some(mut cached) = section.get_mut(name) else { return Verdict::Miss };
+        let verdict = cached.read(floor, now);
+        self.0.cells.touch(cached.cells_to_touch(now.1));
+        verdict
     }
 
     fn accept(

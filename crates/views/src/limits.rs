@@ -39,6 +39,8 @@ pub const FETCHED_ROW_FUEL: u64 = 500;
 /// One whose grace is longer than this is computed again in the background when it is this old, so
 /// that its readers need not wait.
 pub const REFRESH_MICROS: i64 = 400_000;
+/// The first hit on an answer counts as a use of its cells, and after that one hit in each such period.
+pub const TOUCH_MICROS: i64 = 2_000_000;
 
 /// How many answers may be being computed at once, in all and for one view.
 pub const MAX_FILLS: usize = 1024;

@@ -44,7 +44,7 @@ fn a_cell_is_always_a_true_prefix() {
         let (mut rng, mut table) = (StdRng::seed_from_u64(seed), BTreeMap::new());
         let (part, wanted) =
             (if seed % 2 == 0 { Part::First } else { Part::Last }, rng.random_range(1..10));
-        let mut cell = Cell::new(first(&table, part, wanted), Position(0), wanted);
+        let mut cell = Cell::new(CellId::ANY, first(&table, part, wanted), Position(0), wanted);
         for at in 1..200 {
             let (id, after) =
                 (rng.random_range(0..16), rng.random_bool(0.7).then(|| rng.random_range(0..6)));
@@ -56,7 +56,7 @@ fn a_cell_is_always_a_true_prefix() {
             let version = apply(&mut cell, part, (id, before, after), at)
                 .then(|| cell.read(Position(at), wanted));
             let Some(Version { prefix, .. }) = version.flatten() else {
-                cell = Cell::new(first(&table, part, wanted), Position(at), wanted);
+                cell = Cell::new(CellId::ANY, first(&table, part, wanted), Position(at), wanted);
                 continue;
             };
             let truth = first(&table, part, prefix.rows.len());
@@ -69,7 +69,7 @@ fn a_cell_is_always_a_true_prefix() {
 #[test]
 fn a_version_ends_only_when_the_head_changes_or_is_evicted() {
     let table = BTreeMap::from([(1, 10), (2, 20), (3, 30)]);
-    let mut cell = Cell::new(first(&table, Part::First, 2), Position(5), 2);
+    let mut cell = Cell::new(CellId::ANY, first(&table, Part::First, 2), Position(5), 2);
     assert!(cell.read(Position(4), 2).is_none() && cell.read(Position(5), 3).is_none());
     let old = cell.read(Position(5), 2).unwrap();
     let end = |version: &Version| version.dependency.as_ref().unwrap().end();
@@ -88,7 +88,7 @@ fn a_version_ends_only_when_the_head_changes_or_is_evicted() {
 /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
 #[test]
 fn a_cell_that_nobody_reads_is_given_up() {
-    let mut cell = Cell::new(first(&BTreeMap::new(), Part::First, 2), Position(0), 2);
+    let mut cell = Cell::new(CellId::ANY, first(&BTreeMap::new(), Part::First, 2), Position(0), 2);
     let insert = |cell: &mut Cell, at: u64| {
         apply(cell, Part::First, (at as i64, None, Some(-(at as i64))), at)
     };
