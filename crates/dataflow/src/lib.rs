@@ -31,10 +31,11 @@ const _: () = assert!(MAX_REFERRERS < SPARE_ROWS);
 pub type Facts<'a> = dyn FnMut(&Question) -> Option<Fact> + 'a;
 
 /// Why changes could not be derived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stop {
     /// Some questions went unanswered. As many were asked as could be without their answers.
-    Unanswered,
+    /// These are the changes so far, which include all those to the sources of the tables that asked.
+    Unanswered(Vec<Change>),
     /// This stored table cannot follow the changes, and must be suspended: one of its expressions fails,
     /// or too many of its rows would change.
     Unfit(TableId),
@@ -102,7 +103,7 @@ pub fn derive(
             deltas.insert(id, changed);
         }
     }
-    if unanswered.is_empty() { Ok(derived) } else { Err(Stop::Unanswered) }
+    if unanswered.is_empty() { Ok(derived) } else { Err(Stop::Unanswered(derived)) }
 }
 
 /// One stored table, while its changes are derived. Its methods give `None` if it is unfit.

@@ -14,6 +14,7 @@ use weir_types::{
     Change, Error, IndexId, Key, PackedRow, Result, Row, ShardId, SqlState, TableId, Value,
 };
 
+use crate::overlay::{Overlay, Version};
 use crate::scope::{Scope, Shared};
 use crate::slices::pace;
 use crate::{Page, Snapshot, Transaction};
@@ -66,9 +67,11 @@ impl Transaction {
             let work = || Ok(derive(catalog, (changes, corrections.as_ref()), &unfit, &mut facts));
             match self.scope.shared.metered(work)?.0 {
                 Err(Stop::Unfit(table)) => unfit.push(table),
-                Err(Stop::Unanswered) => {
+                Err(Stop::Unanswered(derived)) => {
                     asked.retain(|question| !known.contains_key(question));
-                    unfit.extend(Box::pin(self.look_up(asked, &mut known, backfilled)).await?);
+                    let overlay = self.overlay_for(&asked, &derived);
+                    let search = self.look_up(asked, &mut known, (&overlay, backfilled));
+                    unfit.extend(Box::pin(search).await?);
                 }
                 // A row that is right stays right, so the log need not hear of it.
                 Ok(changes)
@@ -104,11 +107,35 @@ impl Transaction {
     }
 
     /// Adds the answers to `known`. Gives the stored tables for which one could not be computed.
+    /// The writes that the answers to `questions` must see: the transaction's own, and those of the
+    /// `derived` changes that are to a stored table in which a `min` or a `max` is sought.
+    fn overlay_for(&self, questions: &BTreeSet<Question>, derived: &[Change]) -> Arc<Overlay> {
+        let (catalog, mut overlay) = (&self.scope.shared.stored, self.scope.overlay.clone());
+        // The overlay is indexed by the transaction's own catalog.
+        let is_searched = questions.iter().any(|question| !matches!(question, Question::Row(..)));
+        if is_searched && !Arc::ptr_eq(catalog, &self.scope.catalog) {
+            Arc::make_mut(&mut overlay).adapt(catalog);
+        }
+        let sources = BTreeSet::from_iter(questions.iter().filter_map(|question| {
+            let Question::Extreme(id, ..) = question else { return None };
+            Some(catalog.table(*id)?.derivation.as_ref()?.sources()[0])
+        }));
+        for change in derived.iter().filter(|change| sources.contains(&change.table)) {
+            let table = catalog.table(change.table).expect("a stored table's sources exist");
+            let [before, after] =
+                [&change.before, &change.after].map(|row| row.as_ref().map(PackedRow::unpack));
+            let row = before.as_ref().or(after.as_ref()).expect("a change has a row");
+            let id = (table.id, row.key(&catalog.primary_key(table).columns));
+            Arc::make_mut(&mut overlay).set(catalog, id, Some(Version { before, after }));
+        }
+        overlay
+    }
+
     async fn look_up(
         &self,
         questions: BTreeSet<Question>,
         known: &mut BTreeMap<Question, (Fact, Vec<Read>)>,
-        backfilled: &[IndexId],
+        (overlay, backfilled): (&Arc<Overlay>, &[IndexId]),
     ) -> Result<BTreeSet<TableId>> {
         let (rows, others): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|q| matches!(q, Question::Row(..)));
@@ -119,7 +146,7 @@ impl Transaction {
         );
         let mut unfit = BTreeSet::new();
         for batch in others.chunks(crate::limits::FIRST_LOOKAHEAD) {
-            let answers = batch.iter().map(|question| self.answer(question, backfilled));
+            let answers = batch.iter().map(|question| self.answer(question, overlay, backfilled));
             let answers = futures::future::join_all(Vec::from_iter(answers)).await;
             for (question, answer) in batch.iter().zip(answers) {
                 match (question, answer) {
@@ -138,17 +165,14 @@ impl Transaction {
     async fn answer(
         &self,
         question: &Question,
+        overlay: &Arc<Overlay>,
         backfilled: &[IndexId],
     ) -> Result<(Fact, Vec<Read>)> {
         let Shared { snapshot, stored, budget, .. } = &*self.scope.shared;
         let mut shared = Shared::new(snapshot.clone(), stored.clone(), budget.clone(), true);
         shared.backfilled = backfilled.to_vec();
         let mut scope = Scope::new(shared);
-        scope.overlay = self.scope.overlay.clone();
-        // The overlay is indexed by the transaction's own catalog.
-        if !Arc::ptr_eq(stored, &self.scope.catalog) {
-            Arc::make_mut(&mut scope.overlay).adapt(stored);
-        }
+        scope.overlay = overlay.clone();
         let pinned = |id: TableId, columns: &[usize], key: &Key| {
             let pin = |(&column, value)| Expr::Column(column).not_distinct(Expr::Literal(value));
             let rows = Plan::Table { id, width: scope.table(id)?.columns.len() };

@@ -236,7 +236,9 @@ fn more_groups_than_fit_in_memory_are_kept_up_to_date() {
     }
     let groups =
         format!("SELECT min(story_id) AS id, count(*) AS votes, {NAME} FROM votes GROUP BY 3");
+    site.assert_within_memory("loading votes");
     site.run(&format!("CREATE MATERIALIZED VIEW tally WITH (key = 'id') AS {groups}"));
+    site.assert_within_memory("building many groups");
     site.run(&format!("CREATE MATERIALIZED VIEW top AS {groups} ORDER BY 2 DESC, 1 LIMIT 2"));
     site.run(
         "CREATE MATERIALIZED VIEW last AS

@@ -49,14 +49,19 @@ impl Known<'_> {
             let at = derived.facts.binary_search_by(|(known, _)| known.cmp(question)).ok()?;
             Some(derived.facts[at].1.clone())
         };
+        // Corrections beneath a table count as such writes, and may come out differently this time.
+        let corrects_other_than =
+            |table| derived.corrections.as_ref().is_some_and(|c| c.table != table);
         let mut facts = |question: &Question| match self.row(question) {
             Some((token, stands)) => {
                 let latest = || self.latest.get(token).cloned().map(Fact::Row);
                 stands.then(|| sent(question)).flatten().or_else(latest)
             }
             // What the others rest on is among the submission's reads, but an extreme depends on its writes too.
-            None => sent(question)
-                .filter(|_| !(self.is_amended && matches!(question, Question::Extreme(..)))),
+            None => sent(question).filter(|_| match question {
+                Question::Extreme(table, ..) => !self.is_amended && !corrects_other_than(*table),
+                _ => true,
+            }),
         };
         let suspended = commands.iter().filter_map(|command| match command {
             Command::KeepUp(table, Upkeep::Suspend) => Some(*table),

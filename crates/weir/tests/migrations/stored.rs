@@ -27,7 +27,7 @@ const ROWS: &str = "
     INSERT INTO votes SELECT g, 'x', g % 300, 1 + g % 9 FROM generate_series(0, 2999) g";
 
 /// The name, the key and the query of views that have each kind of stored table, and some of those on others.
-const VIEWS: [(&str, &str, &str); 6] = [
+const VIEWS: [(&str, &str, &str); 7] = [
     (
         "tallies",
         "post",
@@ -53,6 +53,7 @@ const VIEWS: [(&str, &str, &str); 6] = [
         "author",
         "SELECT author, sum(weight) FROM votes v JOIN posts p ON p.id = v.post GROUP BY author",
     ),
+    ("bands", "band", "SELECT post / 2 AS band, min(id), max(weight) FROM votes GROUP BY 1"),
 ];
 
 /// The keys that are read: every topic and author, and the posts that the writers vote on.

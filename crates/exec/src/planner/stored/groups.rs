@@ -8,7 +8,7 @@
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
-use weir_types::{Row, Value};
+use weir_types::{Row, TableId, Value};
 
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
@@ -158,6 +158,12 @@ impl Planner<'_> {
             .collect_vec();
         key.extend(group.is_empty().then(|| Expr::literal(0_i64)));
         let is_plain = key.iter().all(|expr| expr.as_column().is_some() || expr.is_constant());
+        // The next `min` or `max` of a group is found by an index, so its key must be in columns.
+        if !is_plain && aggregates.iter().any(Groups::is_extreme) {
+            let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+            let mapped = self.stored_columns(mapped, &read.collect_vec())?;
+            return self.stored_groups(mapped, group, aggregates);
+        }
         let mut wanted = aggregates.to_vec();
         for aggregate in &mut wanted {
             aggregate
@@ -166,11 +172,9 @@ impl Planner<'_> {
             (aggregate.order, aggregate.distinct) =
                 (Vec::new(), aggregate.distinct && !aggregate.is_linear());
             if Groups::is_extreme(aggregate) {
-                // The next value is looked up among the transaction's own rows, and those of no stored table are.
-                let is_of_table = self.catalog.table(mapped.table)?.derivation.is_none();
-                aggregate.args[0]
-                    .as_column()
-                    .filter(|_| is_plain && is_of_table && aggregate.filter.is_none())?;
+                let is_plain =
+                    aggregate.args[0].as_column().is_some() && aggregate.filter.is_none();
+                (is_plain && self.follows_writes_alone(mapped.table)).then_some(())?;
                 aggregate.distinct = false;
             } else if !aggregate.is_linear() {
                 return None;
@@ -227,6 +231,41 @@ impl Planner<'_> {
         Some(Plan::unit().join(JoinKind::Left, only, Vec::new(), None).project(values))
     }
 
+    /// Whether a transaction's changes to a table are the same whatever others have written. The log could
+    /// not otherwise rely on a `min` or a `max` that was looked up among them.
+    fn follows_writes_alone(&self, table: TableId) -> bool {
+        let derivation = |id| self.catalog.table(id)?.derivation.as_deref();
+        match derivation(table) {
+            Some(Derivation::Join(join)) => {
+                matches!(&join.parts[..], [root] if derivation(root.table).is_none())
+            }
+            other => other.is_none(),
+        }
+    }
+
+    /// The columns of `mapped` that are `read`, from a stored join that has only a root.
+    fn stored_columns(&mut self, mapped: Mapped, read: &[usize]) -> Option<Mapped> {
+        let root = self.catalog.table(mapped.table)?;
+        let mut kept = columns(self.catalog.primary_key(root).columns.iter().copied());
+        let mut outputs = vec![Expr::NULL; mapped.columns.len()];
+        for &column in read {
+            outputs[column] = Expr::Column(place(&mut kept, mapped.columns[column].clone()));
+        }
+        let filter = in_turn(mapped.tests);
+        kept.iter().chain(&filter).all(is_storable).then_some(())?;
+        let part =
+            Part { table: mapped.table, key: Vec::new(), null_safe: false, filter, columns: kept };
+        let table =
+            self.find_or_add_join(StoredJoin { parts: vec![part], computed: Vec::new() })?;
+        Some(Mapped { table, tests: Vec::new(), columns: outputs })
+    }
+
+    fn find_or_add_join(&mut self, join: StoredJoin) -> Option<TableId> {
+        let (source, join) = (join.parts[0].table, Derivation::Join(join));
+        let found = self.find_stored(source, |known| (*known == join).then_some(()));
+        found.map(|(id, ())| id).or_else(|| self.add_stored(join))
+    }
+
     /// An aggregate of a join, with one side of that aggregated first and stored.
     fn aggregate_early(
         &mut self,
@@ -273,10 +312,7 @@ impl Planner<'_> {
             members(block.all()).filter(|&nth| block.sources[nth].kind == JoinKind::Inner);
         let (join, tests, columns) =
             roots.find_map(|root| self.join_from(&block, &sources, root))?;
-        let (source, join) = (join.parts[0].table, Derivation::Join(join));
-        let found = self.find_stored(source, |known| (*known == join).then_some(()));
-        let table = found.map(|(id, ())| id).or_else(|| self.add_stored(join))?;
-        Some(Mapped { table, tests, columns })
+        Some(Mapped { table: self.find_or_add_join(join)?, tests, columns })
     }
 
     /// A stored join with this `root`, and the block's tests and outputs in terms of its rows.

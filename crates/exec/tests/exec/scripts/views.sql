@@ -100,3 +100,7 @@ SELECT DISTINCT ON (author) author, id FROM stories ORDER BY author, score DESC 
 CREATE MATERIALIZED VIEW front_page AS SELECT id, votes FROM story_votes ORDER BY votes DESC, id LIMIT 3 OFFSET 1;
 
 CREATE MATERIALIZED VIEW doubled WITH (key = 'twice') AS SELECT 2 * score AS twice, id FROM stories;
+
+CREATE MATERIALIZED VIEW bands WITH (key = 'band') AS
+SELECT score / 2 AS band, min(id) AS first, max(author) AS last, count(*) AS n FROM stories WHERE id <> 1 GROUP BY 1;
+CREATE INDEX ON bands (first);
