@@ -161,7 +161,7 @@ impl Controller {
         let median = self.marks.back().map_or(Position(0), |mark| mark.median);
         let straggling = median_before(STRAGGLING).unwrap_or_default().min(median);
         let caught_up = median_before(CAUGHT_UP).unwrap_or(median).min(median);
-        let is_fit = |report: &Report| !report.warming && report.progress.applied >= caught_up;
+        let is_fit = |report: &Report| report.progress.applied >= caught_up;
 
         let mut adjustments = Vec::new();
         let mut known = BTreeSet::new();

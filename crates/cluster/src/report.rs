@@ -27,8 +27,6 @@ pub struct Report {
     pub incarnation: i64,
     /// It is about to stop, and should be marked down without waiting for its silence.
     pub stopping: bool,
-    /// It has just started, and should be given no work until it has built its part of the views.
-    pub warming: bool,
     /// It has been drained in this life, and must get no shards if it has to join again.
     pub drained: bool,
     /// Its store is waiting for space.

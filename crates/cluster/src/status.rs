@@ -123,15 +123,12 @@ impl Status {
     ) {
         for member in placement.workers.values() {
             let address = &member.address;
-            match reports.recent(address, now).map(|r| (r.progress.applied, r.warming)) {
+            match reports.recent(address, now).map(|r| r.progress.applied) {
                 None => {
                     let seconds = reports.silence(address, now).as_secs();
                     self.add_problem(format!("worker {address} has not reported for {seconds} s"));
                 }
-                Some((applied, true)) if applied >= expected => {
-                    self.add_problem(format!("worker {address} is building its part of the views"));
-                }
-                Some((applied, _)) if !member.up || applied < expected => {
+                Some(applied) if !member.up || applied < expected => {
                     let behind = self.position.0.saturating_sub(applied.0);
                     self.add_problem(format!(
                         "worker {address} is catching up, {behind} entries behind"

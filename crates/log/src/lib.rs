@@ -23,5 +23,5 @@ pub use admin::{
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{MAX_SUBMISSION_BYTES, Refusal};
-pub use stream::{Follower, Gap, Step, Stream, StreamConfig, Warming};
+pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
 pub use voter::Voter;

@@ -144,7 +144,7 @@ impl Worker {
 
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
-        self.is_fresh() && !self.stream().is_warming() && !self.stream().is_cut_off()
+        self.is_fresh() && !self.stream().is_cut_off()
     }
 
     /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on

@@ -55,20 +55,6 @@ fn a_worker_that_is_stopping_is_down_at_once() {
 }
 
 #[test]
-fn a_worker_that_returns_is_up_only_once_it_is_warm() {
-    let mut rig = Rig::new(&["a"; 3]);
-    rig.worker(1).stopping = true;
-    rig.run_ms(100);
-    (rig.worker(1).stopping, rig.worker(1).warming) = (false, true);
-    rig.run_ms(5000);
-    assert_eq!(rig.transcript(), ["w1 is down"]);
-    assert_eq!(rig.status().problems[0], "worker w1 is building its part of the views");
-    rig.worker(1).warming = false;
-    rig.run_ms(100);
-    assert_eq!(rig.transcript(), ["w1 is up"]);
-}
-
-#[test]
 fn a_worker_that_stays_away_is_replaced_by_all_the_others() {
     let mut rig = Rig::new(&["a"; 7]);
     let held = rig.loads()[2];
@@ -234,7 +220,6 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         zone: "a".into(),
         incarnation: 0,
         stopping: false,
-        warming: false,
         drained: false,
         disk_full: false,
         connectivity: Default::default(),

@@ -18,7 +18,6 @@ pub struct Worker {
     zone: String,
     pub silent: bool,
     pub stopping: bool,
-    pub warming: bool,
     pub drained: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
@@ -144,7 +143,6 @@ impl Rig {
                     zone,
                     incarnation: worker.incarnation,
                     stopping: worker.stopping,
-                    warming: worker.warming,
                     drained: worker.drained,
                     disk_full: false,
                     connectivity: Default::default(),

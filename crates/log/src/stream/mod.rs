@@ -69,14 +69,7 @@ pub struct StreamConfig {
 #[derive(Clone)]
 pub struct Stream(Arc<Shared>);
 
-/// Held by a part of a worker that is not yet fit to be given work.
-pub struct Warming {
-    _held: Arc<()>,
-}
-
 struct Shared {
-    /// Shared with each [`Warming`].
-    warming: Arc<()>,
     host: Host,
     endpoint: Endpoint,
     window: Arc<Window>,
@@ -130,7 +123,6 @@ impl Stream {
             zone,
             incarnation,
             stopping: false,
-            warming: false,
             drained: false,
             disk_full: false,
             connectivity: Connectivity::Good,
@@ -139,7 +131,6 @@ impl Stream {
         let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
-            warming: Arc::default(),
             has_follower: AtomicBool::new(false),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
@@ -297,16 +288,6 @@ impl Stream {
         self.0.news.lock().own.connectivity == Connectivity::CutOff
     }
 
-    /// Keeps this worker from being marked up, or called healthy, until the result is dropped.
-    pub fn warming(&self) -> Warming {
-        Warming { _held: self.0.warming.clone() }
-    }
-
-    /// Whether any part of this worker is still [warming](Self::warming).
-    pub fn is_warming(&self) -> bool {
-        self.0.is_warming()
-    }
-
     /// Has this worker marked down, so that its lookups and children move to others. Waits,
     /// without limit, until the log says so.
     pub async fn withdraw(&self) {
@@ -349,10 +330,6 @@ impl Stream {
 }
 
 impl Shared {
-    fn is_warming(&self) -> bool {
-        Arc::strong_count(&self.warming) > 1
-    }
-
     async fn insist(&self, mut envelope: Envelope) -> Verdict {
         let mut pause = MIN_DEFERRAL;
         loop {

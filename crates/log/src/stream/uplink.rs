@@ -122,7 +122,6 @@ impl Shared {
         let head = self.window.head();
         let (received, placement) = (head.position, &head.state.placement);
         let mut news = self.news.lock();
-        news.own.warming = self.is_warming();
         // What is replayed after a restart may be about an earlier life.
         news.own.drained |= self.proofs.newest().is_some_and(|proof| proof.position <= received)
             && placement
