@@ -38,6 +38,9 @@ const BACKLOG_FILES: u64 = 12;
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
 const MAX_DELETED: usize = 4096;
+/// How many of its first rows a backward scan reads forwards, unless so many deleted ones are in the way.
+const ROWS_READ_FORWARDS: usize = 4;
+const MAX_SKIPPED_FORWARDS: u64 = 64;
 
 /// How often a write to a full disk is tried again.
 const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
@@ -374,26 +377,67 @@ impl Snapshot for RocksSnapshot {
         if start >= end {
             return Ok(());
         }
-        let mut options = ReadOptions::default();
-        options.set_iterate_lower_bound(start);
-        options.set_iterate_upper_bound(end);
-        // The bloom filters can help only if all the keys have one first column.
-        let first_column = keys::through_first_column(start);
-        options.set_total_order_seek(
-            first_column.is_none() || first_column != keys::through_first_column(end),
-        );
-        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
         if reverse {
-            rows.seek_for_prev(end)
-        } else {
-            rows.seek(start)
+            return self.scan_backwards((start, end), visit);
         }
-        while rows.item().is_some_and(|(key, value)| key == end || visit(key, value).is_continue())
-        {
-            if reverse { rows.prev() } else { rows.next() }
+        let mut rows = self.borrow_dependent().raw_iterator_opt(between(start, end));
+        rows.seek(start);
+        while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            rows.next();
         }
         Ok(rows.status()?)
     }
+}
+
+impl RocksSnapshot {
+    /// RocksDB looks one key ahead, and going backwards it ignores the bound until it has found one. So a
+    /// scan that got to its first key could go on through every row of a dropped index. This one reads
+    /// its first few keys forwards, and never gets there.
+    fn scan_backwards(
+        &self,
+        (start, end): (&[u8], &[u8]),
+        visit: Visitor,
+    ) -> Result<(), EngineError> {
+        let (mut options, mut first) = (between(start, end), Vec::new());
+        options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
+        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        rows.seek(start);
+        while let Some((key, value)) = rows.item().filter(|_| first.len() < ROWS_READ_FORWARDS) {
+            first.push((key.to_vec(), value.to_vec()));
+            rows.next();
+        }
+        let has_more = match rows.status() {
+            Err(error) if error.kind() == ErrorKind::Incomplete => true,
+            status => status.map(|()| rows.valid())?,
+        };
+        if has_more {
+            let is_unread = |key: &[u8]| first.last().is_none_or(|(last, _)| key > &last[..]);
+            let mut rows = self.borrow_dependent().raw_iterator_opt(between(start, end));
+            rows.seek_for_prev(end);
+            while let Some((key, value)) = rows.item().filter(|(key, _)| is_unread(key)) {
+                if key != end && visit(key, value).is_break() {
+                    return Ok(());
+                }
+                rows.prev();
+            }
+            rows.status()?;
+        }
+        let _ = first.iter().rev().try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+}
+
+/// How to read the keys from `start` and below `end`.
+fn between(start: &[u8], end: &[u8]) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_iterate_lower_bound(start);
+    options.set_iterate_upper_bound(end);
+    // The bloom filters can help only if all the keys have one first column.
+    let first_column = keys::through_first_column(start);
+    options.set_total_order_seek(
+        first_column.is_none() || first_column != keys::through_first_column(end),
+    );
+    options
 }
 
 /// The least key above all that start with `prefix`.
@@ -416,5 +460,37 @@ impl From<rust_rocksdb::Error> for EngineError {
 impl From<io::Error> for EngineError {
     fn from(error: io::Error) -> Self {
         Self::Failed(error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+
+    use super::*;
+
+    #[test]
+    fn a_backward_scan_does_not_walk_the_dropped_index_before_it() {
+        for rows in [0, 1, ROWS_READ_FORWARDS as u8, ROWS_READ_FORWARDS as u8 + 1, 20] {
+            let folder = tempfile::tempdir().unwrap();
+            let engine = RocksEngine::open(folder.path(), 64 << 20).unwrap();
+            let write = |write: Write| engine.write(&Batch::from_iter([write])).unwrap();
+            (0..10_000_u16)
+                .for_each(|n| write(Write::Put(&[&[7][..], &n.to_be_bytes()].concat(), b"")));
+            write(Write::DeletePrefix(&[7]));
+            (0..rows).for_each(|n| write(Write::Put(&[8, n], b"")));
+
+            set_perf_stats(PerfStatsLevel::EnableCount);
+            let (mut counts, mut seen) = (PerfContext::default(), Vec::new());
+            counts.reset();
+            let mut visit = |key: &[u8], _: &[u8]| {
+                seen.push(key[1]);
+                ControlFlow::Continue(())
+            };
+            engine.snapshot().scan_between((&[8], &[9]), true, &mut visit).unwrap();
+            assert_eq!(seen, Vec::from_iter((0..rows).rev()));
+            let compared = counts.metric(PerfMetric::UserKeyComparisonCount);
+            assert!((1..1000).contains(&compared), "{compared} comparisons for {rows} rows");
+        }
     }
 }
