@@ -49,11 +49,8 @@ pub enum Verdict {
 impl Cached {
     /// Judges it for a read with this `floor`, when the cells have reached `position` at `time`.
     pub fn read(&mut self, floor: Position, (position, time): (Position, i64)) -> Verdict {
-        if let Some(dependencies) = self.dependencies.as_ref().filter(|_| self.upto < position) {
-            let end = dependencies.iter().map(Dependency::end).fold(position.next(), Position::min);
-            self.upto = self.upto.max(Position(end.0.saturating_sub(1)));
-            self.dependencies.take_if(|_| end <= position);
-        }
+        self.upto = self.true_upto(position);
+        self.dependencies.take_if(|_| self.upto < position);
         let Some(answer) = self.answer() else {
             // Its rows may have become fewer, which is worth finding out now and then.
             let is_due = self.upto < position && time >= self.grace_ends;
@@ -76,6 +73,15 @@ impl Cached {
         }
         self.next_touch = time + TOUCH_MICROS;
         self.dependencies.as_deref().unwrap_or_default()
+    }
+
+    /// The last position at which it is known to be true, when the cells have reached `position`.
+    pub fn true_upto(&self, position: Position) -> Position {
+        let Some(dependencies) = self.dependencies.as_ref().filter(|_| self.upto < position) else {
+            return self.upto;
+        };
+        let end = dependencies.iter().map(Dependency::end).fold(position.next(), Position::min);
+        self.upto.max(Position(end.0.saturating_sub(1)))
     }
 
     pub fn answer(&self) -> Option<Answer> {

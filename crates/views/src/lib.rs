@@ -294,22 +294,19 @@ impl Views {
         all
     }
 
-    /// Some answers that are cached, each under a name that means the same on every worker.
-    pub fn sample_answers(&self, count: usize) -> Vec<(Vec<u8>, Answer)> {
-        let (now, mut sample) = (self.0.cells.now(), Vec::new());
-        for mut section in self.0.answers.sections() {
-            let names = Vec::from_iter(
-                section.iter().map(|(name, _)| name.to_vec()).take(count - sample.len()),
-            );
-            for name in names {
-                let mut cached = section.peek_mut(&name[..]).expect("it was just listed");
-                cached.read(Position(0), now);
-                let answer = cached.answer();
-                drop(cached);
-                sample.extend(answer.map(|answer| (name, answer)));
-            }
+    /// Every cached answer as a read would find it, under a name that means the same on every worker.
+    /// Looking changes nothing.
+    pub fn cached_answers(&self) -> Vec<(Name, Answer)> {
+        let ((position, _), mut all) = (self.0.cells.now(), Vec::new());
+        for section in self.0.answers.sections() {
+            all.extend(section.iter().filter_map(|(name, cached)| {
+                Some((
+                    name.clone(),
+                    Answer { upto: cached.true_upto(position), ..cached.answer()? },
+                ))
+            }));
         }
-        sample
+        all
     }
 
     /// Gives the caches the room that running statements leave, for ever.

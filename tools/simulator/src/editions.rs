@@ -13,17 +13,16 @@ use weir_worker::Worker;
 const REMEMBERED: usize = 16;
 
 #[derive(Default)]
-pub struct Editions(BTreeMap<Vec<u8>, VecDeque<Answer>>);
+pub struct Editions(BTreeMap<Box<[u8]>, VecDeque<Answer>>);
 
 impl Editions {
     /// Compares what `worker` has at hand with what any worker has had lately.
     pub fn compare(&mut self, worker: &Worker) -> Result<()> {
-        // All of them: the first few of a large cache would be the same old answers every time.
-        let answers = worker.views().sample_answers(usize::MAX);
+        let answers = worker.views().cached_answers();
         answers.into_iter().try_for_each(|(name, answer)| self.add(name, answer))
     }
 
-    fn add(&mut self, name: Vec<u8>, mut new: Answer) -> Result<()> {
+    fn add(&mut self, name: Box<[u8]>, mut new: Answer) -> Result<()> {
         let known = self.0.entry(name).or_default();
         let overlaps = |old: &Answer, new: &Answer| old.since <= new.upto && new.since <= old.upto;
         while let Some(index) = known.iter().position(|old| overlaps(old, &new)) {
