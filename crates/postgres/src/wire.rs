@@ -279,11 +279,18 @@ impl Wire {
         interrupt: &Interrupt,
     ) -> (Result<T>, bool) {
         let (mut work, known) = (pin!(work), self.input.len());
-        let start = async { Ok(timeout(UNWATCHED, &mut work).await.ok()) };
-        match self.meanwhile(start).await {
-            Ok(Some(result)) => return (result, false),
-            Ok(None) => {}
-            Err(_) => interrupt.cancel(),
+        // The result is kept even if earlier replies cannot be sent, since finished work cannot be polled.
+        let mut early = None;
+        let start = async {
+            early = timeout(UNWATCHED, &mut work).await.ok();
+            Ok(())
+        };
+        let flushed = self.meanwhile(start).await;
+        if let Some(result) = early {
+            return (result, false);
+        }
+        if flushed.is_err() {
+            interrupt.cancel();
         }
         // The end of the input can be seen only by reading all that comes before it.
         while !self.broken && self.input.len() < EARLY_BYTES {
@@ -328,4 +335,19 @@ impl Wire {
         self.broken = true;
         Error::new(SqlState::CONNECTION_FAILURE, "connection to client lost")
     }
+}
+
+#[tokio::test]
+async fn work_may_end_while_replies_to_a_lost_client_are_being_sent() {
+    let (socket, client) = tokio::io::duplex(64);
+    drop(client);
+    let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
+    wire.output.0.extend_from_slice(b"a reply");
+    wire.reply_waiting = true;
+    let work = async {
+        tokio::task::yield_now().await;
+        Ok(7)
+    };
+    assert_eq!(wire.watching(work, &Interrupt::default()).await, (Ok(7), false));
+    assert!(wire.is_broken());
 }
