@@ -1,7 +1,8 @@
 //! The machine under a node. Everything that would stop a simulator seed from replaying comes from here.
 
+use std::io;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
-use std::{io, sync::Arc};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ use crate::{Address, Tls, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+
+static AFTER_BLOCKING: OnceLock<fn()> = OnceLock::new();
 
 /// A connected, reliable byte stream.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -119,6 +122,11 @@ impl Host {
         self.0.random.lock().next_u64()
     }
 
+    /// Has each thread of this process call `tidy` when it has done a piece of [blocking](Self::blocking) work.
+    pub fn after_blocking(tidy: fn()) {
+        AFTER_BLOCKING.set(tidy).expect("it is set once");
+    }
+
     /// Runs `work` where it holds up no other task.
     pub async fn blocking<T: Send + 'static>(
         &self,
@@ -130,6 +138,11 @@ impl Host {
             self.0.machine.mimic_thread().await;
             return result;
         }
+        let work = move || {
+            let result = work();
+            AFTER_BLOCKING.get().inspect(|tidy| tidy());
+            result
+        };
         match tokio::task::spawn_blocking(work).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

@@ -112,6 +112,7 @@ fn block_on(threads: usize, main: impl Future<Output = Result<()>>) -> Result<()
         .on_thread_park(resources::tidy_thread)
         .enable_all()
         .build()?;
+    weir_net::Host::after_blocking(resources::tidy_thread);
     let outcome = runtime.block_on(main);
     // Stopping is a crash as far as the disks know, so there is nothing to wait for or to tidy.
     std::mem::forget(runtime);
