@@ -53,6 +53,11 @@ fn cost<const N: usize>(cluster: &Cluster, counters: [&str; N], work: impl FnOnc
     std::array::from_fn(|at| total(cluster, counters[at]) - before[at])
 }
 
+/// The rows that lookups of one row have read twice. The slower replica may read its own at any later time.
+fn stray_rows(cluster: &Cluster) -> u64 {
+    total(cluster, HEDGES)
+}
+
 #[test]
 fn answers_are_right_with_twenty_times_more_data_than_view_memory() {
     const VIEW_MEMORY: usize = 64 << 10;
@@ -99,17 +104,17 @@ fn a_miss_reads_no_votes_and_a_vote_on_a_held_story_reads_no_others() {
         let counters = [UPQUERIES, LOOKUPS, ROWS_READ, HEDGES];
         let [upqueries, lookups, rows_read, hedges] =
             cost(&cluster, counters, || assert_eq!(read(&mut client, id).1, votes));
-        // One upquery for the story and one for its stored count, less any that the writes have left
-        // in the cache. Each goes to one shard, and to a second replica only if the first is slow.
-        assert!((1..=2).contains(&upqueries), "{upqueries} upqueries");
+        // One upquery for the story and one for its stored count. Each goes to one shard, and to a
+        // second replica only if the first is slow.
+        assert_eq!(upqueries, 2);
         assert!(lookups <= upqueries + 2 * hedges, "{lookups} lookups, {hedges} hedges");
-        assert!(rows_read <= upqueries + hedges, "{rows_read} rows, {hedges} hedges");
+        assert!(rows_read <= upqueries + stray_rows(&cluster), "{rows_read} rows");
 
         let [rows_read] = cost(&cluster, [ROWS_READ], || {
             client.execute("INSERT INTO votes VALUES ($1, $2)", &[&votes, &id]).unwrap();
             assert_eq!(read(&mut client, id).1, votes + 1);
         });
-        assert_eq!(rows_read, 0);
+        assert!(rows_read <= stray_rows(&cluster), "{rows_read} rows");
     }
 }
 
@@ -187,7 +192,7 @@ fn sibling_views_share_their_cells_and_outlive_each_other() {
     assert_eq!(sharers(&mut client), both);
 
     assert_eq!(read(&mut client, 2), ("locks".to_owned(), 5));
-    let spent = cost(&cluster, [UPQUERIES, ROWS_READ], || {
+    let spent = cost(&cluster, [UPQUERIES, LOOKUPS], || {
         let late = client.query_one("SELECT voters FROM late_votes WHERE id = 2", &[]).unwrap();
         assert_eq!(late.get::<_, i64>(0), 5);
     });
@@ -209,11 +214,11 @@ fn a_worker_that_returns_with_nothing_cached_reads_only_its_answers() {
     cluster.wait_healthy().unwrap();
 
     let mut client = cluster.workers[1].connect().unwrap();
-    let [misses, rows_read, hedges] = cost(&cluster, [MISSES, ROWS_READ, HEDGES], || {
+    let [misses, rows_read] = cost(&cluster, [MISSES, ROWS_READ], || {
         (0..3 * STORIES).for_each(|n| assert_eq!(read(&mut client, n % STORIES).1, 200));
     });
     assert_eq!(misses, STORIES as u64);
-    assert!(rows_read <= 2 * misses + hedges, "{rows_read} rows, {hedges} hedges");
+    assert!(rows_read <= 2 * misses + stray_rows(&cluster), "{rows_read} rows");
 }
 
 /// Viewers who all follow the same few authors, on one worker. Each has read a page of their feed.
