@@ -106,7 +106,6 @@ impl Transaction {
         self.scope.shared.snapshot.at_hand(&self.range_of_row(question)?).map(row_fact)
     }
 
-    /// Adds the answers to `known`. Gives the stored tables for which one could not be computed.
     /// The writes that the answers to `questions` must see: the transaction's own, and those of the
     /// `derived` changes that are to a stored table in which a `min` or a `max` is sought.
     fn overlay_for(&self, questions: &BTreeSet<Question>, derived: &[Change]) -> Arc<Overlay> {
@@ -131,6 +130,7 @@ impl Transaction {
         overlay
     }
 
+    /// Adds the answers to `known`. Gives the stored tables for which one could not be computed.
     async fn look_up(
         &self,
         questions: BTreeSet<Question>,
