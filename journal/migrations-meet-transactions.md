@@ -32,6 +32,21 @@ The price: the transaction comes after the migration in the log, and yet used th
 The fuzzer of histories showed where that would lose data: a migration copies a column and drops it, and a carried row brings a value for it
 too late. So a transaction that wrote to a dropped column fails.
 
+We first accepted the rest of that price, and an hour of the fuzzer showed why we should not. One transaction read a view, a second emptied
+a table and replaced the view, and the first then inserted into that table. The first came earlier because it saw the old view, and later because
+its rows survived. That is plain write skew, with a definition as one of the two things read. There were three ways to refuse it:
+
+- *Fail whoever used a definition that has changed.* Simple, but `ALTER COLUMN SET DEFAULT` would fail open inserts, which a migration must not do.
+- *Fail whoever writes to a table that a migration read.* Then `ADD COLUMN` with an `UPDATE` to fill it would fail every open insert.
+- *Fail only when both hold,* chosen. The binder lists the views and defaults that a statement uses (`plan/premise`). The entry that publishes a
+  migration records which of those it changed and which tables its transaction read (`cluster/rivals`). A migration that read nothing records nothing.
+
+The gateway alone could not make that check. Replacing a view changes no table, so the log saw no conflict and the writer was never carried
+anywhere. The leader therefore checks too, and the submission brings the list. The record has tables and not keys, so that it stays small enough for every node to keep.
+
+This does not make carrying serializable in general. A transaction that relied on an old name is still carried over a migration that read its
+table. So is one whose view was replaced by one transaction and whose table was then read by another: to see that would take a record of every read.
+
 Two details were not foreseen. A read through an index that is then dropped could not be confirmed, because writes no longer recorded that
 index's keys; now they go on doing so for the minute that the log remembers keys at all. And the reads made by the check itself must be kept apart from the
 transaction's own, or two inserts of one key would conflict through an index that later fails.

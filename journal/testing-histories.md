@@ -68,7 +68,7 @@ These are single runs, and they flatter it in three ways.
 | A lone `COPY` fails if its columns are added to, renamed or widened while its rows arrive | Open when this was written |
 | An open transaction's insert gets `42P01` once the sequence of a column's default has been dropped | Fixed. The insert was a staged `COPY`, which now keeps the sequences that it was bound to |
 | A constraint that a transaction adds, and drops again with its table, is not checked against rows committed meanwhile | Fixed. Its tables count as read |
-| A transaction is carried over a migration that had read its table, which no serial order allows | By design. Such a history is counted as undecided, but fails if only a later read shows it |
+| A transaction is carried over a migration that had read its table, which no serial order allows | Fixed if that migration changed a view or a default that the transaction used, which the test now demands. Otherwise by design: the history is counted as undecided, but fails if only a later read shows it |
 
 The generator avoids four smaller differences, each with a comment where it does. PostgreSQL rejects a constant that is too large
 even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it

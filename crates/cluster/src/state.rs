@@ -13,7 +13,7 @@ use weir_plan::{Catalog, Constraint, Edit, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Backfill, Command, Entry, MigrationId, Placement, Roster, RunningMigration,
+    Absorption, Backfill, Command, Entry, MigrationId, Placement, Rivals, Roster, RunningMigration,
 };
 
 /// How many aborted migrations keep their reason, for the statements that wait on them.
@@ -34,6 +34,8 @@ pub struct ClusterState {
     pub placement: Arc<Placement>,
     /// Migrations in progress.
     pub migrations: BTreeMap<MigrationId, Arc<RunningMigration>>,
+    /// Recent migrations whose transactions read rows.
+    pub rivals: Arc<Rivals>,
     /// Settings of the whole cluster.
     pub settings: Settings,
     aborts: VecDeque<(MigrationId, Error)>,
@@ -128,7 +130,9 @@ impl ClusterState {
             Command::KeepUp(table, Upkeep::Rebuild) => {
                 expect(self.can_build(*table), "a source is being indexed")
             }
-            Command::Restart { .. } | Command::Set(_) | Command::KeepUp(..) => Ok(()),
+            Command::Restart { .. } | Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => {
+                Ok(())
+            }
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
                 expect(!loaded.closing || self.may_close(*id), "another load is being published")
@@ -248,6 +252,9 @@ impl ClusterState {
                 if catalog.version() != self.catalog.version() {
                     self.catalog = Arc::new(catalog);
                 }
+            }
+            Command::Rival(rival) => {
+                Arc::make_mut(&mut self.rivals).add(self.catalog.version(), rival.clone());
             }
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,

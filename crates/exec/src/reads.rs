@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Amendment, Catalog, Index, Read, Revision};
+use weir_plan::{Amendment, Catalog, Index, Premise, Read, Revision};
 use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
@@ -22,12 +22,14 @@ pub(crate) struct Reads {
     /// The statements that each account for one read of a row by its primary key.
     revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
     revision_count: usize,
+    /// The views and defaults that were used.
+    pub premises: BTreeSet<Premise>,
 }
 
 impl Reads {
     pub fn new(budget: &Budget) -> Reads {
-        let (reads, query_keys, revisions, revision_count) = Default::default();
-        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count }
+        let (reads, query_keys, revisions, revision_count, premises) = Default::default();
+        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count, premises }
     }
 
     pub fn table(&mut self, table: TableId) {

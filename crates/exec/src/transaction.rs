@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Amendment, Catalog, Query, Read};
+use weir_plan::{Amendment, Catalog, Premise, Query, Read};
 use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
 
 use crate::deferral::{Modes, Suspects};
@@ -125,6 +125,12 @@ impl Transaction {
         stored: Arc<Catalog>,
         catalog: Arc<Catalog>,
     ) {
+        let Scope { overlay, catalog: known, .. } = &self.scope;
+        for table in overlay.tables().filter_map(|table| known.table(table)) {
+            if overlay.versions(table.id).any(|version| version.before.is_none()) {
+                self.rely_on(Premise::of_later_columns(table, &catalog));
+            }
+        }
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
         let mut reads = std::mem::replace(&mut *reads.lock(), Reads::new(budget));
         // Revisions were bound to the old columns, and checked against the old constraints.
@@ -171,13 +177,35 @@ impl Transaction {
 
     /// The tables of the snapshot, as SQL knows them, that it has read or written.
     pub fn tables(&self) -> BTreeSet<TableId> {
+        self.user_tables(self.tables_read().chain(self.tables_written()))
+    }
+
+    /// Those of them that it has read.
+    pub fn sources(&self) -> BTreeSet<TableId> {
+        self.user_tables(self.tables_read())
+    }
+
+    /// The tables that it has written.
+    pub fn tables_written(&self) -> impl Iterator<Item = TableId> {
+        self.scope.overlay.tables()
+    }
+
+    /// The snapshot's tables among `tables`, with each stored table replaced by those beneath it.
+    fn user_tables(&self, tables: impl Iterator<Item = TableId>) -> BTreeSet<TableId> {
         let stored = &self.scope.shared.stored;
-        let used = self
-            .tables_read()
-            .flat_map(|table| stored.beneath(table))
-            .chain(self.scope.overlay.tables());
+        let used = tables.flat_map(|table| stored.beneath(table));
         used.filter(|&table| stored.table(table).is_some_and(|table| table.derivation.is_none()))
             .collect()
+    }
+
+    /// Notes that it has used these views and defaults. As with reads, no rollback undoes that.
+    pub fn rely_on(&self, premises: impl IntoIterator<Item = Premise>) {
+        self.scope.shared.reads.lock().premises.extend(premises);
+    }
+
+    /// The views and defaults that it has used.
+    pub fn premises(&self) -> BTreeSet<Premise> {
+        self.scope.shared.reads.lock().premises.clone()
     }
 
     fn tables_read(&self) -> impl Iterator<Item = TableId> {

@@ -11,6 +11,7 @@ mod display;
 mod lookup;
 mod object;
 mod plan;
+mod premise;
 mod range;
 mod role;
 mod stored;
@@ -29,6 +30,7 @@ pub use object::{
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
+pub use premise::{Premise, Premises};
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use stored::{

@@ -1,6 +1,8 @@
 //! Bound statements: everything that a session can be asked to do, with every name resolved.
 
-use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Plan, Query, Update};
+use std::collections::BTreeSet;
+
+use weir_plan::{CopyFormat, CopyIn, Delete, Insert, OutputColumn, Plan, Premise, Query, Update};
 use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
 
@@ -20,6 +22,8 @@ pub struct Bound {
     pub reads_settings: bool,
     /// What a role must have been granted to run it.
     pub needs: Needs,
+    /// The views and the defaults that it uses.
+    pub premises: BTreeSet<Premise>,
 }
 
 /// What a statement asks for.

@@ -66,3 +66,32 @@ fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
     let tally = tester.replay(&script.parse().unwrap()).unwrap();
     assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
 }
+
+#[test]
+fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_it_used() {
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    for change in [
+        "CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0",
+        "CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0",
+        "ALTER TABLE t1 ALTER i1 SET DEFAULT 2",
+    ] {
+        let script = format!(
+            "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
+             a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int)\n\
+             a: INSERT INTO t0 (id) VALUES (1)\n\
+             a: CREATE VIEW v0 AS SELECT id FROM t0\n\
+             a: CREATE VIEW v1 AS SELECT id FROM v0\n\
+             a: BEGIN\n\
+             a: SELECT * FROM v1\n\
+             b: BEGIN\n\
+             b: SELECT * FROM t1\n\
+             b: {change}\n\
+             b: COMMIT\n\
+             a: INSERT INTO t1 (id) VALUES (1)\n\
+             a: COMMIT"
+        );
+        let tally = tester.replay(&script.parse().unwrap()).unwrap();
+        assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+        assert_eq!(tally.errors.get("40001"), Some(&1), "{change}");
+    }
+}

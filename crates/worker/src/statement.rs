@@ -4,10 +4,11 @@
 //! same text again pays for neither parsing nor binding. A binding is used only with the very
 //! catalog that it was made from.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Update};
+use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -65,7 +66,7 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, params, zone, reads_settings, needs } =
+        let Bound { statement, params, zone, reads_settings, needs, premises } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let query = match &statement {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
@@ -89,6 +90,7 @@ impl Source {
             statement,
             params,
             needs,
+            premises,
         })
     }
 }
@@ -104,6 +106,8 @@ pub(crate) struct Binding {
     pub statement: Statement,
     pub params: Vec<Type>,
     pub needs: Needs,
+    /// The views and the defaults that it uses.
+    pub premises: BTreeSet<Premise>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
@@ -122,10 +126,20 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    /// What this `COPY` will have used if its rows are added under `catalog`.
+    pub(crate) fn premises_under(&self, catalog: &Catalog) -> Premises {
+        let Statement::CopyIn(copy) = &self.statement else {
+            panic!("other plans suit one catalog")
+        };
+        let later = Premise::of_later_columns(&copy.bound, catalog);
+        let used = self.premises.iter().copied().chain(later).collect();
+        Premises { version: self.catalog.version(), used }
+    }
+
     /// This `COPY`, to be run under a later `catalog`. Its rows are then treated like any older ones.
     pub(crate) fn carried_over(&self, catalog: Arc<Catalog>, since: Position) -> Binding {
-        assert!(matches!(self.statement, Statement::CopyIn(_)), "other plans suit one catalog");
         Binding {
+            premises: self.premises_under(&catalog).used,
             catalog,
             since,
             zone: self.zone.clone(),

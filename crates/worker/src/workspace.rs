@@ -1,5 +1,6 @@
 //! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -9,7 +10,7 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Lookup, Prefix, Range, Read, Table, Target};
+use weir_plan::{Catalog, Lookup, Prefix, Premise, Range, Read, Table, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -80,6 +81,7 @@ impl Workspace {
         else {
             unreachable!("{:?} is not a query", binding.statement)
         };
+        self.transaction.rely_on(binding.premises.iter().copied());
         let planned = self.transaction.plan(
             query,
             binding.view_read.as_ref().map(|read| &read.program),
@@ -97,6 +99,7 @@ impl Workspace {
     ) -> Result<Outcome> {
         let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
         let transaction = &mut self.transaction;
+        transaction.rely_on(binding.premises.iter().copied());
         let written = match (statement, input) {
             (Statement::Chain { steps, main }, _) => {
                 Box::pin(run_chain(transaction, steps, *main, context)).await?
@@ -146,7 +149,8 @@ impl Workspace {
     /// What has been read so far, and at which position.
     pub(crate) fn observed(&self) -> Observed {
         let (reads, step) = (self.transaction.reads(), self.step());
-        Observed { reads, tables: self.tables(&step.state.catalog), snapshot: step.position }
+        let (tables, premises) = (self.tables(&step.state.catalog), self.transaction.premises());
+        Observed { reads, tables, premises, snapshot: step.position }
     }
 
     /// Asks the log only whether the rows that have been read so far are still current.
@@ -168,6 +172,8 @@ pub(crate) struct Observed {
     pub reads: Vec<Read>,
     /// The tables that the reads are of.
     pub tables: Vec<Arc<Table>>,
+    /// The views that they went through.
+    pub premises: BTreeSet<Premise>,
     pub snapshot: Position,
 }
 

@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_expr::{CastContext, Context, Expr, Resolver};
-use weir_plan::{Column, ForeignKey, Index, JoinKind, Plan, ReferentialAction, Table, Top};
+use weir_plan::{
+    Column, ForeignKey, Index, JoinKind, Plan, Premise, ReferentialAction, Table, Top,
+};
 use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
 
 use super::writer::{Edit, Writer};
@@ -114,6 +116,8 @@ impl Writer<'_> {
             let values = match (if new.is_some() { key.on_update } else { key.on_delete }, new) {
                 (ReferentialAction::NoAction, _) => {
                     left = true;
+                    self.transaction
+                        .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
                     continue;
                 }
                 (ReferentialAction::Restrict, _) => return Err(still_referenced(reference, old)),

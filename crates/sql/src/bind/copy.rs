@@ -1,9 +1,12 @@
 //! `COPY`, to and from the client. A node's own files and programs are out of a client's reach.
 
+use std::sync::Arc;
+
 use pg_query::protobuf::{CopyStmt, DefElem};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{CopyEncoding, CopyFormat, CopyIn, OutputColumn};
+use weir_plan::{Catalog, CopyEncoding, CopyFormat, CopyIn, OutputColumn, Sequence, Table};
+use weir_types::datetime::Zone;
 use weir_types::{Error, Result};
 
 use super::Binder;
@@ -47,21 +50,47 @@ impl Binder<'_> {
     fn copy_in(&mut self, copy: &CopyStmt, format: CopyFormat) -> Result<CopyIn> {
         let table = self.target(copy.relation.as_ref())?;
         let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
-        for number in listed_columns(table, &ast::names(&copy.attlist)?)? {
+        let listed = listed_columns(table, &ast::names(&copy.attlist)?)?;
+        self.take_defaults(table, |column| listed.contains(&column));
+        for number in listed {
             let column = &table.columns[number];
             row[number] = column.rounded(Expr::Column(fields.len()));
             fields.push(OutputColumn { name: column.name.clone(), ty: column.ty.clone() });
         }
+        let sequences = self.sequences_of(&row);
+        Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, sequences, format })
+    }
+
+    /// The sequences that `row` draws from.
+    fn sequences_of(&self, row: &[Expr]) -> Vec<Arc<Sequence>> {
         let mut sequences = Vec::new();
-        for expr in &row {
+        for expr in row {
             expr.visit(&mut |node| {
                 if let Expr::NextValue(id) = node {
                     sequences.extend(self.catalog.sequence(*id).cloned());
                 }
             });
         }
-        Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, sequences, format })
+        sequences
     }
+}
+
+/// `copy` with the defaults that its table has in a later `catalog`, where it is `table`. The
+/// columns that the client fills stay as they were bound, since its lines were decoded for those.
+pub fn renew_defaults(
+    copy: &CopyIn,
+    table: &Table,
+    catalog: &Catalog,
+    zone: &Zone,
+) -> Result<CopyIn> {
+    let mut binder = Binder::new(catalog, None);
+    binder.resolver.zone = zone.clone();
+    let (mut row, mut bound) = (binder.defaults(table)?, table.clone());
+    for (number, given) in copy.row.iter().enumerate().filter(|(_, e)| !e.columns().is_empty()) {
+        (row[number], bound.columns[number]) = (given.clone(), copy.bound.columns[number].clone());
+    }
+    let sequences = binder.sequences_of(&row);
+    Ok(CopyIn { bound: Arc::new(bound), row, sequences, ..copy.clone() })
 }
 
 fn format(nodes: &[Node]) -> Result<CopyFormat> {

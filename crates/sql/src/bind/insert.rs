@@ -7,7 +7,7 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Table};
+use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Premise, Table};
 use weir_types::{Error, IndexId, Result, SqlState};
 
 use super::scope::{Relation, Scope};
@@ -32,6 +32,13 @@ impl Destination<'_> {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
         Ok(())
+    }
+
+    /// Whether a row of `length` values says what goes in `column`.
+    fn is_given(&self, column: usize, length: usize) -> bool {
+        let is_overridden = self.overriding == OverridingKind::OverridingUserValue
+            && self.table.columns[column].identity.is_some();
+        !is_overridden && self.columns[..length].contains(&column)
     }
 
     /// Puts a value that the statement gave into `row`, as the column's identity allows.
@@ -71,6 +78,7 @@ impl Binder<'_> {
         };
         let source = match insert.select_stmt.as_deref() {
             None => {
+                self.take_defaults(table, |_| false);
                 Plan::Constant { rows: vec![self.defaults(table)?], width: table.columns.len() }
             }
             Some(select) => match cast!(select, SelectStmt) {
@@ -110,6 +118,8 @@ impl Binder<'_> {
                 let value = self.expr(item)?;
                 let value = self.assign(value, &table.columns[column])?;
                 destination.set(&mut row, column, value)?;
+            } else {
+                self.defaults_taken.insert(Premise::Default(table.id, column));
             }
         }
         Ok(row)
@@ -123,6 +133,7 @@ impl Binder<'_> {
     ) -> Result<Plan> {
         let length = cast!(lists[0], List).items.len();
         destination.check_count(length)?;
+        self.take_defaults(destination.table, |column| destination.is_given(column, length));
         let rows = lists.iter().map(|list| self.given_row(destination, list, length));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
         for batch in later {
@@ -138,7 +149,9 @@ impl Binder<'_> {
 
     fn selected_rows(&mut self, destination: &Destination, select: &SelectStmt) -> Result<Plan> {
         let rows = self.query(select)?;
-        destination.check_count(rows.columns.len())?;
+        let length = rows.columns.len();
+        destination.check_count(length)?;
+        self.take_defaults(destination.table, |column| destination.is_given(column, length));
         let mut row = self.defaults(destination.table)?;
         for (value, &column) in rows.values().into_iter().zip(&destination.columns) {
             let value = self.assign(value, &destination.table.columns[column])?;
@@ -225,6 +238,12 @@ impl Binder<'_> {
 }
 
 impl Binder<'_> {
+    /// Notes that the statement's rows take the default of each column that is not given.
+    pub(super) fn take_defaults(&mut self, table: &Table, is_given: impl Fn(usize) -> bool) {
+        let omitted = table.visible_columns().filter(|(number, _)| !is_given(*number));
+        self.defaults_taken.extend(omitted.map(|(number, _)| Premise::Default(table.id, number)));
+    }
+
     /// The row that `DEFAULT VALUES` would add.
     pub(super) fn defaults(&mut self, table: &Table) -> Result<Vec<Expr>> {
         table.columns.iter().map(|column| self.default_of(column)).collect()

@@ -33,11 +33,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, Names, ObjectId, Query};
+use weir_plan::{Catalog, Column, Names, ObjectId, Premise, Query};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, ViewId};
 
 pub use self::control::Arguments;
+pub use self::copy::renew_defaults;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
 pub(crate) use self::from::relation_name;
@@ -99,7 +100,9 @@ pub fn bind(
     }
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &binder.uses);
-    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs })
+    let mut premises = Premise::of_views(&binder.uses, catalog);
+    premises.append(&mut binder.defaults_taken);
+    Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs, premises })
 }
 
 /// The state of binding one statement.
@@ -131,6 +134,8 @@ struct Binder<'a> {
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
     local_defaults: Vec<(Column, Expr)>,
+    /// The defaults that its rows take.
+    defaults_taken: BTreeSet<Premise>,
     locking: bool,
     reads_settings: bool,
 }
@@ -154,6 +159,7 @@ impl<'a> Binder<'a> {
             vocabulary: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
+            defaults_taken: BTreeSet::new(),
             locking: false,
             reads_settings: false,
         }

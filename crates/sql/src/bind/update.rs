@@ -80,7 +80,10 @@ impl Binder<'_> {
                 _ => self.unless_default(node)?,
             };
             let value = match value {
-                None => self.default_of(column)?,
+                None => {
+                    self.take_defaults(table, |other| other != number);
+                    self.default_of(column)?
+                }
                 Some(_) if column.identity == Some(Identity::Always) => {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }

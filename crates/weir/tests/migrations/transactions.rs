@@ -111,6 +111,99 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
     Ok(())
 }
 
+const RIVALS_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o CASCADE;
+    CREATE TABLE t (id int PRIMARY KEY, x int DEFAULT 1, y int); INSERT INTO t VALUES (1, 1, 1);
+    CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE o (id int PRIMARY KEY);
+    CREATE VIEW v AS SELECT id FROM u; CREATE VIEW unused AS SELECT id FROM u;
+    CREATE MATERIALIZED VIEW m AS SELECT id FROM v";
+
+#[test]
+fn a_transaction_fails_only_if_neither_it_nor_a_migration_can_come_first() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let reader = "SELECT FROM m; INSERT INTO t VALUES (2, 2, 2)";
+    let (omits, counts) = ("INSERT INTO t (id, y) VALUES (2, 2)", "SELECT count(*) FROM t");
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW m AS SELECT id + 1 AS id FROM v";
+    let beneath = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
+    let (set, add) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t ADD z int DEFAULT 3");
+    for (work, read, change, expected) in [
+        (reader, counts, replace, "40001"),
+        (reader, "DELETE FROM t WHERE x = 2", beneath, "40001"),
+        (reader, counts, "DROP MATERIALIZED VIEW m", "40001"),
+        (reader, counts, &format!("{replace}; CREATE INDEX ON t (x)"), "40001"),
+        (&format!("{reader}; CREATE INDEX ON o (id)"), counts, replace, "40001"),
+        ("INSERT INTO t SELECT 2, count(*), 2 FROM v", counts, beneath, "40001"),
+        (omits, counts, set, "40001"),
+        (omits, counts, "ALTER TABLE t ALTER x DROP DEFAULT", "40001"),
+        ("INSERT INTO t VALUES (2, DEFAULT, 2)", counts, set, "40001"),
+        ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
+        ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
+        (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), "40001"),
+        // The migration read nothing that the transaction writes, and so can come second.
+        (reader, "", replace, "ok"),
+        (reader, "SELECT FROM o", replace, "ok"),
+        (omits, "INSERT INTO o VALUES (1)", set, "ok"),
+        ("SELECT FROM m; INSERT INTO o VALUES (1)", counts, replace, "ok"),
+        ("SELECT FROM m, t", counts, replace, "ok"),
+        // The transaction used nothing that the migration changed, and so can come second.
+        (reader, counts, "DROP VIEW unused", "ok"),
+        (reader, counts, "ALTER TABLE u ALTER id TYPE bigint, ADD w int", "ok"),
+        (reader, counts, set, "ok"),
+        (omits, counts, replace, "ok"),
+        (omits, counts, "ALTER TABLE t ALTER y SET DEFAULT 2, ALTER x TYPE bigint", "ok"),
+        (omits, counts, add, "ok"),
+        ("UPDATE t SET y = 2", counts, set, "ok"),
+    ] {
+        admin.batch_execute(RIVALS_SCHEMA)?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        admin.batch_execute(&format!("BEGIN; {read}; {change}; COMMIT"))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}, then {read}; {change}");
+        if expected == "40001" {
+            assert_eq!(rows(&mut admin, "SELECT id, x, y FROM t")?, "1,1,1");
+        }
+    }
+    // A transaction that begins after such a migration is not held to it.
+    admin.batch_execute(&format!("{counts}; {beneath}"))?;
+    assert_eq!(codes(&mut writer, &format!("BEGIN; {reader}; COMMIT")), "ok ok ok ok");
+    Ok(())
+}
+
+#[test]
+fn a_copy_fails_or_takes_the_new_default_if_a_migration_has_read_its_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let set = "ALTER TABLE t ALTER x SET DEFAULT 2";
+    let replace = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
+    for mode in ["auto", "staged"] {
+        loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+        for (begin, read, change, outcome, expected) in [
+            ("", "t", set, "ok", "2"),
+            (
+                "",
+                "t",
+                &format!("{set}; ALTER TABLE t RENAME id TO k; ALTER TABLE t ALTER k TYPE bigint"),
+                "ok",
+                "2",
+            ),
+            ("", "o", set, "ok", "1"),
+            ("BEGIN; SELECT FROM m", "t", set, "40001", ""),
+            ("BEGIN; SELECT FROM m", "t", replace, "40001", ""),
+            ("BEGIN; SELECT FROM m", "o", replace, "ok", "1"),
+        ] {
+            let case = format!("{mode}: {begin}, then {read}; {change}");
+            admin.batch_execute(RIVALS_SCHEMA)?;
+            loader.batch_execute(begin)?;
+            let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
+            admin.batch_execute(&format!("SELECT count(*) FROM {read}; {change}"))?;
+            writeln!(copy, "2")?;
+            copy.finish()?;
+            assert_eq!(codes(&mut loader, "COMMIT"), outcome, "{case}");
+            assert_eq!(rows(&mut admin, "SELECT x FROM t WHERE y IS NULL")?, expected, "{case}");
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn two_transactions_cannot_give_one_name_to_two_constraints() -> Result<()> {
     let cluster = cluster()?;

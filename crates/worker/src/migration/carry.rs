@@ -8,19 +8,22 @@
 //! - If its rows break a constraint that is still being added, it waits to see whether that is
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through.
+//!
+//! The exception is a migration that changed a view or a default which the transaction used, and whose
+//! own transaction read a table that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{MigrationId, Submission};
+use weir_cluster::{Command, MigrationId, Rival, Submission};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Constraint};
+use weir_plan::{Amendment, Catalog, Constraint, Premise, Premises};
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
-use super::concurrent_change;
+use super::{Draft, concurrent_change};
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::workspace::Workspace;
@@ -37,6 +40,8 @@ pub(crate) struct Committing {
     /// The value of `now()`.
     now: i64,
     retry: Retry,
+    /// For a transaction that changes the schema, what others must know of it.
+    rival: Option<Rival>,
     /// Whether it has looked at stored tables, besides what its statements read.
     has_consequences: bool,
 }
@@ -58,12 +63,20 @@ impl Committing {
             workspace,
             now,
             retry,
+            rival: None,
             has_consequences: false,
         }
     }
 
     pub fn transaction(&self) -> &Transaction {
         &self.workspace.transaction
+    }
+
+    /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
+    pub fn will_publish(&mut self, draft: &Draft) {
+        let altered = Premise::altered(draft.base(), draft.catalog());
+        let read = self.transaction().sources();
+        self.rival = (!altered.is_empty() && !read.is_empty()).then_some(Rival { altered, read });
     }
 
     /// Commits a transaction that has not changed the schema, and took `run` to make.
@@ -147,7 +160,12 @@ impl Committing {
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
+        let premises =
+            Premises { version: self.known.version(), used: self.transaction().premises() };
         if !Arc::ptr_eq(&self.known, &state.catalog) {
+            if state.rivals.forbid(&premises, self.transaction().tables_written()) {
+                return Err(concurrent_change());
+            }
             self.transaction().check_dropped_columns(&self.known)?;
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
@@ -168,8 +186,9 @@ impl Committing {
                 Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
             }
         }
-        let mut submission = self.workspace.submission();
+        let mut submission = Submission { premises, ..self.workspace.submission() };
         submission.reads.append(&mut reads);
+        submission.commands.extend(self.rival.clone().map(Command::Rival));
         // The leader would redo an update without regard to a constraint that is not published.
         let is_free = |amendment: &Amendment| !pending.iter().any(|(_, c)| may_break(amendment, c));
         submission.amendments.retain(is_free);

@@ -75,6 +75,7 @@ impl Migrations {
         mut transaction: Committing,
         guard: &Guard,
     ) -> Result<Position> {
+        transaction.will_publish(staged);
         let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
             let turn = self.0.turn.lock().await;

@@ -13,7 +13,7 @@ use weir_cluster::{Absorption, Command, Loaded, Migration, Submission};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, Read, Table};
+use weir_plan::{Catalog, CopyIn, Premise, Premises, Read, Table};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
 use weir_types::{Error, Position, Result, Row, SqlState};
@@ -42,6 +42,8 @@ pub struct Load {
     hold: Hold,
     observed: Observed,
     copy: CopyIn,
+    /// The defaults that `copy` uses, and by the commit the views that its transaction has read.
+    premises: Premises,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -125,7 +127,7 @@ impl Load {
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, room): (Guard, Room),
-        copy: &CopyIn,
+        (copy, premises): (&CopyIn, Premises),
         mut observed: Observed,
         now: i64,
     ) -> Result<Load> {
@@ -139,6 +141,7 @@ impl Load {
             _flights: flights,
             worker: worker.clone(),
             copy: copy.clone(),
+            premises,
             reported: (Instant::now(), 0),
             guard,
             room,
@@ -149,9 +152,9 @@ impl Load {
     }
 
     /// Has `copy`, a newer binding of the same statement, make the rows.
-    pub(crate) fn rebind(&mut self, copy: &CopyIn) {
+    pub(crate) fn rebind(&mut self, copy: &CopyIn, premises: Premises) {
         assert_eq!(copy.table, self.copy.table);
-        self.copy = copy.clone();
+        (self.copy, self.premises) = (copy.clone(), premises);
     }
 
     /// Stages some lines of the `COPY`.
@@ -223,6 +226,7 @@ impl Load {
 
     /// Makes the staged rows the table's, if all that its transaction has read is as it was.
     pub(crate) async fn commit(mut self, guard: Guard, observed: Observed) -> Result<Position> {
+        self.premises.used.extend(&observed.premises);
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
         if observed.reads != self.observed.reads {
             self.observed = observed;
@@ -266,6 +270,11 @@ impl Load {
                 at = self.worker.stream().head();
             }
             self.observed.advance(&self.worker, at.position).await?;
+            // The renewal is refused unless the catalog is still the one at the draft's origin.
+            self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
+            if draft.origin().state.rivals.forbid(&self.premises, tables.into_iter()) {
+                return Err(concurrent_change());
+            }
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
             let commands = vec![renewal, absorption];

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, CopyIn, OutputColumn};
-use weir_sql::Statement;
 use weir_sql::ddl::widens;
+use weir_sql::{Statement, renew_defaults};
 use weir_types::Result;
 
 use super::{Input, Session};
@@ -66,6 +66,22 @@ impl Session {
         Ok(Copying(self.bind_source(source, catalog).await?, source.clone()))
     }
 
+    /// Carries the `COPY` over to `catalog`. It keeps its defaults, unless a migration has changed one
+    /// after reading the table. No row has been made yet, so it can then still come second.
+    fn carry_copy(&self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
+        let (copy, premises) = (begun.plan(), begun.0.premises_under(&catalog));
+        let rivals = &self.worker.stream().head().state.rivals;
+        let mut carried = begun.0.carried_over(catalog.clone(), self.worker.catalog_since());
+        if catalog.version() > premises.version
+            && rivals.forbid(&premises, [copy.table].into_iter())
+            && let Some(table) = catalog.table(copy.table)
+        {
+            carried.statement =
+                Statement::CopyIn(renew_defaults(copy, table, &catalog, self.zone())?);
+        }
+        Ok(Copying(Arc::new(carried), begun.1.clone()))
+    }
+
     /// The `COPY` as if it had begun under `catalog`, if a column that it fills has been dropped, and
     /// another of that name can take the values that have been decoded for it.
     async fn refit(&mut self, begun: &Copying, catalog: &Arc<Catalog>) -> Option<Copying> {
@@ -96,7 +112,7 @@ impl Session {
             if let Some(anew) = Box::pin(self.refit(begun, &catalog)).await {
                 return Ok(anew.0);
             }
-            return Ok(Arc::new(begun.0.carried_over(catalog, self.worker.catalog_since())));
+            return Ok(self.carry_copy(begun, catalog)?.0);
         }
         // A batch that is run again makes its tables and columns anew, under other ids.
         let anew = self.bind_copy(&statement.source, &catalog).await?;
@@ -128,12 +144,16 @@ impl Session {
         let observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
         let bounds = (self.guard.clone(), self.room.clone());
+        let premises = copying.0.premises_under(&copying.0.catalog);
         let mut load =
-            Load::begin(&self.worker, bounds, copying.plan(), observed, self.now()).await?;
+            Load::begin(&self.worker, bounds, (copying.plan(), premises), observed, self.now())
+                .await?;
         // It may have waited for a migration. From here on, changes to the table wait for it.
         let catalog = self.worker.stream().head().state.catalog.clone();
-        if !has_snapshot && let Some(anew) = self.refit(copying, &catalog).await {
-            load.rebind(anew.plan());
+        if !has_snapshot {
+            let refitted = self.refit(copying, &catalog).await;
+            let anew = refitted.map_or_else(|| self.carry_copy(copying, catalog.clone()), Ok)?;
+            load.rebind(anew.plan(), anew.0.premises_under(&catalog));
         }
         Ok(load)
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use weir_expr::Context;
+use weir_plan::Premise;
 use weir_types::{Result, TableId, Value};
 
 use super::transaction::depends_on_rows;
@@ -32,6 +33,8 @@ pub(super) struct ViewReads {
     plan_bytes: usize,
     /// The tables under the reads that there was no room to list. They count as read in full.
     tables: BTreeSet<TableId>,
+    /// The views that those reads used.
+    premises: BTreeSet<Premise>,
 }
 
 impl ViewReads {
@@ -54,6 +57,7 @@ impl ViewReads {
     pub fn push(&mut self, binding: &Arc<Binding>, params: &[Value]) {
         let bytes: usize = params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum();
         if self.is_full() || bytes > MAX_BYTES {
+            self.premises.extend(&binding.premises);
             return self
                 .tables
                 .extend(binding.view_read.iter().flat_map(|read| read.program.tables()));
@@ -88,7 +92,8 @@ impl ViewReads {
             }
             self.reads.pop();
         }
-        let tables = std::mem::take(self).tables;
+        let ViewReads { tables, premises, .. } = std::mem::take(self);
+        workspace.transaction.rely_on(premises);
         tables.into_iter().for_each(|table| workspace.transaction.assume_read(table));
         Ok(())
     }

@@ -91,6 +91,85 @@ impl Transaction<'_> {
             && self.texts().any(drops)
     }
 
+    /// Its statements that succeeded and were not rolled back, with each batch taken apart.
+    fn lasting_texts(&self) -> impl Iterator<Item = &str> {
+        let lasts =
+            |(at, s): &(usize, &Exchange)| s.reply.code().is_none() && self.undoing(*at).is_none();
+        self.statements.iter().enumerate().filter(lasts).flat_map(|(_, s)| s.sql.split(BATCH))
+    }
+
+    /// The views that it replaces or drops by name.
+    fn replaced_views(&self) -> impl Iterator<Item = &str> {
+        let replaces = |sql: &&str| sql.starts_with("CREATE OR REPLACE") || sql.starts_with("DROP");
+        let subjects =
+            self.lasting_texts().filter(replaces).filter_map(|sql| relations_in(sql).next());
+        subjects.filter(|name| is_view(name))
+    }
+
+    /// The tables and columns whose defaults it sets or drops.
+    fn changed_defaults(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.lasting_texts().flat_map(|sql| {
+            let table = relations_in(sql).next().unwrap_or_default();
+            words(sql).tuple_windows().filter_map(move |words| match words {
+                ("ALTER", column, "SET" | "DROP", "DEFAULT") => Some((table, column)),
+                _ => None,
+            })
+        })
+    }
+
+    /// Whether it certainly used a view or a default that `migration` changed.
+    pub fn used_what_changed_in(&self, migration: &Transaction) -> bool {
+        let omits = |sql: &str, (table, column): (&str, &str)| {
+            let starts = [format!("INSERT INTO {table} ("), format!("COPY {table} (")];
+            let list = starts.iter().find_map(|start| sql.strip_prefix(start)?.split(')').next());
+            list.is_some_and(|list| words(list).all(|listed| listed != column))
+        };
+        self.lasting_texts().any(|sql| {
+            relations_in(sql).any(|name| migration.replaced_views().contains(&name))
+                || migration.changed_defaults().any(|default| omits(sql, default))
+        })
+    }
+
+    /// Whether its only changes to the schema replace or drop views.
+    pub fn only_replaces_views(&self) -> bool {
+        let changes = self.lasting_texts().filter(|sql| Kind::of(sql) == Kind::Ddl);
+        changes.count() == self.replaced_views().count()
+    }
+
+    /// Whether it may have used a view or a default that `migration` changed, and written to a table
+    /// that `migration` read. Without `are_linked`, a statement touches only the relations that it names.
+    fn may_skew_with(&self, migration: &Transaction, are_linked: bool) -> bool {
+        let writes = self.texts().filter(|sql| Kind::of(sql) == Kind::Write);
+        let written = BTreeSet::from_iter(writes.flat_map(relations_in));
+        let may_be_written = |name: &str| {
+            !written.is_empty() && (are_linked || is_view(name) || written.contains(name))
+        };
+        let texts = migration.texts().collect_vec();
+        let reads = |(at, sql): &(usize, &&str)| match Kind::of(sql) {
+            Kind::Read | Kind::Write => true,
+            // Adding a constraint counts as a read if the constraint does not last.
+            Kind::Ddl => {
+                words(sql).any(|word| matches!(word, "CHECK" | "UNIQUE" | "REFERENCES" | "NULL"))
+                    && texts[at + 1..]
+                        .iter()
+                        .flat_map(|sql| words(sql))
+                        .any(|word| matches!(word, "DROP" | "ROLLBACK"))
+            }
+            _ => false,
+        };
+        let mut read =
+            texts.iter().enumerate().filter(reads).flat_map(|(_, sql)| relations_in(sql));
+        // A view may be lost to a `CASCADE`, or lose its name to another.
+        let alters_views = migration.replaced_views().next().is_some()
+            || migration.lasting_texts().any(|sql| {
+                (sql.contains("DROP ") && sql.ends_with(" CASCADE"))
+                    || sql.contains(" VIEW ") && sql.contains(" RENAME TO ")
+            });
+        let used_a_view = alters_views && self.relations().into_iter().any(is_view);
+        let used_a_default = migration.changed_defaults().any(|(table, _)| may_be_written(table));
+        (used_a_view || used_a_default) && read.any(may_be_written)
+    }
+
     /// The `ROLLBACK TO` that undoes the statement `at`. A block has one savepoint at a time.
     pub fn undoing(&self, at: usize) -> Option<usize> {
         let is_about_savepoint = |s: &Exchange| {
@@ -102,9 +181,7 @@ impl Transaction<'_> {
 
     /// The tables and views that it names.
     fn relations(&self) -> BTreeSet<&str> {
-        let words =
-            self.statements.iter().flat_map(|s| s.sql.split(|c: char| !c.is_alphanumeric()));
-        words.filter(|word| word.len() == 2 && word.starts_with(['t', 'v', 'm'])).collect()
+        self.texts().flat_map(relations_in).collect()
     }
 
     /// Its session, and the first of its statements that could change anything.
@@ -121,6 +198,19 @@ impl Transaction<'_> {
         let line = |s: &Exchange| format!("{name}: {}\n     => {}", s.sql, s.reply);
         self.statements[..=at].iter().map(line).join("\n")
     }
+}
+
+fn words(sql: &str) -> impl Iterator<Item = &str> {
+    sql.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// The tables and views that a statement names, in order.
+fn relations_in(sql: &str) -> impl Iterator<Item = &str> {
+    words(sql).filter(|word| word.len() == 2 && word.starts_with(['t', 'v', 'm']))
+}
+
+fn is_view(name: &str) -> bool {
+    name.starts_with(['v', 'm'])
 }
 
 fn overlap(a: &Range<Instant>, b: &Range<Instant>) -> bool {
@@ -204,11 +294,12 @@ impl Record {
             return true;
         }
         let links = |s: &Exchange| s.sql.contains(" REFERENCES ") || s.sql.contains(" RENAME TO t");
-        let ours = transaction.relations();
-        other.is_committed
-            && other.has(Kind::Write)
+        let (ours, are_linked) =
+            (transaction.relations(), self.sessions.iter().flatten().any(links));
+        let wrote_nearby = other.has(Kind::Write)
             && (!ours.is_disjoint(&other.relations())
-                || ours.iter().any(|name| !name.starts_with('t'))
-                || self.sessions.iter().flatten().any(links))
+                || ours.into_iter().any(is_view)
+                || are_linked);
+        other.is_committed && (wrote_nearby || transaction.may_skew_with(other, are_linked))
     }
 }

@@ -56,6 +56,7 @@ struct Search<'a> {
     /// The latest item that was ever the first without a place.
     furthest: usize,
     /// The writers that used an old schema, and whose rows the migration to the new one had missed.
+    /// Those that Weir promises to refuse are left out.
     cyclic: BTreeSet<usize>,
 }
 
@@ -221,7 +222,9 @@ impl Search<'_> {
                     let has_rows = self.transactions[writer].has(Kind::Write);
                     // DDL is bound by ids, so it also outlasts a new name for what it altered.
                     let is_renamed = matches!(mismatch.theirs.code(), Some("42P01" | "42703"));
-                    if (kind == Kind::Read || has_rows || is_renamed) && self.needs_old_schema(item)
+                    if (kind == Kind::Read || has_rows || is_renamed)
+                        && self.needs_old_schema(item)
+                        && (is_renamed || !self.are_rivals(item, writer))
                     {
                         self.cyclic.insert(item);
                     }
@@ -246,6 +249,19 @@ impl Search<'_> {
             }
             _ => true,
         }
+    }
+
+    /// Whether Weir should have refused a writer whose rows change what `migration` read. That is
+    /// so if the writer used a view or a default which the migration changed.
+    fn are_rivals(&self, item: usize, migration: usize) -> bool {
+        let all = self.transactions;
+        let (writer, migration) = (&all[self.items[item].transaction], &all[migration]);
+        // With nothing else to blame, a view that it read must be above one that was replaced.
+        let is_sole_cause = migration.only_replaces_views()
+            && migration.migrates_during(&writer.life())
+            && all.iter().filter(|other| other.migrates_during(&writer.life())).count() == 1;
+        // If it has changed the schema itself, that and not its rows may be what the migration missed.
+        !writer.has(Kind::Ddl) && (is_sole_cause || writer.used_what_changed_in(migration))
     }
 
     fn remember(&mut self, item: usize, mismatch: Mismatch) {
