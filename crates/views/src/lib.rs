@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_expr::SortKey;
 use weir_log::{Step, Stream};
 use weir_net::Host;
@@ -42,7 +42,8 @@ use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
 use crate::limits::{
-    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, RESIZE_INTERVAL,
+    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, REGROWTH_DELAY,
+    RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -315,8 +316,14 @@ impl Views {
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
         let mut share = config.pool.cache(move || waker.notify_one());
+        let (mut half, mut grows_at) = (0, Instant::now());
         loop {
-            let half = share.room().min(config.view_memory) / 2;
+            let (offered, now) = (share.room().min(config.view_memory) / 2, Instant::now());
+            if offered < half {
+                (half, grows_at) = (offered, now + REGROWTH_DELAY);
+            } else if now >= grows_at {
+                half = offered;
+            }
             let (keys, answer_bytes) = answers.resize(half).await;
             let (cell_count, cell_bytes) = cells.cache.resize(config.cell_bytes + half).await;
             share.report(answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));

@@ -9,6 +9,9 @@ pub const MAX_SECTIONS: usize = 64;
 pub const ENTRY_BYTES: usize = 200;
 /// How often the caches look how much room they have, if nothing tells them sooner.
 pub const RESIZE_INTERVAL: Duration = Duration::from_millis(250);
+/// After they have had to shrink, they do not grow for this long. A growing cache takes whatever comes for
+/// hot, so one that kept growing and shrinking would let a scan push out what really is.
+pub const REGROWTH_DELAY: Duration = Duration::from_secs(10);
 
 /// The most answers that are looked at, to tell how many each view has.
 pub const MAX_ANSWERS_COUNTED: usize = 32 << 10;
