@@ -116,8 +116,6 @@ impl Writer<'_> {
             let values = match (if new.is_some() { key.on_update } else { key.on_delete }, new) {
                 (ReferentialAction::NoAction, _) => {
                     left = true;
-                    self.transaction
-                        .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
                     continue;
                 }
                 (ReferentialAction::Restrict, _) => return Err(still_referenced(reference, old)),
@@ -142,6 +140,8 @@ impl Writer<'_> {
                 (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
                 (ReferentialAction::SetDefault, _) => {
                     left = true;
+                    self.transaction
+                        .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
                     let default =
                         |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
                     let defaults: Vec<Expr> = key.columns.iter().map(default).collect();
