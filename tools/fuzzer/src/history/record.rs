@@ -88,7 +88,7 @@ impl Transaction<'_> {
         code == "42703"
             && copy.sql.starts_with(&format!("COPY {table} "))
             && words(&copy.sql).iter().any(|word| word == column)
-            && self.texts().any(drops)
+            && self.lasting_texts().any(drops)
     }
 
     /// Its statements that succeeded and were not rolled back, with each batch taken apart.

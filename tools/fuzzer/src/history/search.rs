@@ -318,7 +318,10 @@ impl Search<'_> {
             let is_excused = all.iter().any(|it| it.migrates_during(&time) && it.drops_a_column());
             return Ok((!is_excused).then_some(Mismatch { at, theirs: Reply::DONE }));
         }
-        if all.iter().any(|it| it.migrates_during(&time) && it.drops_column_missed_by(ours)) {
+        let is_dropper =
+            |it: &Transaction| it.migrates_during(&time) && it.drops_column_missed_by(ours);
+        // Its snapshot was taken by a statement after `BEGIN`.
+        if at > 1 && all.iter().any(is_dropper) {
             // A staged `COPY` gets that error at once. Its block's earlier statements may not be
             // possible after the migration, so PostgreSQL cannot be asked.
             return Ok(None);
