@@ -24,6 +24,8 @@ const ROWS_PER_CHANGE: usize = 16;
 const SPARE_ROWS: usize = 1024;
 /// The most that it may change in all. Beyond this, building them again is no dearer.
 const MAX_ROWS: usize = 100_000;
+/// And the most that those rows may take, before and after. It is half of what the log takes at once.
+const MAX_BYTES: usize = 32 << 20;
 
 const _: () = assert!(MAX_REFERRERS < SPARE_ROWS);
 
@@ -37,7 +39,7 @@ pub enum Stop {
     /// These are the changes so far, which include all those to the sources of the tables that asked.
     Unanswered(Vec<Change>),
     /// This stored table cannot follow the changes, and must be suspended: one of its expressions fails,
-    /// or too many of its rows would change.
+    /// or too much of it would change.
     Unfit(TableId),
 }
 
@@ -67,7 +69,7 @@ pub fn derive(
     let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
     due.extend(corrections.map(|corrections| corrections.table));
     let own_rows = changes.len() + corrections.map_or(0, |corrections| corrections.rows.len());
-    let (mut derived, mut unanswered) = (Vec::new(), BTreeSet::new());
+    let (mut derived, mut bytes, mut unanswered) = (Vec::new(), 0, BTreeSet::new());
 
     // A stored table is younger than its sources, so the order of ids is one in which changes flow.
     while let Some(id) = due.pop_first() {
@@ -93,8 +95,14 @@ pub fn derive(
         let mut changed = outcome.ok_or(Stop::Unfit(id))?;
         changed.retain(|_, (before, after)| before != after);
         let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
-        let change = |(old, new): &Delta| Change { table: id, before: pack(old), after: pack(new) };
-        derived.extend(changed.values().map(change));
+        for (old, new) in changed.values() {
+            let (before, after) = (pack(old), pack(new));
+            bytes += before.iter().chain(&after).map(|row| row.as_bytes().len()).sum::<usize>();
+            if bytes > MAX_BYTES {
+                return Err(Stop::Unfit(id));
+            }
+            derived.push(Change { table: id, before, after });
+        }
         if changed.len() > ROWS_PER_CHANGE * own_rows + SPARE_ROWS || derived.len() > MAX_ROWS {
             return Err(Stop::Unfit(id));
         }

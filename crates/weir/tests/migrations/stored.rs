@@ -412,3 +412,21 @@ fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
     })?;
     oracle.check_at_rest(&cluster)
 }
+
+#[test]
+fn a_write_that_would_change_too_many_of_their_bytes_succeeds() -> Result<()> {
+    let (_cluster, mut client) = site()?;
+    client.batch_execute(
+        "CREATE TABLE parents (id int PRIMARY KEY, name text);
+         CREATE TABLE children (id int PRIMARY KEY, parent int, weight int);
+         INSERT INTO parents VALUES (1, 'a');
+         INSERT INTO children SELECT g, 1, 1 FROM generate_series(1, 250) g",
+    )?;
+    client.batch_execute(
+        "CREATE MATERIALIZED VIEW letters AS
+         SELECT sum(weight * length(name)) FROM children JOIN parents ON parents.id = parent",
+    )?;
+    client.batch_execute("UPDATE parents SET name = repeat('y', 300000)")?;
+    ensure!(number(&mut client, "SELECT * FROM letters") == 250 * 300_000);
+    Ok(())
+}

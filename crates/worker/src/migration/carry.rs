@@ -201,7 +201,7 @@ impl Committing {
             let consequences =
                 Box::pin(self.transaction().consequences(&submission.changes, None, &backfilled))
                     .await?;
-            super::build::attach(&mut submission, consequences);
+            super::build::attach_or_suspend(&mut submission, consequences, &state.catalog);
             self.has_consequences = true;
         }
         Ok(Readiness::Ready(submission))

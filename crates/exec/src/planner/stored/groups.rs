@@ -7,8 +7,8 @@
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
-use weir_plan::{Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
-use weir_types::{Row, TableId, Value};
+use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
+use weir_types::{Row, TableId, Type, Value};
 
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
@@ -182,6 +182,8 @@ impl Planner<'_> {
         }
         // A test of the time can only be left to the reader, and only if a group passes or fails as a whole.
         let (mut tests, timed): (Vec<_>, Vec<_>) = mapped.tests.into_iter().partition(is_storable);
+        let of_source = &self.catalog.table(mapped.table)?.columns;
+        timed.iter().all(|test| treats_equals_alike(test, of_source)).then_some(())?;
         let (timed, stuck) =
             carry(timed, |column| keys.iter().position(|key| key.as_column() == Some(column)));
         let mut exprs = key.iter().chain(wanted.iter().flat_map(Aggregate::exprs));
@@ -388,6 +390,21 @@ impl Planner<'_> {
             block.outputs.iter().map(placed).collect(),
         ))
     }
+}
+
+/// Whether `test` is sure to say the same of values that are equal but not identical, as `'1 mon'` and
+/// `'30 days'` are.
+fn treats_equals_alike(test: &Expr, columns: &[Column]) -> bool {
+    use Type::{Bool, Date, Int2, Int4, Int8, Text, Time, Timestamp, TimestampTz};
+    let is_bare = |side: &Expr| side.as_column().is_some() || side.columns().is_empty();
+    let has_one_form = |column: usize| {
+        let ty = &columns[column].ty;
+        matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Date | Time | Timestamp | TimestampTz)
+    };
+    test.conjuncts().into_iter().all(|test| {
+        matches!(test, Expr::Compare(_, a, b) if is_bare(a) && is_bare(b))
+            || test.columns().into_iter().all(has_one_form)
+    })
 }
 
 /// Where the primary `key` of source `nth` is found among the columns that `at` places, and whether NULL
