@@ -51,6 +51,12 @@ fn random_histories_agree_with_postgres_while_keys_are_evicted() {
     keeps_its_promises("4KiB", 6..12);
 }
 
+fn accepts(script: &str) {
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    let tally = tester.replay(&script.parse().unwrap()).unwrap();
+    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+}
+
 #[test]
 fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
     let script = "a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int, i2 int)\n\
@@ -61,7 +67,20 @@ fn a_staged_copy_may_fail_at_once_for_a_column_that_was_dropped() {
                   c: ALTER TABLE t1 DROP i2 CASCADE\n\
                   a: COPY t1 (id, i1, i2) FROM STDIN CSV -- 9,5,2\n\
                   a: COMMIT";
-    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
-    let tally = tester.replay(&script.parse().unwrap()).unwrap();
-    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+    accepts(script);
+}
+
+#[test]
+fn a_lone_copy_may_break_a_constraint_that_was_added_while_it_waited() {
+    accepts(
+        "a: CREATE TABLE t3 (id int PRIMARY KEY, i1 int)\n\
+         a: SET weir.copy = 'staged'\n\
+         a: INSERT INTO t3 (id, i1) VALUES (26, 2)\n\
+         hold\n\
+         b: BEGIN\n\
+         b: ALTER TABLE t3 ADD CONSTRAINT c3 UNIQUE (i1)\n\
+         b: ALTER TABLE t3 RENAME i1 TO i5\n\
+         b: COMMIT\n\
+         a: COPY t3 (id, i1) FROM STDIN CSV -- 1,2",
+    );
 }

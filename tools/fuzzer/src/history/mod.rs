@@ -15,6 +15,7 @@
 //! - `57014`, if something was cancelled or dropped while the statement ran.
 //! - A transaction that was open during a migration may come before it in the order, though it
 //!   committed later. It may also fail with the error that the two together give in PostgreSQL.
+//!   So may a lone `COPY`, if the error is a constraint's.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
 //!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
 //!   It may also fail at its statement for a column that has been dropped since its snapshot.

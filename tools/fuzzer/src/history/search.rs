@@ -118,7 +118,9 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exc
     let Some(code) = statement.reply.code() else { return false };
     let is_commit = statement.kind() == Kind::Commit;
     let is_copy = |other: &Exchange| other.sql.starts_with("COPY");
-    if !transaction.is_block() || is_refused(statement) || code == "25P02" {
+    // A lone `COPY` keeps the names that it began with, and meets the constraints added since.
+    let is_carried = transaction.is_block() || (is_copy(statement) && code.starts_with("23"));
+    if !is_carried || is_refused(statement) || code == "25P02" {
         return false;
     } else if is_commit
         && (transaction.has(Kind::Ddl) || transaction.statements.iter().any(is_copy))
