@@ -84,3 +84,11 @@ fn a_lone_copy_may_break_a_constraint_that_was_added_while_it_waited() {
          a: COPY t3 (id, i1) FROM STDIN CSV -- 1,2",
     );
 }
+
+#[test]
+fn a_key_that_names_no_column_fails_in_postgres_too() {
+    accepts(
+        "a: CREATE TABLE t2 (id int PRIMARY KEY)\n\
+         a: CREATE MATERIALIZED VIEW m4 WITH (key = 'id, i2') AS SELECT * FROM t2",
+    );
+}

@@ -123,14 +123,18 @@ pub fn changes_beneath_views(sql: &str) -> bool {
 fn translate(sql: &str) -> String {
     let words = sql.split(' ').collect_vec();
     let query = || sql.split_once(" AS ").expect("a view has a query").1;
+    // A plain view has no key, so the key's columns are looked for in the view once it is made.
+    let key = sql.split_once("(key = '").and_then(|(_, rest)| rest.split_once('\''));
+    let find_key = |name| key.map(|(key, _)| format!("; SELECT {key} FROM {name} LIMIT 0"));
     match words[..] {
         _ if let Some((_, instead)) = sql.split_once(IN_POSTGRES) => instead.to_owned(),
         _ if let Some((all, _)) = any_rows_of(sql) => all.to_owned(),
         ["CREATE", "MATERIALIZED", "VIEW", name, ..] => {
-            format!("CREATE VIEW {name} AS {}", query())
+            format!("CREATE VIEW {name} AS {}{}", query(), find_key(name).unwrap_or_default())
         }
         ["CREATE", "OR", "REPLACE", "MATERIALIZED", "VIEW", name, ..] => {
-            format!("SELECT oracle.beneath_views($${}$$, '{name}')", query())
+            let find_key = find_key(name).unwrap_or_default();
+            format!("SELECT oracle.beneath_views($${}$$, '{name}'){find_key}", query())
         }
         ["ALTER", "TABLE", ..] if changes_beneath_views(sql) => {
             format!("SELECT oracle.beneath_views($${sql}$$, NULL)")
