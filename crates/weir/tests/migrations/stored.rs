@@ -427,6 +427,6 @@ fn a_write_that_would_change_too_many_of_their_bytes_succeeds() -> Result<()> {
          SELECT sum(weight * length(name)) FROM children JOIN parents ON parents.id = parent",
     )?;
     client.batch_execute("UPDATE parents SET name = repeat('y', 300000)")?;
-    ensure!(number(&mut client, "SELECT * FROM letters") == 250 * 300_000);
+    ensure!(number(&mut client, "SELECT * FROM letters")? == 250 * 300_000);
     Ok(())
 }
