@@ -14,7 +14,7 @@ use super::order::Order;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
 use crate::ast::{self, bail};
-use crate::decorrelate::Correlation;
+use crate::decorrelate::{Correlation, Spelling};
 use crate::limits;
 use crate::symbol::Level;
 
@@ -31,7 +31,9 @@ impl Binder<'_> {
     pub(super) fn cross_join(&mut self, left: Source, item: &Node, base: usize) -> Result<Source> {
         let right = self.right_side(&left, item, base)?;
         let order = self.order_of_join(JoinType::JoinInner, &left, &right);
-        let plan = self.join_plans(JoinType::JoinInner, left.plan, right.plan, Expr::TRUE)?;
+        let spellings = self.spellings(left.scope.types())?;
+        let plan =
+            self.join_plans(JoinType::JoinInner, left.plan, right.plan, Expr::TRUE, &spellings)?;
         Ok(Source { plan, scope: left.scope.merged(right.scope)?, order })
     }
 
@@ -39,6 +41,8 @@ impl Binder<'_> {
         let mut left = self.item(ast::required(&join.larg)?, base)?;
         let mut right = self.right_side(&left, ast::required(&join.rarg)?, base)?;
         let order = self.order_of_join(join.jointype(), &left, &right);
+        let spellings =
+            self.spellings(left.scope.types().into_iter().chain(right.scope.types()))?;
         let names: Vec<String> = if join.is_natural {
             let in_both = |name: &String| right.scope.fields.iter().any(|f| f.name == *name);
             left.scope.fields.iter().map(|field| field.name.clone()).filter(in_both).collect()
@@ -68,7 +72,7 @@ impl Binder<'_> {
             None => Expr::and(shared.iter().map(|both| both.equality.clone())),
         };
         self.require_per_row(&condition, "JOIN conditions")?;
-        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition);
+        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition, &spellings);
         let plan = plan.map_err(|error| match (join.jointype(), error.code) {
             // Each reads both of its sides twice, so a chain of them doubles at every step.
             (JoinType::JoinFull, SqlState::STATEMENT_TOO_COMPLEX) => {
@@ -122,7 +126,15 @@ impl Binder<'_> {
         Ok(Source { plan: right.plan, scope: right.scope.shifted(width), order })
     }
 
-    fn join_plans(&mut self, kind: JoinType, left: Plan, right: Plan, on: Expr) -> Result<Plan> {
+    /// `spellings` are for the columns of `left ++ right`.
+    fn join_plans(
+        &mut self,
+        kind: JoinType,
+        left: Plan,
+        right: Plan,
+        on: Expr,
+        spellings: &[Spelling],
+    ) -> Result<Plan> {
         // The level that `left` had while `right` was bound.
         let level = Level(self.scopes.len());
         let (lateral, subqueries) = (level.is_in_plan(&right), self.has(&on, |_| true));
@@ -134,34 +146,48 @@ impl Binder<'_> {
             }
             JoinType::JoinInner => {
                 let width = left.width() + right.width();
-                let mut stage = Stage::new(self.lateral(JoinKind::Inner, level, left, right)?);
+                let mut stage =
+                    Stage::new(self.lateral(JoinKind::Inner, level, left, right, spellings)?);
                 self.restrict(&mut stage, on)?;
                 truncate(stage.plan, width)
             }
             JoinType::JoinLeft => {
                 let matches = self.matches(level, left.width(), right, 0, on)?;
-                self.lateral(JoinKind::Left, level, left, matches)?
+                self.lateral(JoinKind::Left, level, left, matches, spellings)?
             }
             JoinType::JoinRight if !lateral && subqueries => {
                 let (left_width, right_width) = (left.width(), right.width());
                 let matches = self.matches(level, right_width, left, left_width, on)?;
-                let joined = self.lateral(JoinKind::Left, level, right, matches)?;
+                let joined = self.lateral(
+                    JoinKind::Left,
+                    level,
+                    right,
+                    matches,
+                    &past(left_width, spellings),
+                )?;
                 joined.select((right_width..right_width + left_width).chain(0..right_width))
             }
             _ if lateral => bail!(
                 INVALID_COLUMN_REFERENCE,
                 "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
             ),
-            _ if subqueries => self.keep_both(level, left, right, on)?,
+            _ if subqueries => self.keep_both(level, left, right, on, spellings)?,
             _ => self.keep_right(kind == JoinType::JoinFull, left, right, on)?,
         };
         limits::check(&plan)?;
         Ok(plan)
     }
 
-    fn lateral(&mut self, kind: JoinKind, level: Level, left: Plan, right: Plan) -> Result<Plan> {
+    fn lateral(
+        &mut self,
+        kind: JoinKind,
+        level: Level,
+        left: Plan,
+        right: Plan,
+        spellings: &[Spelling],
+    ) -> Result<Plan> {
         let columns: Vec<usize> = (0..left.width()).collect();
-        Correlation { level, columns: &columns, base: None, budget: &mut self.budget }
+        Correlation { level, columns: &columns, spellings, base: None, budget: &mut self.budget }
             .apply(kind, left, right)
     }
 
@@ -187,16 +213,29 @@ impl Binder<'_> {
     }
 
     /// A full join whose condition has subqueries, which are joined to each side's matches in turn.
-    fn keep_both(&mut self, level: Level, left: Plan, right: Plan, on: Expr) -> Result<Plan> {
+    fn keep_both(
+        &mut self,
+        level: Level,
+        left: Plan,
+        right: Plan,
+        on: Expr,
+        spellings: &[Spelling],
+    ) -> Result<Plan> {
         let (left_width, right_width) = (left.width(), right.width());
         let (left_again, right_again) = (self.budget.repeat(&left)?, self.budget.repeat(&right)?);
         let of_left = self.matches(level, left_width, right, 0, on.clone())?;
         let of_right = self.matches(level, right_width, left_again, left_width, on)?;
         // Both halves must judge a pair alike.
         let of_right = self.budget.repeat(&of_right)?;
-        let unmatched = self.lateral(JoinKind::Anti, level, right_again, of_right)?;
+        let unmatched = self.lateral(
+            JoinKind::Anti,
+            level,
+            right_again,
+            of_right,
+            &past(left_width, spellings),
+        )?;
         let padded = [vec![Expr::NULL; left_width], columns(0..right_width)].concat();
-        let kept = self.lateral(JoinKind::Left, level, left, of_left)?;
+        let kept = self.lateral(JoinKind::Left, level, left, of_left, spellings)?;
         Ok(Plan::Union(vec![kept, unmatched.project(padded)]))
     }
 
@@ -218,6 +257,13 @@ impl Binder<'_> {
             unmatched.project(padded),
         ]))
     }
+}
+
+/// The spellings of the columns after the first `width`, numbered from zero.
+fn past(width: usize, spellings: &[Spelling]) -> Vec<Spelling> {
+    let shift =
+        |old: &Spelling| Some(Spelling { index: old.index.checked_sub(width)?, ..old.clone() });
+    spellings.iter().filter_map(shift).collect()
 }
 
 /// Removes a column of `USING` from what unqualified names see of one side.

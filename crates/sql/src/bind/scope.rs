@@ -4,6 +4,8 @@
 //! [`Expr::Column`]; in one further out, it is a [symbol](crate::symbol) that makes the query
 //! correlated.
 
+use std::collections::BTreeMap;
+
 use pg_query::protobuf::Alias;
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
@@ -86,6 +88,12 @@ pub(super) struct Scope {
 }
 
 impl Scope {
+    /// The type of each column that has a name.
+    pub fn types(&self) -> BTreeMap<usize, Type> {
+        let fields = self.relations.iter().flat_map(|relation| &relation.fields);
+        fields.chain(&self.fields).map(|field| (field.column, field.ty.clone())).collect()
+    }
+
     pub fn of(relation: Relation) -> Scope {
         Scope { fields: relation.fields.clone(), relations: vec![relation], hidden: false }
     }

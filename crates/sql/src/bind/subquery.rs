@@ -6,7 +6,7 @@
 
 use pg_query::Node;
 use pg_query::protobuf::{SubLink, SubLinkType};
-use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, Typed};
+use weir_expr::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Typed};
 use weir_plan::{JoinKind, Plan};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
@@ -15,7 +15,7 @@ use super::deferred::{Kind, Stage};
 use super::query::Rows;
 use crate::algebra::{filter, truncate};
 use crate::ast::{self, bail, cast};
-use crate::decorrelate::Correlation;
+use crate::decorrelate::{Correlation, Spelling};
 use crate::optimize::{has_at_most_one_row, is_never_null};
 use crate::symbol::{Level, as_deferred};
 
@@ -25,6 +25,7 @@ pub(super) struct Subquery {
     pub plan: Plan,
     pub level: Level,
     question: Question,
+    spellings: Vec<Spelling>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -101,9 +102,10 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "subquery has too {problem} columns");
         }
         let mut args = Vec::new();
-        for (operand, _) in &mut operands {
+        for (operand, ty) in &mut operands {
             if !operand.is_constant() || self.has(operand, |_| true) {
-                args.push(std::mem::replace(operand, self.level().value(args.len())));
+                let value = std::mem::replace(operand, self.level().value(args.len()));
+                args.push((value, ty.clone()));
             }
         }
         let symbol =
@@ -118,14 +120,31 @@ impl Binder<'_> {
         &mut self,
         mut plan: Plan,
         question: Question,
-        mut args: Vec<Expr>,
+        args: Vec<Typed>,
     ) -> Result<Expr> {
+        let (mut args, types): (Vec<Expr>, Vec<Type>) = args.into_iter().unzip();
         let level = self.level();
         let used = level.used_by(&plan);
         let place = |column| args.len() + used.partition_point(|&other| other < column);
         level.replace_in_plan(&mut plan, &|column| level.value(place(column)));
+        let mut named = self.scope().types();
+        let taken = used.iter().filter_map(|column| Some((place(*column), named.remove(column)?)));
+        let spellings = self.spellings(types.into_iter().enumerate().chain(taken))?;
         args.extend(used.into_iter().map(Expr::Column));
-        self.defer(Kind::Subquery(Subquery { plan, level, question }), args)
+        self.defer(Kind::Subquery(Subquery { plan, level, question, spellings }), args)
+    }
+
+    /// A spelling for each of these outer values whose type needs one.
+    pub(super) fn spellings(
+        &mut self,
+        types: impl IntoIterator<Item = (usize, Type)>,
+    ) -> Result<Vec<Spelling>> {
+        let spell = |(index, ty)| {
+            let text =
+                self.resolver.cast((Expr::Column(0), ty), &Type::Text, CastContext::Explicit)?;
+            Ok(Spelling { index, text })
+        };
+        types.into_iter().filter(|(_, ty)| has_spellings(ty)).map(spell).collect()
     }
 
     /// Keeps the rows of `stage` for which `predicate` is true.
@@ -158,10 +177,10 @@ impl Binder<'_> {
         &mut self,
         stage: &mut Stage,
         kind: JoinKind,
-        Subquery { plan, level, question }: Subquery,
+        Subquery { plan, level, question, spellings }: Subquery,
         columns: &[usize],
     ) -> Result<()> {
-        let mut site = Site { stage, level, columns };
+        let mut site = Site { stage, level, columns, spellings: &spellings };
         let Question::Any(test) = question else { return self.apply(&mut site, kind, plan) };
         if kind == JoinKind::Semi {
             return self.apply(&mut site, kind, plan.filter(test));
@@ -186,10 +205,10 @@ impl Binder<'_> {
     pub(super) fn subquery_value(
         &mut self,
         stage: &mut Stage,
-        Subquery { plan, level, question }: Subquery,
+        Subquery { plan, level, question, spellings }: Subquery,
         columns: &[usize],
     ) -> Result<Expr> {
-        let mut site = Site { stage, level, columns };
+        let mut site = Site { stage, level, columns, spellings: &spellings };
         match question {
             Question::Value if has_at_most_one_row(&plan, self.catalog) => {
                 self.apply(&mut site, JoinKind::Left, plan)?;
@@ -262,13 +281,13 @@ impl Binder<'_> {
     }
 
     fn apply(&mut self, site: &mut Site, kind: JoinKind, inner: Plan) -> Result<()> {
-        let Site { ref mut stage, level, columns } = *site;
+        let Site { ref mut stage, level, columns, spellings } = *site;
         let base = match stage.base.take() {
             Some(base) => base,
             None => self.budget.copy(&stage.plan)?,
         };
         let mut correlation =
-            Correlation { level, columns, base: Some(&base), budget: &mut self.budget };
+            Correlation { level, columns, spellings, base: Some(&base), budget: &mut self.budget };
         stage.then(|outer| correlation.apply(kind, outer, inner))?;
         stage.base = Some(base);
         Ok(())
@@ -280,6 +299,16 @@ struct Site<'a> {
     stage: &'a mut Stage,
     level: Level,
     columns: &'a [usize],
+    spellings: &'a [Spelling],
+}
+
+/// Whether two values of this type can be equal without being the same.
+fn has_spellings(ty: &Type) -> bool {
+    match ty {
+        Type::Array(element) => has_spellings(element),
+        Type::Numeric(_) | Type::Float4 | Type::Float8 | Type::Interval | Type::Jsonb => true,
+        _ => false,
+    }
 }
 
 fn positive(count: Expr) -> Expr {

@@ -9,28 +9,43 @@ use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKey, JoinKind, Plan, Top};
 use weir_types::{Error, Result};
 
-use super::{Correlation, Detached, fill_empty_groups};
+use super::{Correlation, Detached, Spelling, fill_empty_groups};
 use crate::algebra::{columns, distinct, product, same_prefix};
 use crate::limits::{self, Budget};
 use crate::symbol::Level;
 
 pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -> Result<Detached> {
-    let Correlation { level, columns: outer_columns, base, ref mut budget } = *correlation;
+    let Correlation { level, columns: outer_columns, spellings, base, ref mut budget } =
+        *correlation;
     let values = level.used_by(&inner);
     let taken: Vec<usize> = values.iter().map(|&index| outer_columns[index]).collect();
     let base = base.filter(|base| taken.iter().all(|&column| column < base.width()));
-    let rows = distinct(budget.repeat(base.unwrap_or(outer))?.select(taken));
-    let plan = Domain { level, values: &values, rows, budget }.push_into(inner)?;
+    let mut keys: Vec<Expr> = values.iter().map(|&index| level.value(index)).collect();
+    let mut rows = budget.repeat(base.unwrap_or(outer))?.select(taken);
+    let mut exprs = columns(0..values.len());
+    for Spelling { index, text } in spellings {
+        let Ok(column) = values.binary_search(index) else { continue };
+        keys.push(text.substitute(&[level.value(*index)]));
+        exprs.push(text.map_columns(|_| column));
+    }
+    let width = keys.len();
+    if width > values.len() {
+        rows = rows.project(exprs);
+    }
+    let rows = distinct(rows);
+    let plan = Domain { level, values: &values, width, rows, budget }.push_into(inner)?;
     limits::check(&plan)?;
-    let same = |(column, &index)| Expr::Column(column).not_distinct(level.value(index));
-    let predicates = values.iter().enumerate().map(same).collect();
-    Ok(Detached { exprs: columns(values.len()..plan.width()), plan, predicates })
+    let same = |(column, key)| Expr::Column(column).not_distinct(key);
+    let predicates = keys.into_iter().enumerate().map(same).collect();
+    Ok(Detached { exprs: columns(width..plan.width()), plan, predicates })
 }
 
 struct Domain<'a> {
     level: Level,
     /// Which of the level's values each column holds, in order.
     values: &'a [usize],
+    /// How many columns there are, with the spellings that follow the values.
+    width: usize,
     rows: Plan,
     budget: &'a mut Budget,
 }
@@ -86,7 +101,7 @@ impl Domain<'_> {
         on: &[JoinKey],
         residual: Option<Expr>,
     ) -> Result<Plan> {
-        let (width, left_width, right_width) = (self.width(), left.width(), right.width());
+        let (width, left_width, right_width) = (self.width, left.width(), right.width());
         let left = self.push_into(left)?;
         let (right, prefix) = match self.level.is_in_plan(&right) {
             true => (self.push_into(right)?, width),
@@ -122,7 +137,7 @@ impl Domain<'_> {
         if !group.is_empty() {
             return Ok(groups);
         }
-        let width = self.width();
+        let width = self.width;
         let joined = self.rows()?.join(JoinKind::Left, groups, same_prefix(width), None);
         let values = 2 * width..joined.width();
         Ok(fill_empty_groups(joined.select((0..width).chain(values)), width, &aggregates))
@@ -132,28 +147,24 @@ impl Domain<'_> {
         self.budget.copy(&self.rows)
     }
 
-    fn width(&self) -> usize {
-        self.values.len()
-    }
-
     /// `expr` over rows that start with the domain's columns.
     fn expr(&self, expr: &Expr) -> Expr {
-        let mut expr = expr.map_columns(|column| self.width() + column);
+        let mut expr = expr.map_columns(|column| self.width + column);
         let place = |index| self.values.binary_search(&index).expect("the domain has every value");
         self.level.replace(&mut expr, &|index| Expr::Column(place(index)));
         expr
     }
 
     fn sort_key(&self, key: &SortKey) -> SortKey {
-        SortKey { column: self.width() + key.column, ..*key }
+        SortKey { column: self.width + key.column, ..*key }
     }
 
     fn projection(&self, exprs: &[Expr]) -> Vec<Expr> {
-        columns(0..self.width()).into_iter().chain(exprs.iter().map(|e| self.expr(e))).collect()
+        columns(0..self.width).into_iter().chain(exprs.iter().map(|e| self.expr(e))).collect()
     }
 
     /// The domain's columns, then `columns` of the rest.
     fn prefixed(&self, columns: &[usize]) -> Vec<usize> {
-        (0..self.width()).chain(columns.iter().map(|column| self.width() + column)).collect()
+        (0..self.width).chain(columns.iter().map(|column| self.width + column)).collect()
     }
 }

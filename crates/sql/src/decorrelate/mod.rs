@@ -23,12 +23,24 @@ struct Detached {
     exprs: Vec<Expr>,
 }
 
+/// The exact text of an outer value. `1.0` equals `1.00`, and `1 mon` equals `30 days`, but a
+/// subquery need not give the same answer for both.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Spelling {
+    /// Which of the level's values.
+    pub index: usize,
+    /// Its text, if the value is in column zero.
+    pub text: Expr,
+}
+
 /// How a subquery depends on the outer row.
 pub(crate) struct Correlation<'a> {
     /// The level that the subquery knows the outer row by.
     pub level: Level,
     /// The outer row's column for each of that level's values.
     pub columns: &'a [usize],
+    /// For those of the values that can be equal and yet differ, what tells them apart.
+    pub spellings: &'a [Spelling],
     /// The outer rows before any subquery was joined to them, if one has been. Taking a domain from
     /// these keeps each subquery from doubling all the earlier ones.
     pub base: Option<&'a Plan>,

@@ -93,6 +93,7 @@ files!(
     reads,
     series,
     sets,
+    spellings,
     subqueries,
     time,
     transactions,
