@@ -74,8 +74,20 @@ The generator avoids four smaller differences, each with a comment where it does
 even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it
 lets the older act first. And it checks a row that a `WITH` statement inserts before the second level of a cascade.
 
-The last run, at `431b30c`, took three minutes on 14 clusters: 804 histories, 76,164 statements and 858,398 more in audits. None failed, and six were
-undecided. That is too short to meet the open bugs, each of which was seen once in several thousand histories.
+An early run, at `431b30c`, took three minutes on 14 clusters: 804 histories, 76,164 statements and 858,398 more in audits. None failed, and six were
+undecided. That was too short to meet bugs that show once in several thousand histories.
+
+A run at `32bb53e` was meant to take an hour on six clusters, and stopped at its tenth failure, after 43 minutes and 4,379 histories. Twenty more minutes
+at `a5425f6` played 2,268 and had two. **No hour has passed without a failure.**
+
+| Failures | Cause | |
+|---|---|---|
+| 4 | A transaction was carried over a migration, and no serial order has both | Open, by design |
+| 2 | A staged `COPY` was judged by rows that contradicted its transaction's reads | Fixed |
+| 1 | A staged `COPY` got `40001` for a table that its transaction had read and that was dropped | Fixed |
+| 1 | A lone `COPY` failed when its column was dropped and added again | Fixed, unless the new type is neither the same nor wider |
+| 1 | A `TRUNCATE` without the right to it got `0A000` for a foreign key, where PostgreSQL gives `42501` | Open |
+| 3 | The test refused an error that was right | Its rules were corrected |
 
 ## Wrong guesses
 
