@@ -1,6 +1,6 @@
 //! Who the members are, and which of them hold each shard.
 //!
-//! The placement is in the log, so all workers move homes, lookups and the fan-out tree at one
+//! The placement is in the log, so all workers move their lookups and the fan-out tree at one
 //! position. It says where to ask, and is never the reason that an answer is right: a replica
 //! answers only for what it really holds.
 
@@ -16,9 +16,6 @@ use crate::tree::Tree;
 
 /// Copies of each shard, given enough workers.
 const REPLICATION: usize = 3;
-
-/// How many of a shard's replicas keep its share of each whole view.
-const KEEPERS: usize = 2;
 
 /// Names a member. A worker that leaves and joins again gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -160,38 +157,20 @@ impl Placement {
         serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
     }
 
-    /// The workers that are to keep the shard's share of each whole view.
-    ///
-    /// One that is down stays among them until it is given up, as it stays a replica: it mostly
-    /// returns, and building a copy would cost its peers most just when they carry its load. Only
-    /// while none of them is up does another replica stand in.
-    pub fn keepers(&self, shard: ShardId) -> impl Iterator<Item = WorkerId> {
-        let may_keep = |r: &&Replica| r.serving && (!r.leaving || self.is_up(r.worker));
-        let chosen = self.replicas(shard).iter().filter(may_keep).take(KEEPERS).map(|r| r.worker);
-        let is_orphan = !chosen.clone().any(|worker| self.is_up(worker));
-        chosen.chain(self.shard_home(shard).filter(|_| is_orphan))
-    }
-
     /// The shards that `worker` is to hold, in order.
     pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
         let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);
         self.shards().filter(move |(_, replicas)| held(replicas)).map(|(shard, _)| shard)
     }
 
-    /// The worker that should hold a key of a view: one of the live replicas of its shard, if
+    /// Where a client that routes by key sends its reads of one: a live replica of its shard, if
     /// there is any. Keys that agree in their first column share a home.
     ///
     /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys
     /// of a replica that comes or goes.
     pub fn home(&self, key: &Key) -> Option<WorkerId> {
-        self.home_among(key, |_| true)
-    }
-
-    /// The worker that would be the home of `key` if only the `eligible` ones were up.
-    pub fn home_among(&self, key: &Key, eligible: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
         let first = key.prefix(1);
         self.live_replicas(key.shard(self.shard_count()))
-            .filter(|&worker| eligible(worker))
             .max_by_key(|worker| xxh3_64_with_seed(first.as_bytes(), u64::from(worker.0)))
     }
 

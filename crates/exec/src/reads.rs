@@ -3,11 +3,13 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Amendment, Catalog, Index, Read, Revision};
+use weir_plan::{Amendment, Catalog, Index, Premise, Read, Revision};
 use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
 const MAX_QUERY_KEYS: usize = 20_000;
+/// So is a read of a larger key. A few such would take the memory that the next statement needs.
+const MAX_QUERY_KEY_BYTES: usize = 64 << 10;
 /// The most that one transaction may ask the leader to redo.
 const MAX_REVISIONS: usize = 1024;
 
@@ -20,12 +22,14 @@ pub(crate) struct Reads {
     /// The statements that each account for one read of a row by its primary key.
     revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
     revision_count: usize,
+    /// The views and defaults that were used.
+    pub premises: BTreeSet<Premise>,
 }
 
 impl Reads {
     pub fn new(budget: &Budget) -> Reads {
-        let (reads, query_keys, revisions, revision_count) = Default::default();
-        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count }
+        let (reads, query_keys, revisions, revision_count, premises) = Default::default();
+        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count, premises }
     }
 
     pub fn table(&mut self, table: TableId) {
@@ -34,7 +38,8 @@ impl Reads {
 
     /// Keys that a query looked up.
     pub fn keys(&mut self, index: &Index, keys: &[Key]) {
-        if self.query_keys + keys.len() > MAX_QUERY_KEYS {
+        let is_large = |key: &Key| key.heap_size() > MAX_QUERY_KEY_BYTES;
+        if self.query_keys + keys.len() > MAX_QUERY_KEYS || keys.iter().any(is_large) {
             return self.table(index.table);
         }
         let before = self.reads.len();
@@ -60,6 +65,16 @@ impl Reads {
     /// A key that a foreign key's check found, and needs only to stay.
     pub fn presence(&mut self, index: IndexId, key: &Key) {
         self.reads.insert(Read::Presence(index, key.clone()), 1);
+    }
+
+    /// Forgets the reads of some tables.
+    pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
+        self.reads.retain(|read, _| match read {
+            Read::Table(table) | Read::Schema(table) => !tables.contains(table),
+            Read::Key(index, _) | Read::Presence(index, _) => {
+                catalog.index(*index).is_none_or(|index| !tables.contains(&index.table))
+            }
+        });
     }
 
     pub fn list(&self) -> Vec<Read> {

@@ -11,9 +11,9 @@ pub const ENABLED: bool = cfg!(feature = "enabled");
 pub enum Bug {
     /// A voter says that it has an entry before it has synced it.
     AcknowledgeBeforeSync,
-    /// A fill is read one position late, so that a change is applied to it twice.
+    /// A fill is read one position late, so that it shows a change too soon, and then gets it again.
     RepeatChangeAfterFill,
-    /// A fill is read one position early, so that it never gets a change.
+    /// A fill is taken to be one position newer than it is, so that it never gets a change.
     SkipChangeAfterFill,
     /// A voter trusts its disk when it starts, although that may be an old copy.
     VoteAfterRollback,
@@ -21,6 +21,8 @@ pub enum Bug {
     ReadWithoutProof,
     /// The leader commits changes whatever has become of the rows that they were made from.
     SkipConflictCheck,
+    /// The leader keeps a gateway's changes to stored rows, although those rows have changed since.
+    SkipRedoOfStoredRow,
     /// A read disregards what its session has written and seen.
     IgnoreSessionFloor,
 }

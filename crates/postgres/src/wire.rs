@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
 use weir_plan::OutputColumn;
 use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{Interrupt, Lease, ResultRow, Rows, Ticket, TransactionStatus, Turnstile};
+use weir_worker::{Interrupt, Lease, Rows, Ticket, TransactionStatus, Turnstile};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -54,12 +54,11 @@ impl Delivery {
     /// one value, or be padded.
     pub(crate) fn admit(
         &mut self,
-        row: &ResultRow,
+        row: &[weir_types::Value],
         columns: &[OutputColumn],
         budget: &Budget,
     ) -> Result<()> {
-        let size =
-            |(index, column): (usize, &OutputColumn)| row.get(index).printed_size(&column.ty);
+        let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
         match columns.iter().enumerate().map(size).sum() {
             ..=SLOW_READER_BYTES => Ok(()),
             bytes @ ..=MAX_ROW_BYTES => {
@@ -280,11 +279,18 @@ impl Wire {
         interrupt: &Interrupt,
     ) -> (Result<T>, bool) {
         let (mut work, known) = (pin!(work), self.input.len());
-        let start = async { Ok(timeout(UNWATCHED, &mut work).await.ok()) };
-        match self.meanwhile(start).await {
-            Ok(Some(result)) => return (result, false),
-            Ok(None) => {}
-            Err(_) => interrupt.cancel(),
+        // The result is kept even if earlier replies cannot be sent, since finished work cannot be polled.
+        let mut early = None;
+        let start = async {
+            early = timeout(UNWATCHED, &mut work).await.ok();
+            Ok(())
+        };
+        let flushed = self.meanwhile(start).await;
+        if let Some(result) = early {
+            return (result, false);
+        }
+        if flushed.is_err() {
+            interrupt.cancel();
         }
         // The end of the input can be seen only by reading all that comes before it.
         while !self.broken && self.input.len() < EARLY_BYTES {
@@ -329,4 +335,19 @@ impl Wire {
         self.broken = true;
         Error::new(SqlState::CONNECTION_FAILURE, "connection to client lost")
     }
+}
+
+#[tokio::test]
+async fn work_may_end_while_replies_to_a_lost_client_are_being_sent() {
+    let (socket, client) = tokio::io::duplex(64);
+    drop(client);
+    let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
+    wire.output.0.extend_from_slice(b"a reply");
+    wire.reply_waiting = true;
+    let work = async {
+        tokio::task::yield_now().await;
+        Ok(7)
+    };
+    assert_eq!(wire.watching(work, &Interrupt::default()).await, (Ok(7), false));
+    assert!(wire.is_broken());
 }

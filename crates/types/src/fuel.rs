@@ -2,7 +2,7 @@
 //!
 //! A unit of fuel is about a nanosecond of work, or a byte made. What is spent depends only on the
 //! expressions and their row, never on a clock, so a row that runs out does so on every node, and a
-//! view can retract that error as it would any other.
+//! view can cache that error as it would any other answer.
 //!
 //! - One row may spend [`ROW`]. Its evaluation cannot pause, so beyond that it fails with `54000`.
 //! - A loop over rows reads a [`Meter`], and ends its batch or its page when that says so.
@@ -190,6 +190,11 @@ pub fn hold(bytes: usize) -> Result<()> {
 /// Says that a value of this size will outlive the work that made it.
 pub fn keep(bytes: usize) -> Result<()> {
     reserve(|reservation| reservation.kept += bytes)
+}
+
+/// Says that the values built so far are gone, or are about to get a lease of their own.
+pub fn release() -> Result<()> {
+    reserve(|reservation| (reservation.built, reservation.held) = (0, 0))
 }
 
 fn reserve(change: impl FnOnce(&mut Reservation)) -> Result<()> {

@@ -13,6 +13,7 @@ fn agrees(view_memory: &str, seeds: Range<u64>) {
     println!("{tally}");
     assert!(tally.differences.is_empty(), "{}", tally.differences.join("\n\n"));
     assert!(tally.refused() + tally.invalid <= tally.views / 20, "{tally}");
+    assert!(tally.cached > tally.keys / 2 && tally.stored > 0, "{tally}");
     assert!(tally.partial > tally.keys / 2 && tally.reads_with_rows > tally.reads / 5, "{tally}");
 }
 
@@ -91,4 +92,33 @@ fn a_key_that_names_no_column_fails_in_postgres_too() {
         "a: CREATE TABLE t2 (id int PRIMARY KEY)\n\
          a: CREATE MATERIALIZED VIEW m4 WITH (key = 'id, i2') AS SELECT * FROM t2",
     );
+}
+
+#[test]
+fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_it_used() {
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    for change in [
+        "CREATE OR REPLACE VIEW v1 AS SELECT id + 1 AS id FROM v0",
+        "CREATE OR REPLACE VIEW v0 AS SELECT id + 1 AS id FROM t0",
+        "ALTER TABLE t1 ALTER i1 SET DEFAULT 2",
+    ] {
+        let script = format!(
+            "a: CREATE TABLE t0 (id int PRIMARY KEY)\n\
+             a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int)\n\
+             a: INSERT INTO t0 (id) VALUES (1)\n\
+             a: CREATE VIEW v0 AS SELECT id FROM t0\n\
+             a: CREATE VIEW v1 AS SELECT id FROM v0\n\
+             a: BEGIN\n\
+             a: SELECT * FROM v1\n\
+             b: BEGIN\n\
+             b: SELECT * FROM t1\n\
+             b: {change}\n\
+             b: COMMIT\n\
+             a: INSERT INTO t1 (id) VALUES (1)\n\
+             a: COMMIT"
+        );
+        let tally = tester.replay(&script.parse().unwrap()).unwrap();
+        assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
+        assert_eq!(tally.errors.get("40001"), Some(&1), "{change}");
+    }
 }

@@ -4,15 +4,16 @@
 //! same text again pays for neither parsing nor binding. A binding is used only with the very
 //! catalog that it was made from.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Update};
+use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
+use weir_views::ViewQuery;
 
-use crate::access::{ViewRead, is_stored, reads_clock};
 use crate::footprint::{self, COLUMN_BYTES};
 
 /// Longer texts are mostly data, and unlikely to come again.
@@ -65,7 +66,7 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        let Bound { statement, params, zone, reads_settings, needs } =
+        let Bound { statement, params, zone, reads_settings, needs, premises } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let query = match &statement {
             Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
@@ -74,12 +75,14 @@ impl Source {
         Ok(Binding {
             bytes: footprint::of_statement(&statement, &catalog),
             lease: None,
-            view_read: query.and_then(|query| ViewRead::plan(query, &catalog)),
+            view_read: query.and_then(|query| ViewQuery::of(query, &catalog)).map(Arc::new),
             reads_data: query.is_some_and(|query| {
-                needs.names_a_relation() || query.plan.operators().any(is_stored)
+                needs.names_a_relation()
+                    || query
+                        .plan
+                        .operators()
+                        .any(|plan| matches!(plan, Plan::Table { .. } | Plan::View { .. }))
             }),
-            reads_clock: query.is_some_and(|query| reads_clock(&query.plan)),
-            inlined: OnceLock::new(),
             catalog,
             since,
             zone,
@@ -87,6 +90,7 @@ impl Source {
             statement,
             params,
             needs,
+            premises,
         })
     }
 }
@@ -102,17 +106,17 @@ pub(crate) struct Binding {
     pub statement: Statement,
     pub params: Vec<Type>,
     pub needs: Needs,
+    /// The views and the defaults that it uses.
+    pub premises: BTreeSet<Premise>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
-    /// Whether it is a query that uses `now()`, other than inside a materialized view.
-    pub reads_clock: bool,
-    pub view_read: Option<ViewRead>,
+    /// Present if it is a query of views whose answers can be cached.
+    pub view_read: Option<Arc<ViewQuery>>,
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
     pub lease: Option<Lease>,
-    inlined: OnceLock<Result<Option<Statement>>>,
 }
 
 impl Binding {
@@ -122,10 +126,20 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    /// What this `COPY` will have used if its rows are added under `catalog`.
+    pub(crate) fn premises_under(&self, catalog: &Catalog) -> Premises {
+        let Statement::CopyIn(copy) = &self.statement else {
+            panic!("other plans suit one catalog")
+        };
+        let later = Premise::of_later_columns(&copy.bound, catalog);
+        let used = self.premises.iter().copied().chain(later).collect();
+        Premises { version: self.catalog.version(), used }
+    }
+
     /// This `COPY`, to be run under a later `catalog`. Its rows are then treated like any older ones.
     pub(crate) fn carried_over(&self, catalog: Arc<Catalog>, since: Position) -> Binding {
-        assert!(matches!(self.statement, Statement::CopyIn(_)), "other plans suit one catalog");
         Binding {
+            premises: self.premises_under(&catalog).used,
             catalog,
             since,
             zone: self.zone.clone(),
@@ -134,30 +148,8 @@ impl Binding {
             needs: self.needs.clone(),
             view_read: None,
             lease: None,
-            inlined: OnceLock::new(),
             ..*self
         }
-    }
-
-    /// The statement with its views replaced by their definitions, which most reads never need.
-    pub(crate) fn over_tables(&self) -> Result<&Statement> {
-        let inline = || {
-            let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
-            let steps = match &self.statement {
-                Statement::Chain { steps, .. } => steps,
-                only => std::slice::from_ref(only),
-            };
-            if !steps.iter().filter_map(plan_of).flat_map(Plan::operators).any(is_view) {
-                return Ok(None);
-            }
-            let mut statement = self.statement.clone();
-            for plan in statement.plans_mut() {
-                *plan = weir_sql::inline_views(plan, &self.catalog)?;
-            }
-            Ok(Some(statement))
-        };
-        let inlined = self.inlined.get_or_init(inline).as_ref().map_err(Error::clone)?;
-        Ok(inlined.as_ref().unwrap_or(&self.statement))
     }
 }
 

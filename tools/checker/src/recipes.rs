@@ -138,7 +138,7 @@ const GROUPS: &[Recipe] = &[
             Vec::from_iter(ends.map(|((first, _), (_, last))| [first, digits, last.author]))
         },
     },
-    // A partition of its whole view has partners on other shards, two joins away.
+    // Its rows have partners on other shards, two joins away.
     Recipe {
         name: "total_of_joins",
         sql: "SELECT v.round, min(v.post) AS id, sum(p.score)::bigint AS a, max(u.balance) AS b \
@@ -150,6 +150,18 @@ const GROUPS: &[Recipe] = &[
                 Some([id, p.score, *s.accounts.get(&p.author)?])
             });
             Vec::from_iter(joined.reduce(|x, y| [x[0].min(y[0]), x[1] + y[1], x[2].max(y[2])]))
+        },
+    },
+    // Its groups are stored above a stored join, in which one account changes several rows.
+    Recipe {
+        name: "weighted",
+        sql: "SELECT p.round, p.author AS id, count(*) AS a, sum(p.score * u.balance)::bigint AS b \
+              FROM posts p JOIN accounts u ON u.id = p.author GROUP BY p.round, p.author",
+        rows: |s| {
+            let row = |(id, balance): (i64, i64)| {
+                [id, count(scores(s, id)), balance * scores(s, id).sum::<i64>()]
+            };
+            accounts(s).map(row).filter(|[_, posts, _]| *posts > 0).collect()
         },
     },
     Recipe {
@@ -184,7 +196,7 @@ const SETS: &[Recipe] = &[
             rows
         },
     },
-    // Rows of no round make its whole view too long to be sent to every worker.
+    // Rows of no round make its whole view long.
     Recipe {
         name: "long_union_all",
         sql: "SELECT round, id, author AS a, score AS b FROM posts \
@@ -271,6 +283,17 @@ const RANKINGS: &[Recipe] = &[
             let rank = |own| 1 + count(accounts(s).filter(|(_, balance)| *balance < own));
             let ranked = accounts(s).map(|(id, balance)| [id, balance, rank(balance)]);
             ranked.filter(|[_, _, rank]| *rank <= 2).collect()
+        },
+    },
+    // It is read by merging a list of posts for each account.
+    Recipe {
+        name: "timeline",
+        sql: "SELECT * FROM (SELECT u.round, p.id, p.score AS a, row_number() OVER \
+              (PARTITION BY u.round ORDER BY p.score DESC, p.id) AS b FROM accounts u \
+              JOIN posts p ON p.author = u.id) ranked WHERE b <= 3",
+        rows: |s| {
+            let ranked = best_first(posts(s).filter(|(_, p)| s.accounts.contains_key(&p.author)));
+            (1..=3).zip(ranked).map(|(rank, (id, p))| [id, p.score, rank]).collect()
         },
     },
     Recipe {

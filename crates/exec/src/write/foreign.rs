@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use weir_expr::{CastContext, Context, Expr, Resolver};
-use weir_plan::{Column, ForeignKey, Index, JoinKind, Plan, ReferentialAction, Table, Top};
+use weir_plan::{
+    Column, ForeignKey, Index, JoinKind, Plan, Premise, ReferentialAction, Table, Top,
+};
 use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
 
 use super::writer::{Edit, Writer};
@@ -138,6 +140,8 @@ impl Writer<'_> {
                 (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
                 (ReferentialAction::SetDefault, _) => {
                     left = true;
+                    self.transaction
+                        .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
                     let default =
                         |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
                     let defaults: Vec<Expr> = key.columns.iter().map(default).collect();

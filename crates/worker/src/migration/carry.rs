@@ -8,19 +8,22 @@
 //! - If its rows break a constraint that is still being added, it waits to see whether that is
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through.
+//!
+//! The exception is a migration that changed a view or a default which the transaction used, and whose
+//! own transaction read a table that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
-use weir_cluster::{MigrationId, Submission};
+use tokio::time::{Instant, timeout};
+use weir_cluster::{Command, MigrationId, Rival, Submission};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Constraint};
+use weir_plan::{Amendment, Catalog, Constraint, Premise, Premises};
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
-use super::concurrent_change;
+use super::{Draft, concurrent_change};
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::workspace::Workspace;
@@ -37,9 +40,14 @@ pub(crate) struct Committing {
     /// The value of `now()`.
     now: i64,
     retry: Retry,
+    /// For a transaction that changes the schema, what others must know of it.
+    rival: Option<Rival>,
+    /// Whether it has looked at stored tables, besides what its statements read.
+    has_consequences: bool,
 }
 
 /// Whether a transaction can go to the log.
+#[expect(clippy::large_enum_variant, reason = "nearly every write is ready")]
 pub(crate) enum Readiness {
     /// It can, as this.
     Ready(Submission),
@@ -50,11 +58,25 @@ pub(crate) enum Readiness {
 impl Committing {
     /// `retry` says who would run the transaction again after a conflict.
     pub fn new(workspace: Workspace, now: i64, retry: Retry) -> Committing {
-        Committing { known: workspace.step().state.catalog.clone(), workspace, now, retry }
+        Committing {
+            known: workspace.step().state.catalog.clone(),
+            workspace,
+            now,
+            retry,
+            rival: None,
+            has_consequences: false,
+        }
     }
 
     pub fn transaction(&self) -> &Transaction {
         &self.workspace.transaction
+    }
+
+    /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
+    pub fn will_publish(&mut self, draft: &Draft) {
+        let altered = Premise::altered(draft.base(), draft.catalog());
+        let read = self.transaction().sources();
+        self.rival = (!altered.is_empty() && !read.is_empty()).then_some(Rival { altered, read });
     }
 
     /// Commits a transaction that has not changed the schema, and took `run` to make.
@@ -65,12 +87,19 @@ impl Committing {
         guard: &Guard,
     ) -> Result<Position> {
         let worker = self.workspace.worker().clone();
-        let mut attempts = 0..MAX_ATTEMPTS;
+        let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
         loop {
+            let started = Instant::now();
             match guard.run(self.prepare(None)).await? {
                 Readiness::Ready(submission) => {
                     let submission = Submission { reads_any_schema: true, ..submission };
-                    match worker.contend(submission, run, self.retry, losses).await {
+                    // If it has lost though its statements' reads hold, only the commit is repeated, and
+                    // that here. So it may hold back the writers of a group whose maximum it looks up.
+                    let (run, retry) = match std::mem::take(&mut is_first) {
+                        true => (run, self.retry),
+                        false => (started.elapsed(), Retry::Ours),
+                    };
+                    match worker.contend(submission, run, retry, losses).await {
                         Err(Refusal::Conflict { .. })
                             if self.may_be_outdated() && attempts.next().is_some() => {}
                         verdict => return Ok(verdict?),
@@ -83,10 +112,11 @@ impl Committing {
         }
     }
 
-    /// Whether a conflict may be the doing of a migration, and not of a row that its statements read.
+    /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.
     fn may_be_outdated(&self) -> bool {
         let head = self.workspace.worker().stream().head();
-        head.state.catalog.version() != self.workspace.step().state.catalog.version()
+        self.has_consequences
+            || head.state.catalog.version() != self.workspace.step().state.catalog.version()
             || head.state.pending_constraints().next().is_some()
     }
 
@@ -99,12 +129,24 @@ impl Committing {
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
     /// read has changed.
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
-        let (worker, validation) = (self.workspace.worker(), self.workspace.validation());
+        let worker = self.workspace.worker();
         // The verdict is from after `step`, which is committed.
-        let refusal = match validation.reads.is_empty() {
-            true => None,
-            false => worker.submit(validation).await.err(),
+        let validate = async || match self.workspace.validation() {
+            validation if validation.reads.is_empty() => None,
+            validation => worker.submit(validation).await.err(),
         };
+        let mut refusal = validate().await;
+        if let Some(Refusal::Conflict { at }) = refusal {
+            worker.catch_up(at).await;
+            // It may have read a stored table that is no longer kept, though nothing beneath that has changed.
+            let is_outdated = !Arc::ptr_eq(
+                &worker.stream().head().state.catalog,
+                &self.workspace.step().state.catalog,
+            );
+            if is_outdated && self.transaction().coarsen_stored_reads() {
+                refusal = validate().await;
+            }
+        }
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
         }
@@ -118,7 +160,12 @@ impl Committing {
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
+        let premises =
+            Premises { version: self.known.version(), used: self.transaction().premises() };
         if !Arc::ptr_eq(&self.known, &state.catalog) {
+            if state.rivals.forbid(&premises, self.transaction().tables_written()) {
+                return Err(concurrent_change());
+            }
             self.transaction().check_dropped_columns(&self.known)?;
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
@@ -139,11 +186,24 @@ impl Committing {
                 Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
             }
         }
-        let mut submission = self.workspace.submission();
+        let mut submission = Submission { premises, ..self.workspace.submission() };
         submission.reads.append(&mut reads);
+        submission.commands.extend(self.rival.clone().map(Command::Rival));
         // The leader would redo an update without regard to a constraint that is not published.
         let is_free = |amendment: &Amendment| !pending.iter().any(|(_, c)| may_break(amendment, c));
         submission.amendments.retain(is_free);
+        if submission
+            .changes
+            .iter()
+            .any(|change| !state.catalog.derived_from(change.table).is_empty())
+        {
+            let backfilled = state.backfilled();
+            let consequences =
+                Box::pin(self.transaction().consequences(&submission.changes, None, &backfilled))
+                    .await?;
+            super::build::attach_or_suspend(&mut submission, consequences, &state.catalog);
+            self.has_consequences = true;
+        }
         Ok(Readiness::Ready(submission))
     }
 

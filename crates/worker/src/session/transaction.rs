@@ -291,13 +291,12 @@ impl Session {
         if !data.has_written()
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
-            && !read.basis.has_clock
-            && let Some(keys) = read.keys.list(&context)?
-            && let Ok(answer) = self.read_view(read, &keys, params, snapshot).await?
+            && !read.program.reads_clock()
+            && let Some(answer) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
             self.data().view_reads.push(&binding, params);
-            return self.finish(read, answer.rows?, keys.len(), &context);
+            return answer.rows.map(Rows::cached);
         }
         self.worker.metrics().one_off_reads.inc();
         self.data().workspace.query(&binding, &context).map(Rows::streamed)
@@ -361,8 +360,16 @@ impl Session {
         match result {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) => {
-                let validation = self.data().workspace.validation();
-                let refusal = self.worker.submit(validation).await.err();
+                let data = self.data();
+                let (validation, run) = (data.workspace.validation(), data.pinned.elapsed());
+                // A batch is run again until this holds, which on a busy table takes precedence.
+                let refusal = match self.in_block() {
+                    true => self.worker.submit(validation).await,
+                    false => {
+                        self.worker.contend(validation, run, Retry::Ours, &mut self.losses).await
+                    }
+                }
+                .err();
                 let conflict = self.refused(refusal.ok_or(error)?).await;
                 let workspace = &self.data().workspace;
                 workspace.check_tables_remain(&workspace.step().state.catalog)?;

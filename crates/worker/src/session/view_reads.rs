@@ -1,7 +1,7 @@
 //! The queries of a transaction that views have answered.
 //!
 //! Most transactions that read views never write, so these are only listed. The first write finds
-//! out which rows of tables they rested on, by computing the [`Basis`](crate::access::Basis) of each.
+//! out which rows of tables they rested on, by running each again. It reads the same rows, since it has the same plan.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use weir_expr::Context;
+use weir_plan::Premise;
 use weir_types::{Result, TableId, Value};
 
 use super::transaction::depends_on_rows;
@@ -32,6 +33,8 @@ pub(super) struct ViewReads {
     plan_bytes: usize,
     /// The tables under the reads that there was no room to list. They count as read in full.
     tables: BTreeSet<TableId>,
+    /// The views that those reads used.
+    premises: BTreeSet<Premise>,
 }
 
 impl ViewReads {
@@ -54,9 +57,10 @@ impl ViewReads {
     pub fn push(&mut self, binding: &Arc<Binding>, params: &[Value]) {
         let bytes: usize = params.iter().map(|value| size_of::<Value>() + value.heap_size()).sum();
         if self.is_full() || bytes > MAX_BYTES {
+            self.premises.extend(&binding.premises);
             return self
                 .tables
-                .extend(binding.view_read.iter().flat_map(|read| &read.basis.tables));
+                .extend(binding.view_read.iter().flat_map(|read| read.program.tables()));
         }
         let mut recent = self.bindings.iter().enumerate().rev();
         let index = match recent.find(|(_, known)| Arc::ptr_eq(known, binding)) {
@@ -76,20 +80,20 @@ impl ViewReads {
     pub async fn account(&mut self, workspace: &Workspace, now: i64) -> Result<()> {
         while let Some((index, params)) = self.reads.last().cloned() {
             let binding = &self.bindings[index];
-            let basis = &binding.view_read.as_ref().expect("a view answered it").basis;
+            let program = &binding.view_read.as_ref().expect("a view answered it").program;
             let compute = async {
-                let context = Context::new(&self.params[params], now);
-                let batches = workspace.run(basis.query(&binding.catalog)?, &context, None)?;
+                let batches = workspace.query(binding, &Context::new(&self.params[params], now))?;
                 batches.try_for_each(async |_| Ok(())).await
             };
             match compute.await {
                 // A row that fails, or too many rows, must not fail a write that has no use for them.
-                Err(error) if depends_on_rows(&error) => self.tables.extend(&basis.tables),
+                Err(error) if depends_on_rows(&error) => self.tables.extend(program.tables()),
                 result => result?,
             }
             self.reads.pop();
         }
-        let tables = std::mem::take(self).tables;
+        let ViewReads { tables, premises, .. } = std::mem::take(self);
+        workspace.transaction.rely_on(premises);
         tables.into_iter().for_each(|table| workspace.transaction.assume_read(table));
         Ok(())
     }
