@@ -21,7 +21,7 @@ and it needs every operator a second time, in incremental form. **So the two wer
 
 With no push to answers, a whole view is only a statement without parameters, and keys need no homes: a worker computes what it is asked from cells that
 it has or fetches. That removed the graphs, lanes, forwarding, the feeds and mergers of whole views, and the scratch store. It also removed the collapse at
-200 workers by construction, since no worker depends on another's view state, though that has not been run at that size.
+200 workers by construction, since no worker depends on another's view state, and the check of faults on 200 workers then passed for the first time. Speed has not been measured at that size.
 
 ## What is cached is the statement
 
