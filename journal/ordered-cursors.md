@@ -40,7 +40,7 @@ videos tie at no likes. So a limit in a view breaks ties by one column that tell
 - A merge of lists of one row each counted as ordered, and so hid the need for a ranking.
 - The ranked feed's first plan read every video of each topic before it merged, because only the greedy order's own prefix was tried before the leader.
 - Planning a nested subquery both as a probe and as a whole doubled the work at each level. All searches now share one budget.
-- `first-page` alone did 93,000 reads/s, and after another shape 1,300, with reads that took seconds. The plan was right, so we suspected the index of an order
+- `first-page` did 93,000 reads/s alone at scale 0.3, and 1,300 after other shapes at scale 1, with reads that took seconds. The plan was right, so we suspected the index of an order
   that was still being built; a profile showed RocksDB walking backwards through the rows of a *dropped* index. It looks one key ahead, and backwards it heeds no
   bound while it skips deleted ranges. A backward scan now reads its first four keys forwards, and so never steps off its own start. Only running the shapes one
   after another on one cluster showed it.

@@ -1,3 +1,5 @@
+//! A cell against a model of its rows: it stays a true prefix, its versions end when they must, and it is given up unread.
+
 use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
