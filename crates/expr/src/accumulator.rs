@@ -239,7 +239,12 @@ fn finish_sum(sum: &Sum, function: &AggregateFunction) -> Result<Value> {
         AggregateFunction::Avg(ty) => {
             let (divide, count_type) = division(ty);
             let count = convert(sum.count().into(), &Type::Int8, &count_type, Method::Assign)?;
-            divide.call(&[sum.total(ty)?, count], &Context::default())
+            // PostgreSQL begins an average at `0`, so one of floats is never `-0`.
+            let total = match sum.total(ty)? {
+                Value::Float(total) => Value::Float(total + 0.0),
+                total => total,
+            };
+            divide.call(&[total, count], &Context::default())
         }
         _ => unreachable!("{function:?} is not a sum"),
     }

@@ -1,7 +1,7 @@
 //! Sums that are exact, so that a retraction undoes an addition and order does not matter.
 //!
 //! Floats are added as the decimals that they exactly are, and rounded once, at the end. What no
-//! addition can undo (an infinity, NaN, the greatest scale) is counted instead.
+//! addition can undo (an infinity, NaN, the greatest scale, the sign of zero) is counted instead.
 
 use serde::{Deserialize, Serialize};
 use weir_types::{Interval, Numeric, Result, Type, Value};
@@ -23,6 +23,7 @@ pub(crate) struct Sum {
 struct Rest {
     finite: Numeric,
     /// In order, how many terms have each mark: an infinity, NaN, or zero at the term's scale.
+    /// Of floats, only `-0` is marked with a zero.
     marks: Vec<(Numeric, i64)>,
     months: i128,
     days: i128,
@@ -52,6 +53,9 @@ impl Sum {
         self.count += diff;
         match term {
             Value::Int(int) => self.whole += i128::from(*int) * i128::from(diff),
+            Value::Float(float) if *float == 0.0 && float.is_sign_negative() => {
+                self.rest().mark(Numeric::default(), diff);
+            }
             Value::Float(float) => self.rest().add(&Numeric::from_f64_exact(*float), diff),
             Value::Numeric(number) => {
                 self.rest().add(number, diff);
@@ -121,7 +125,11 @@ impl Sum {
                     .bounded()?
             }
         };
+        let is_all_zeros = |rest: &Rest| rest.marks == [(Numeric::default(), self.count)];
         match ty {
+            Type::Float4 | Type::Float8 if self.rest.as_deref().is_some_and(is_all_zeros) => {
+                Ok(Value::Float(-0.0))
+            }
             Type::Float8 if exact.is_finite() => checked_float(exact.to_f64(), &[], true),
             _ => convert(exact.into(), &Type::Numeric(None), ty, Method::Assign),
         }
