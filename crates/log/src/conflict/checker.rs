@@ -260,8 +260,13 @@ impl Batch<'_> {
                 Read::Key(index, key) | Read::Presence(index, key) => {
                     let dropped = || self.dropped.iter().find(|other| other.id == *index);
                     match catalog.index(*index).or_else(dropped).map(|index| index.table) {
-                        // Nothing is known of what was written under its keys.
-                        None => (None, Some(self.span.last)),
+                        // Nothing is known of what was written under its keys, so any write counts.
+                        None => match self.history.table_of_faded(*index) {
+                            Some(table) if catalog.table(table).is_some() => {
+                                (Some(table), any_row(table))
+                            }
+                            _ => (None, Some(self.span.last)),
+                        },
                         Some(table) if key.is_empty() => (Some(table), any_row(table)),
                         Some(table) => {
                             let written = |token| spans().find_map(|s| s.written(table, token));

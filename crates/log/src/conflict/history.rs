@@ -4,11 +4,11 @@
 //! room the oldest are shed first, so a bulk load cannot push out verdicts. After a minute only
 //! the last write to each table is known, which still lets a long transaction on quiet tables commit.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use weir_cluster::{ClusterState, Entry, SubmissionId};
 use weir_plan::Catalog;
-use weir_types::Position;
+use weir_types::{IndexId, Position, TableId};
 
 use super::span::Span;
 use crate::protocol::Refusal;
@@ -21,6 +21,9 @@ const SPANS: usize = 16;
 /// Twice the interval of an idle log. An outage, or a jump of the clock, ages nothing further.
 const MAX_STEP_MICROS: i64 = 200_000;
 
+/// How many indexes that were dropped before the window are remembered. The oldest go first.
+const MAX_FADED_INDEXES: usize = 1 << 14;
+
 /// With the slack of a hash table.
 const TOKEN_BYTES: u64 = 48;
 const VERDICT_BYTES: u64 = 64;
@@ -30,6 +33,8 @@ pub struct History {
     start: Position,
     /// All that is left of the spans that have expired.
     faded: Span,
+    /// The table of each index that was dropped in those spans.
+    faded_indexes: BTreeMap<IndexId, TableId>,
     /// Oldest first, each with the age of the log when it was opened.
     spans: VecDeque<(i64, Span)>,
     age_micros: i64,
@@ -43,6 +48,7 @@ impl History {
         Self {
             start,
             faded: Span { last: start, ..Span::default() },
+            faded_indexes: BTreeMap::new(),
             spans: VecDeque::new(),
             age_micros: 0,
             max_tokens: (memory_bytes / 3 * 2 / TOKEN_BYTES) as usize,
@@ -93,6 +99,11 @@ impl History {
         self.faded.last
     }
 
+    /// The table of an index that was dropped so long ago that its keys are no longer recorded.
+    pub(super) fn table_of_faded(&self, index: IndexId) -> Option<TableId> {
+        self.faded_indexes.get(&index).copied()
+    }
+
     pub(super) fn max_tokens(&self) -> usize {
         self.max_tokens
     }
@@ -122,7 +133,11 @@ impl History {
             kept += 1;
         }
         for (_, span) in self.spans.drain(..self.spans.len() - kept) {
+            self.faded_indexes.extend(span.dropped.iter().map(|index| (index.id, index.table)));
             self.faded.absorb(span, catalog);
+        }
+        while self.faded_indexes.len() > MAX_FADED_INDEXES {
+            self.faded_indexes.pop_first();
         }
     }
 }

@@ -355,10 +355,22 @@ fn a_read_through_a_dropped_index_meets_just_the_writes_to_its_key() {
     assert!(log.submit(&quiet).is_ok());
     assert_eq!(log.submit(&busy), Err(Refusal::Conflict { at }));
 
-    // Once the index is forgotten, nothing vouches for the read, however late its snapshot.
+    // Once its keys are no longer recorded, any write to the table may have been to this one.
     log.idle(70);
     let slow = Submission { snapshot: log.history.last(), ..slow };
-    assert!(matches!(log.submit(&slow), Err(Refusal::Conflict { .. })));
+    let at = log.write(vec![insert(VOTES, [1, 5, 0])]);
+    assert_eq!(log.submit(&slow), Err(Refusal::Conflict { at }));
+}
+
+#[test]
+fn an_index_that_was_dropped_long_ago_fails_no_reader_of_a_quiet_table() {
+    let mut log = Log::new(PLENTY);
+    let slow = log.begin(vec![key(BY_STORY, &[2])], vec![insert(VOTES, [1, 2, 0])]);
+    log.declare(vec![Edit::Remove(ObjectId::Index(BY_STORY))]);
+    log.idle(70);
+    let envelope = Envelope::new(&slow, log.history.last());
+    let (_, verdicts) = log.checker.propose(&log.history, &[envelope], log.time, Position(0));
+    assert_eq!(verdicts, [Some(Ok(log.history.last().next()))]);
 }
 
 #[test]
