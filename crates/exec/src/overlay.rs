@@ -16,12 +16,20 @@ pub(crate) type RowId = (TableId, Key);
 pub(crate) struct Version {
     pub before: Option<Row>,
     pub after: Option<Row>,
+    /// The snapshot's row that updates made `after` from, if one of them changed its primary key.
+    pub moved_from: Option<Row>,
 }
 
 impl Version {
-    /// Gives both rows a value for each of `columns`, and no others.
+    /// Gives its rows a value for each of `columns`, and no others.
     pub fn fit(&mut self, columns: &[Column]) {
-        self.before.iter_mut().chain(&mut self.after).for_each(|row| fit(row, columns));
+        let rows = [&mut self.before, &mut self.after, &mut self.moved_from];
+        rows.into_iter().flatten().for_each(|row| fit(row, columns));
+    }
+
+    /// The snapshot's row whose values `after` has, but for those that statements gave it.
+    pub fn origin(&self) -> Option<&Row> {
+        self.moved_from.as_ref().or(self.before.as_ref())
     }
 }
 

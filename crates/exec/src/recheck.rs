@@ -87,7 +87,7 @@ impl Transaction {
             };
             let versions = || self.scope.overlay.versions(id);
             check_dropped((old, new), || {
-                versions().filter_map(|v| Some((v.before.as_ref(), v.after.as_ref()?)))
+                versions().filter_map(|v| Some((v.origin(), v.after.as_ref()?)))
             })?;
         }
         Ok(())

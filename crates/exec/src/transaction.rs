@@ -291,14 +291,18 @@ impl Transaction {
         id: RowId,
         current: Option<&Row>,
         after: Option<Row>,
+        moved_from: Option<Row>,
     ) -> Result<()> {
         let Scope { catalog, overlay, .. } = &mut self.scope;
         let entries = catalog.indexes_of(id.0).len() + 2;
         let rows = current.into_iter().chain(&after).map(Row::heap_size).sum::<usize>();
         self.lease.grow(entries * (size_of::<(RowId, Version)>() + id.1.heap_size()) + rows)?;
         let before = overlay.get(&id).map_or(current, |version| version.before.as_ref()).cloned();
-        let replaced =
-            Arc::make_mut(overlay).set(catalog, id.clone(), Some(Version { before, after }));
+        let replaced = Arc::make_mut(overlay).set(
+            catalog,
+            id.clone(),
+            Some(Version { before, after, moved_from }),
+        );
         self.undo.push((id, replaced));
         Ok(())
     }

@@ -11,7 +11,7 @@ use weir_plan::{Index, Plan, Range, RowOrder, Table};
 use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
-use crate::overlay::fit;
+use crate::overlay::{Version, fit};
 use crate::scope::Shared;
 use crate::slices::pace;
 use crate::{Savepoint, Transaction, Written, violation};
@@ -133,10 +133,21 @@ impl<'a> Writer<'a> {
         let id = |row: &Row| (table.id, row.key(&primary.columns));
         let leaves = |edit: &Edit| unique().any(|index| edit.leaves(index));
         let shared = self.transaction.scope.shared.clone();
+        // By their place in `edits`, the snapshot's rows that end up under another primary key.
+        let mut moved = HashMap::default();
         if edits.iter().any(|edit| edit.old.is_some()) {
-            let vacate = |at: usize| match edits[at].old.as_ref().filter(|_| leaves(&edits[at])) {
-                Some(old) => self.transaction.put(id(old), Some(old), None),
-                None => Ok(()),
+            let vacate = |at: usize| {
+                let Some(old) = &edits[at].old else { return Ok(()) };
+                let (id, overlay) = (id(old), &self.transaction.scope.overlay);
+                let origin = match edits[at].leaves(&primary) {
+                    true => overlay.get(&id).map_or(Some(old), Version::origin),
+                    false => overlay.get(&id).and_then(|version| version.moved_from.as_ref()),
+                };
+                moved.extend(edits[at].new.as_ref().and(origin).map(|row| (at, row.clone())));
+                match leaves(&edits[at]) {
+                    true => self.transaction.put(id, Some(old), None, None),
+                    false => Ok(()),
+                }
             };
             shared.for_each(0..edits.len(), vacate).await?;
         }
@@ -151,7 +162,7 @@ impl<'a> Writer<'a> {
                 }
             }
             let current = edit.old.as_ref().filter(|_| !leaves(edit));
-            self.transaction.put(id(new), current, Some(new.clone()))
+            self.transaction.put(id(new), current, Some(new.clone()), moved.remove(&at))
         };
         shared.for_each(0..edits.len(), occupy).await?;
         Ok(edits)
