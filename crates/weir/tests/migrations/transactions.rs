@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, ensure};
 use postgres::{Client, NoTls};
-use weir_harness::{Cluster, text_rows, wait_for};
+use weir_harness::{Cluster, Options, text_rows, wait_for};
 
 use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled};
 
@@ -94,6 +94,15 @@ fn a_transaction_that_a_migration_has_made_invalid_gets_the_error_for_that() -> 
         ("INSERT INTO c VALUES (2, 1, 1)", "ALTER TABLE c DROP y", "42703"),
         ("UPDATE c SET y = 4", "ALTER TABLE c DROP y", "42703"),
         ("UPDATE c SET x = 2; INSERT INTO c VALUES (2, 1)", "ALTER TABLE c DROP y", "ok"),
+        ("UPDATE c SET id = 2", "ALTER TABLE c DROP y", "ok"),
+        (
+            "UPDATE c SET id = 2; UPDATE c SET x = 2; UPDATE c SET id = 3",
+            "ALTER TABLE c DROP y",
+            "ok",
+        ),
+        ("UPDATE c SET id = 2, y = 4", "ALTER TABLE c DROP y", "42703"),
+        ("UPDATE c SET y = 4; UPDATE c SET id = 2", "ALTER TABLE c DROP y", "42703"),
+        ("INSERT INTO c VALUES (2, 1, 1); UPDATE c SET id = -id", "ALTER TABLE c DROP y", "42703"),
         ("INSERT INTO c VALUES (2, 1, 1)", "DROP TABLE c", "42P01"),
         ("SELECT FROM c; INSERT INTO p VALUES (5, 6)", "DROP TABLE c", "42P01"),
         ("SELECT FROM c; INSERT INTO p VALUES (5, 6)", "TRUNCATE c", "40001"),
@@ -289,6 +298,25 @@ fn a_constraint_that_is_added_and_removed_again_must_still_have_held() -> Result
         admin.batch_execute(&format!("BEGIN; SAVEPOINT s; ALTER TABLE c {add}; {then}"))?;
         writer.batch_execute(write)?;
         assert_eq!(codes(&mut admin, "COMMIT"), expected, "{add}; {then}, and {write}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_constraint_that_is_too_large_to_check_early_cannot_be_removed_unchecked() -> Result<()> {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster = Cluster::start(Options { memory: "128MiB".to_owned(), ..options })?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE t (id int PRIMARY KEY, x int);
+         INSERT INTO t SELECT g, g % 999 FROM generate_series(0, 999) g",
+    )?;
+    // Every row has this value, and it is stored only once.
+    let wide = "ALTER TABLE t ADD wide text DEFAULT repeat('x', 100000)";
+    client.batch_execute(wide)?;
+    let add = "BEGIN; SAVEPOINT s; ALTER TABLE t ADD CONSTRAINT k UNIQUE (x, wide)";
+    for undo in ["ALTER TABLE t DROP CONSTRAINT k", "ROLLBACK TO s"] {
+        assert_eq!(codes(&mut client, &format!("{add}; {undo}; COMMIT")), "ok ok ok ok 53200");
     }
     Ok(())
 }
@@ -612,6 +640,32 @@ fn a_staged_copy_does_not_contradict_what_its_transaction_has_read() -> Result<(
             ensure!(number(&mut writer, "SELECT count(*) FROM weir_migrations")? == 0);
             Ok(())
         })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_does_not_contradict_a_staged_copy_that_it_has_rolled_back() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    writer.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2);
+         CREATE TABLE t (id int PRIMARY KEY REFERENCES p); CREATE TABLE o (id int PRIMARY KEY)",
+    )?;
+    loader.batch_execute("SET weir.copy = 'staged'")?;
+    for (write, id, copied, later) in [
+        ("INSERT INTO t VALUES (1)", 1, "23505", "40001"),
+        ("INSERT INTO o VALUES (1)", 1, "23505", "ok"),
+        ("DELETE FROM t", 1, "ok", "40001"),
+        ("DELETE FROM p WHERE id = 2", 2, "23503", "40001"),
+    ] {
+        loader.batch_execute("BEGIN; DECLARE c CURSOR FOR SELECT FROM t; SAVEPOINT s")?;
+        writer.batch_execute(write)?;
+        let mut copy = loader.copy_in("COPY t FROM STDIN")?;
+        writeln!(copy, "{id}")?;
+        assert_eq!(code(copy.finish()), copied, "{write}");
+        let rest = "ROLLBACK TO s; SELECT FROM t, p; ROLLBACK TO s; FETCH c; ROLLBACK";
+        assert_eq!(codes(&mut loader, rest), format!("ok {later} ok {later} ok"), "{write}");
     }
     Ok(())
 }

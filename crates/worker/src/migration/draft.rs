@@ -165,11 +165,15 @@ impl Draft {
 
     /// The constraints that it adds, and that old rows have yet to be checked against.
     pub(super) fn unchecked_constraints(&self) -> Vec<Constraint> {
+        let mut added = self.unsettled_constraints();
+        added.retain(|constraint| !constraint.holds_by_default(&self.base, &self.catalog));
+        added
+    }
+
+    /// The constraints that it adds, but for those that its transaction has checked itself.
+    pub(super) fn unsettled_constraints(&self) -> Vec<Constraint> {
         let mut added = Constraint::added(&self.base, &self.catalog);
-        added.retain(|constraint| {
-            !constraint.holds_by_default(&self.base, &self.catalog)
-                && !self.settled.iter().any(|settled| settled.is_same_rule(constraint))
-        });
+        added.retain(|new| !self.settled.iter().any(|settled| settled.is_same_rule(new)));
         added
     }
 

@@ -16,7 +16,7 @@ use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, CopyIn, Premise, Premises, Read, Table};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
-use weir_types::{Error, Position, Result, Row, SqlState};
+use weir_types::{Error, Position, Result, Row, SqlState, TableId};
 
 use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
@@ -279,7 +279,9 @@ impl Load {
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
             let commands = vec![renewal, absorption];
             let mut submission = Submission { commands, ..self.observed.submission(&migrations) };
-            submission.reads.extend(self.checked_against(draft.base()));
+            submission
+                .reads
+                .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
             let run = started.elapsed();
             match self.worker.contend(submission, run, Retry::Ours, &mut losses).await {
                 Ok(position) => return Ok((draft, position)),
@@ -294,10 +296,10 @@ impl Load {
     }
 
     /// The tables to which a write could make the rows break a constraint.
-    fn checked_against(&self, catalog: &Catalog) -> Vec<Read> {
+    pub(crate) fn checked_against(&self, catalog: &Catalog) -> Vec<TableId> {
         let keys = catalog.table(self.copy.table).into_iter().flat_map(|table| &table.foreign_keys);
         let parents = keys.filter_map(|key| Some(catalog.index(key.references)?.table));
-        parents.chain([self.copy.table]).map(Read::Table).collect()
+        parents.chain([self.copy.table]).collect()
     }
 
     async fn inspect(&mut self) -> Result<Absorption> {

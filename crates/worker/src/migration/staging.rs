@@ -14,21 +14,34 @@ use super::{Draft, Migrations, Request, concurrent_change};
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
 const SPARE_IDS: u32 = 64;
 
-/// The constraints that a transaction has added and left for its migration to check, each with the
-/// tables that it is about. No rollback removes one, since the client has been told that it held.
+/// The constraints that a transaction has added and left for its migration to check. No rollback
+/// removes one, since the client has been told that it held.
 #[derive(Default)]
-pub(crate) struct Provisional(Vec<(Constraint, Vec<TableId>)>);
+pub(crate) struct Provisional(Vec<Claim>);
+
+struct Claim {
+    constraint: Constraint,
+    tables: Vec<TableId>,
+    /// Whether it holds on the snapshot, or the error for want of the memory to find out.
+    checked: Result<()>,
+}
 
 impl Provisional {
     /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
-    /// back, so it is known to hold only on the snapshot, and its tables count as read.
-    pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) {
-        let kept = draft.map_or_else(Vec::new, |d| Constraint::added(d.base(), d.catalog()));
-        for (constraint, tables) in &self.0 {
+    /// back. So its statement must have checked it on the snapshot, and its tables count as read.
+    pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {
+        let kept = draft.map_or_else(Vec::new, Draft::unsettled_constraints);
+        for Claim { constraint, tables, checked } in &self.0 {
             if !kept.iter().any(|kept| kept.is_same_rule(constraint)) {
+                checked.clone().map_err(|error| {
+                    error.with_detail(
+                        "A constraint that the transaction added and removed could not be checked.",
+                    )
+                })?;
                 tables.iter().for_each(|&table| transaction.assume_read(table));
             }
         }
+        Ok(())
     }
 }
 
@@ -103,11 +116,11 @@ async fn impose(
             // The error tells the client of a row, so the read that finds it must be on record.
             Err(error) if error.code != SqlState::OUT_OF_MEMORY => {}
             // Finding duplicates without an index takes memory, which the migration does not need.
-            Err(_) | Ok(()) => {
+            checked => {
                 // Nobody else can write to a table that the transaction has made.
                 if draft.base().table(constraint.table()).is_some() {
                     let tables = constraint.tables(draft.catalog()).collect();
-                    provisional.0.push((constraint, tables));
+                    provisional.0.push(Claim { constraint, tables, checked });
                 }
                 return Ok(());
             }

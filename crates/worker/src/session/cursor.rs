@@ -99,6 +99,7 @@ impl Session {
         if statement.columns().is_some_and(|columns| columns != self.cursors()[place].columns) {
             return Err(Prepared::outdated());
         }
+        self.confirm_undone_load().await?;
         let mut cursor = self.open_implicit().cursors.swap_remove(place);
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         while passed < count

@@ -162,6 +162,7 @@ impl Session {
     pub async fn end_load(&mut self, mut load: Load, commits: bool) -> Result<Outcome> {
         let rows = load.end().await?;
         if !commits {
+            self.will_check(&load);
             load.check().await?;
         }
         self.keep_load(load);

@@ -15,9 +15,9 @@ use tokio::time::Instant;
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::Catalog;
+use weir_plan::{Catalog, Read};
 use weir_sql::Isolation;
-use weir_types::{Error, Position, Result, SqlState, Value};
+use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
 use super::control::outside_block;
 use super::cursor::Cursor;
@@ -68,6 +68,8 @@ struct Data {
     writes: u64,
     /// A large `COPY`, after which the transaction can only end.
     load: Option<Box<Load>>,
+    /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
+    seen_later: Vec<TableId>,
 }
 
 struct Savepoint {
@@ -104,6 +106,7 @@ impl Data {
             view_reads: ViewReads::default(),
             writes: 0,
             load: None,
+            seen_later: Vec::new(),
         }
     }
 
@@ -255,6 +258,29 @@ impl Session {
             return Err(Error::unsupported("a statement after a COPY too large for memory")
                 .with_hint("Commit the COPY first."));
         }
+        self.confirm_undone_load().await
+    }
+
+    /// Notes that the client is about to learn how `load` fits the latest rows.
+    pub(super) fn will_check(&mut self, load: &Load) {
+        self.data().seen_later = load.checked_against(&self.worker.stream().head().state.catalog);
+    }
+
+    /// A transaction that has rolled a load back may go on at its snapshot only if the load's outcome
+    /// was true there too. Otherwise it could be refused a duplicate, and then not find the original.
+    pub(super) async fn confirm_undone_load(&mut self) -> Result<()> {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        let Some(data) = data.filter(|data| data.load.is_none() && !data.seen_later.is_empty())
+        else {
+            return Ok(());
+        };
+        data.seen_later.iter().for_each(|&table| data.workspace.transaction.assume_read(table));
+        let mut validation = data.workspace.validation();
+        validation.reads = data.seen_later.iter().copied().map(Read::Table).collect();
+        if let Err(refusal) = Box::pin(self.worker.submit(validation)).await {
+            return Err(self.refused(refusal).await);
+        }
+        self.data().seen_later.clear();
         Ok(())
     }
 
@@ -406,6 +432,11 @@ impl Session {
                 .inspect_err(|_| self.roll_back())?;
         }
         let data = self.transaction.as_mut().and_then(|open| open.data.take());
+        if let Some(Data { provisional, draft, workspace, .. }) = &data {
+            provisional
+                .account(draft.as_ref(), &workspace.transaction)
+                .inspect_err(|_| self.roll_back())?;
+        }
         if let Some(data) = data.filter(Data::has_written) {
             match self.commit_data(data).await {
                 Ok(position) => self.floor = self.floor.max(position),
@@ -425,7 +456,6 @@ impl Session {
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
-        data.provisional.account(data.draft.as_ref(), &data.workspace.transaction);
         let position = if let Some(load) = data.load {
             load.commit(guard, data.workspace.observed()).await?
         } else {
