@@ -160,6 +160,7 @@ impl Aggregate {
             Count => {
                 (vec![(Count, Sum(Type::Int8))], Expr::Coalesce(vec![first, Expr::literal(0)]))
             }
+            Sum(ty @ (Type::Float4 | Type::Float8)) => return Some(self.split_float_sum(ty)),
             Sum(ty) => (vec![(exact(ty), Sum(ty.clone()))], first),
             Avg(ty) => {
                 let (divide, count) = division(ty);
@@ -174,6 +175,24 @@ impl Aggregate {
             merge.push(Self::new(above, vec![Expr::Column(column)]));
         }
         Some(Split { partial, merge, finish })
+    }
+
+    /// The parts are added up as numerics, which are exact but have no `-0`.
+    fn split_float_sum(&self, ty: &Type) -> Split {
+        use AggregateFunction::{BoolAnd, Sum};
+        let test = Expr::Call(Function::known("is minus zero(float8)"), self.args.clone());
+        let [sum, is_minus_zero] = [0, 1].map(Expr::Column);
+        Split {
+            partial: vec![
+                Self { function: Sum(Type::Numeric(None)), ..self.clone() },
+                Self { function: BoolAnd, args: vec![test], ..self.clone() },
+            ],
+            merge: vec![
+                Self::new(Sum(ty.clone()), vec![sum.clone()]),
+                Self::new(BoolAnd, vec![is_minus_zero.clone()]),
+            ],
+            finish: Expr::when(is_minus_zero, Expr::literal(-0.0), sum),
+        }
     }
 }
 

@@ -23,10 +23,20 @@ pub(crate) struct Sum {
 struct Rest {
     finite: Numeric,
     /// In order, how many terms have each mark: an infinity, NaN, or zero at the term's scale.
-    /// Of floats, only `-0` is marked with a zero.
+    /// A float that is `-0` has the mark [`minus_zero`].
     marks: Vec<(Numeric, i64)>,
     months: i128,
     days: i128,
+}
+
+/// The mark of `-0`, which no numeric can spell. It is not added to the sum, as the others are.
+fn minus_zero() -> Numeric {
+    (-1).into()
+}
+
+/// Whether a float is `-0`.
+pub(crate) fn is_minus_zero(float: f64) -> bool {
+    float == 0.0 && float.is_sign_negative()
 }
 
 impl Rest {
@@ -53,9 +63,7 @@ impl Sum {
         self.count += diff;
         match term {
             Value::Int(int) => self.whole += i128::from(*int) * i128::from(diff),
-            Value::Float(float) if *float == 0.0 && float.is_sign_negative() => {
-                self.rest().mark(Numeric::default(), diff);
-            }
+            Value::Float(float) if is_minus_zero(*float) => self.rest().mark(minus_zero(), diff),
             Value::Float(float) => self.rest().add(&Numeric::from_f64_exact(*float), diff),
             Value::Numeric(number) => {
                 self.rest().add(number, diff);
@@ -110,26 +118,27 @@ impl Sum {
     /// The sum as a value of this type; NULL if there are no terms.
     pub fn total(&self, ty: &Type) -> Result<Value> {
         let whole = Numeric::from_i128(self.whole, 0);
+        let is_float = matches!(ty, Type::Float4 | Type::Float8);
         let exact = match &self.rest {
             _ if self.count == 0 => return Ok(Value::Null),
             None => whole,
             Some(rest) if *ty == Type::Interval => {
                 return Ok(Interval::new(rest.months, rest.days, self.whole)?.into());
             }
+            Some(rest) if rest.marks == [(minus_zero(), self.count)] && is_float => {
+                return Ok(Value::Float(-0.0));
+            }
             Some(rest) => {
                 // Terms that have gone may have left the sum at a greater scale than those that remain.
                 let finite = rest.finite.trimmed();
                 rest.marks
                     .iter()
+                    .filter(|(mark, _)| *mark != minus_zero())
                     .fold(whole.plus(&finite), |sum, (mark, _)| sum.plus(mark))
                     .bounded()?
             }
         };
-        let is_all_zeros = |rest: &Rest| rest.marks == [(Numeric::default(), self.count)];
         match ty {
-            Type::Float4 | Type::Float8 if self.rest.as_deref().is_some_and(is_all_zeros) => {
-                Ok(Value::Float(-0.0))
-            }
             Type::Float8 if exact.is_finite() => checked_float(exact.to_f64(), &[], true),
             _ => convert(exact.into(), &Type::Numeric(None), ty, Method::Assign),
         }
