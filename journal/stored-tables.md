@@ -11,11 +11,85 @@ on other shards than the likes do, and it must be exact at every position, since
 | The counting shard sends its changes on through the tree | once, and coalesced | after another trip through the tree | a second stream, with its own positions and failover |
 | **The writer derives it, and it goes in the same entry** | a lookup or two at the gateway | at once | nothing new: they are tables |
 
-The first two were the proposals. **Neither was built, so this choice is argued and not measured.** The third won because it adds no protocol. A stored
+The first two were the proposals. The third was chosen by argument, and [measured only afterwards](#the-three-measured), when it proved the costliest. It won because it adds no protocol. A stored
 table has shards, replicas, indexes, snapshots and repair because every table has, and a transaction that reads one records its keys as it would any other's.
 
 Its costs are real. A write waits for one round of lookups for each level of stored tables above it. The log carries the stored rows, before and after, to
 every worker. And every writer of a hot count would conflict with every other.
+
+## The three, measured
+
+We had meant to build a prototype first. **It was built after the real layer, so it tests the choice and did not make it.** It is `tools/prototype` at `4de6d95`,
+and has since been removed.
+
+```
+cargo run --release -p weir-prototype -- feeding
+```
+
+It is one process, with workers as plain structs, real encoded messages, and B-trees in memory for stores. The data and traffic are those of the shape `ranked`: nine
+likes to one upload, on 40,000 or 400,000 videos. Each worker gets 5,000 statements a second, and entries are 6 ms apart at 4 workers and 10 ms at 50. After 50,000 writes
+every replica is compared with a recomputation. Each design changes a video once in an entry, however often it was liked there.
+
+- *Follow* is the first design above. All of a worker's rankings share one map.
+- *Tree* is the second. One record serves every ranking, and it rides down with a later entry.
+- *Entry* is Weir. With five rankings it has five stored joins, which is its worst case: a ranking reuses an older join only if that has all its columns.
+- *Lean entry* is Weir with two changes. The rankings share one stored join, and its row is looked up in the same round as the count.
+
+Figures are for one write, at 40 reads a write, and are medians of three seeds. Times are of the processor, for the small and then the large data. The machine was busy, and
+the three times typically differ by a third, so trust the counts more. Those are for the large data, and within a tenth of the small's. A packet is one send to one node, and
+costs no time here. Hops are the messages that pass one after another before the writer can read its write. With nothing stored, a write takes 13 bytes of the stream,
+3.4 packets and 4 hops at 4 workers, and 2.8 packets and 4.8 hops at 50.
+
+| Rankings | Workers | Design | Busiest worker, µs | Leader, µs | In all, µs | Stream bytes | Packets | Store lookups | Store writes | Hops |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 4 | follow | 0.79; 1.7 | 0.14; 0.15 | 3.0; 6.2 | 13 | 3.4 | 2.7 | 8.4 | 4.0 |
+| 1 | 4 | tree | 1.1; 1.6 | 0.21; 0.14 | 4.3; 5.7 | 24 | 4.7 | 3.6 | 8.4 | 6.0 |
+| 1 | 4 | **entry** | 1.2; 1.9 | 0.77; 0.87 | 5.3; 8.0 | 46 | 4.4 | 2.0 | 11 | 5.0 |
+| 1 | 4 | lean entry | 1.3; 1.9 | 0.89; 0.89 | 5.7; 7.8 | 46 | 3.9 | 2.0 | 11 | 4.5 |
+| 1 | 50 | follow | 0.17; 0.36 | 0.10; 0.12 | 3.8; 7.3 | 13 | 2.8 | 2.4 | 7.6 | 4.8 |
+| 1 | 50 | tree | 0.24; 0.39 | 0.13; 0.13 | 6.6; 9.3 | 22 | 3.6 | 3.3 | 7.6 | 8.8 |
+| 1 | 50 | **entry** | 0.28; 0.40 | 0.70; 0.71 | 10; 13 | 42 | 6.6 | 2.0 | 10 | 8.6 |
+| 1 | 50 | lean entry | 0.37; 0.43 | 0.93; 0.75 | 13; 13 | 42 | 4.7 | 2.0 | 10 | 6.7 |
+| 5 | 4 | follow | 3.5; 6.9 | 0.17; 0.17 | 12; 25 | 13 | 3.4 | 2.7 | 31 | 4.0 |
+| 5 | 4 | tree | 4.2; 6.1 | 0.25; 0.18 | 15; 22 | 24 | 4.7 | 3.6 | 31 | 6.0 |
+| 5 | 4 | **entry** | 6.5; 9.8 | 2.3; 2.4 | 25; 38 | 127 | 4.4 | 6.0 | 46 | 5.0 |
+| 5 | 4 | lean entry | 3.9; 7.0 | 0.98; 1.1 | 15; 26 | 47 | 3.9 | 2.0 | 34 | 4.5 |
+| 5 | 50 | follow | 0.75; 1.3 | 0.14; 0.17 | 14; 28 | 13 | 2.8 | 2.4 | 28 | 4.8 |
+| 5 | 50 | tree | 0.85; 1.1 | 0.14; 0.12 | 17; 23 | 22 | 3.6 | 3.3 | 28 | 8.8 |
+| 5 | 50 | **entry** | 1.4; 1.9 | 2.0; 2.1 | 42; 59 | 116 | 6.6 | 6.0 | 42 | 8.6 |
+| 5 | 50 | lean entry | 1.1; 1.3 | 1.2; 0.96 | 26; 31 | 44 | 4.7 | 2.0 | 31 | 6.7 |
+
+At 4 reads a write, entries are fuller and more changes merge, but the designs compare much as before. These are follow; tree; entry; lean entry, on the large data.
+
+| Rankings | Workers | Busiest worker, µs | Leader, µs | In all, µs | Stream bytes | Packets | Store writes |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 | 4 | 1.4; 1.4; 2.2; 1.7 | 0.13; 0.13; 0.89; 0.70 | 5.2; 5.2; 8.9; 6.9 | 13; 23; 44; 44 | 2.2; 2.3; 3.2; 2.7 | 8.0; 8.0; 11; 11 |
+| 1 | 50 | 0.29; 0.24; 0.34; 0.34 | 0.09; 0.08; 0.91; 0.69 | 5.8; 5.9; 14; 11 | 13; 20; 37; 37 | 2.1; 2.2; 5.9; 4.0 | 6.4; 6.4; 8.8; 8.8 |
+| 5 | 4 | 7.4; 6.1; 10; 6.4 | 0.24; 0.14; 2.0; 1.2 | 27; 22; 38; 25 | 13; 23; 122; 45 | 2.2; 2.3; 3.2; 2.7 | 30; 30; 44; 33 |
+| 5 | 50 | 1.2; 0.89; 1.6; 1.3 | 0.11; 0.10; 1.9; 0.84 | 26; 19; 50; 30 | 13; 20; 99; 38 | 2.1; 2.2; 5.9; 4.0 | 24; 24; 36; 26 |
+
+| Memory and disk, on the large data | Follow | Tree | Entry | Lean entry |
+|---|--:|--:|--:|--:|
+| Maps in memory, MB in all: one ranking; five on 4 workers; five on 50 | 44; 44; 113 | 0 | 2.7, at the leader | 2.7, at the leader |
+| The same on the small data | 5; 5; 13 | 0 | 2.7 | 2.7 |
+| Stored rows and index entries, millions with replicas: one ranking; five | 2.2; 7.0 | 2.2; 7.0 | 3.4; 13.1 | 3.4; 8.3 |
+
+**By cost alone, Weir chose the worst of the three.** Against the tree, with one ranking, it has twice the stream, a third more store writes and, at 50 workers, about twice
+the packets. With five it has five times the stream, half as many store writes again, and about twice the time in all. Its leader does 4 to 22 times the work, and that is the one
+thread which cannot be divided: 2 µs for each of 50,000 writes a second is a tenth of a core, in a model whose rows are far cheaper than Weir's. The leader derived 2 to 3% of the writes
+again at the lightest load, and 31 to 40% at the heaviest.
+
+We had also counted on reading one's own write at once. But at 50 workers the two rounds of lookups take as many hops as the tree's detour, 8.6 against 8.8. The tree is still later, since
+it waits for another entry, and for the slowest worker's report.
+
+We keep the choice, for reasons that the model does not price. *Follow* puts no change of a ranking in the stream, so only its replicas could keep a cell of it, and its maps grow with the
+data. In *tree*, a ranking is exact only as far as every shard has reported, so one slow worker holds back every ranking until another speaks for it.
+
+**Most of the gap can be closed within the choice.** Neither change has been made.
+
+- *Look a count and its ranking's row up in one round.* They have the same key, and so the same shard. At 50 workers that spares 1.9 packets and 1.9 hops of each write, whatever the number of rankings.
+- *Give the rankings of one table one stored join.* With five, that takes the stream from 116 bytes to 44, the leader's time from 2.1 µs to 1.0, and store writes from 42 to 31. The price is that
+  a ranking by a new column must widen that join, and so build it again.
 
 ## Hot counts
 
