@@ -145,6 +145,16 @@ impl Type {
         !matches!(self.element().unwrap_or(self), Self::Json | Self::Void)
     }
 
+    /// Whether two of its values may be equal and yet not the same, as `1.0` and `1.00` are. A type
+    /// that is not known may be such a one.
+    pub fn has_spellings(&self) -> bool {
+        match self {
+            Self::Array(element) | Self::Numbered(element) => element.has_spellings(),
+            Self::Numeric(_) | Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => true,
+            _ => *self == Self::Unknown,
+        }
+    }
+
     /// The element type, if this is an array.
     pub fn element(&self) -> Option<&Type> {
         match self {

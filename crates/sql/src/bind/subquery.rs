@@ -144,7 +144,7 @@ impl Binder<'_> {
                 self.resolver.cast((Expr::Column(0), ty), &Type::Text, CastContext::Explicit)?;
             Ok(Spelling { index, text })
         };
-        types.into_iter().filter(|(_, ty)| has_spellings(ty)).map(spell).collect()
+        types.into_iter().filter(|(_, ty)| ty.has_spellings()).map(spell).collect()
     }
 
     /// Keeps the rows of `stage` for which `predicate` is true.
@@ -300,15 +300,6 @@ struct Site<'a> {
     level: Level,
     columns: &'a [usize],
     spellings: &'a [Spelling],
-}
-
-/// Whether two values of this type can be equal without being the same.
-fn has_spellings(ty: &Type) -> bool {
-    match ty {
-        Type::Array(element) => has_spellings(element),
-        Type::Numeric(_) | Type::Float4 | Type::Float8 | Type::Interval | Type::Jsonb => true,
-        _ => false,
-    }
 }
 
 fn positive(count: Expr) -> Expr {

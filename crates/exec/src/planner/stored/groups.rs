@@ -8,7 +8,7 @@
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
-use weir_types::{Row, TableId, Type, Value};
+use weir_types::{Row, TableId, Value};
 
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
@@ -395,15 +395,10 @@ impl Planner<'_> {
 /// Whether `test` is sure to say the same of values that are equal but not identical, as `'1 mon'` and
 /// `'30 days'` are.
 fn treats_equals_alike(test: &Expr, columns: &[Column]) -> bool {
-    use Type::{Bool, Date, Int2, Int4, Int8, Text, Time, Timestamp, TimestampTz};
     let is_bare = |side: &Expr| side.as_column().is_some() || side.columns().is_empty();
-    let has_one_form = |column: usize| {
-        let ty = &columns[column].ty;
-        matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Date | Time | Timestamp | TimestampTz)
-    };
     test.conjuncts().into_iter().all(|test| {
         matches!(test, Expr::Compare(_, a, b) if is_bare(a) && is_bare(b))
-            || test.columns().into_iter().all(has_one_form)
+            || test.columns().into_iter().all(|column| !columns[column].ty.has_spellings())
     })
 }
 
