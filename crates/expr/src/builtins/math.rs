@@ -123,6 +123,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("ceiling(numeric) -> numeric", |a| round(a, Rounding::Ceiling)),
     strict("sign(numeric) -> numeric", |a| ok(if a.numeric(0).is_nan() { Numeric::NAN } else { a.numeric(0).signum().into() })),
     strict("scale(numeric) -> int4", |a| ok(a.numeric(0).is_finite().then(|| i32::from(a.numeric(0).scale())))),
+    strict("exact value(float8) -> numeric", |a| ok(Numeric::from_f64_exact(a.float(0)))),
     strict("trim_scale(numeric) -> numeric", |a| ok(a.numeric(0).trimmed())),
     strict("is minus zero(float8) -> boolean", |a| ok(crate::sum::is_minus_zero(a.float(0)))),
     strict("^(numeric, numeric) -> numeric", |a| ok(a.numeric(0).power(a.numeric(1))?)),

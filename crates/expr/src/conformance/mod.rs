@@ -25,8 +25,9 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 7] = [
+const INTERNAL: [&str; 8] = [
     "is minus zero",
+    "exact value",
     "entry for",
     "name parts",
     "numbered elements",

@@ -34,11 +34,11 @@ impl Binder<'_> {
         refuse(call.agg_distinct, &format!("DISTINCT in {name}"))?;
         let mut operands = self.exprs(&call.args)?;
         let (value, ty) = match (operands.pop(), operands.is_empty()) {
-            (Some(value @ (_, Type::Float4 | Type::Float8 | Type::Unknown)), true) => (
-                self.cast(value, &Type::Float8, CastContext::Implicit)
-                    .map(|e| (e, Type::Float8))?,
-                Type::Float8,
-            ),
+            // A cast would keep only 15 digits, and those that vary may be the last.
+            (Some(value @ (_, Type::Float4 | Type::Float8 | Type::Unknown)), true) => {
+                let float = (self.cast(value, &Type::Float8, CastContext::Implicit)?, Type::Float8);
+                (self.resolver.function("exact value", vec![float])?, Type::Float8)
+            }
             (Some(value), true) if value.1.is_integer() || value.1.base() == EXACT => {
                 (value, EXACT)
             }

@@ -29,3 +29,6 @@ SELECT id FROM (SELECT *, dense_rank() OVER (ORDER BY score) AS n FROM stories) 
 SELECT id FROM (SELECT *, rank() OVER (ORDER BY score) AS n FROM stories) s WHERE n < 1;
 SELECT author, rank() OVER (ORDER BY count(*) DESC), sum(count(*)) OVER () FROM stories GROUP BY author;
 SELECT id, count(*) OVER (), max(score) OVER (PARTITION BY author) FROM stories WHERE id > 1 ORDER BY id LIMIT 4;
+SELECT var_pop(v), stddev_pop(v), variance(v) FROM (VALUES (1e15::float8 + 1), (1e15::float8 + 3)) t (v);
+SELECT variance(v), stddev(v) FROM (VALUES (0.1::float8), (0.1), (0.1)) t (v);
+SELECT variance(v), stddev(v) FROM (VALUES (1::float8), ('Infinity')) t (v);
