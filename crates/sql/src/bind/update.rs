@@ -4,7 +4,7 @@ use pg_query::protobuf::{
     DeleteStmt, DropBehavior, RangeVar, ReturningClause, TruncateStmt, UpdateStmt,
 };
 use pg_query::{Node, NodeEnum};
-use weir_expr::{Expr, Typed};
+use weir_expr::{Context, Expr, Typed};
 use weir_plan::{Delete, Identity, OutputColumn, Plan, Returning, Table, Update};
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -89,6 +89,12 @@ impl Binder<'_> {
                 }
                 Some(value) => self.assign(value, column)?,
             };
+            // PostgreSQL converts a constant when it plans, and so fails even if no row is updated.
+            if let Expr::Cast(_, operand) = &value
+                && operand.as_literal().is_some()
+            {
+                value.eval(&[], &Context::default())?;
+            }
             if row[number].replace(value).is_some() {
                 bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
             }
