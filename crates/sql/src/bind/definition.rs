@@ -280,7 +280,15 @@ impl<'a> Binder<'a> {
                     fields.push(Field { name: name.clone(), ty, column });
                 }
                 (plan, _) = crate::algebra::extend(plan, lost);
-                Relation { name: known.relation.clone(), fields, ..Relation::default() }
+                // PostgreSQL cannot replace a materialized view, and so has no other answer for one.
+                let is_outdated = !view.materialized
+                    && !known.columns.iter().flatten().eq(columns.iter().map(|c| &c.name));
+                Relation {
+                    name: known.relation.clone(),
+                    fields,
+                    is_outdated,
+                    ..Relation::default()
+                }
             }
         };
         let present = relation.fields.iter().map(|field| field.column).filter(|&c| c < width);
@@ -297,7 +305,14 @@ impl<'a> Binder<'a> {
         let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
             Some(Field { name: name.clone()?, ty: table.columns[column].ty.clone(), column })
         });
-        Relation { name: known.relation.clone(), fields: fields.collect(), ..Relation::default() }
+        let present = table.visible_columns().map(|(_, column)| &column.name);
+        let is_outdated = !known.columns.iter().flatten().eq(present);
+        Relation {
+            name: known.relation.clone(),
+            fields: fields.collect(),
+            is_outdated,
+            ..Relation::default()
+        }
     }
 
     /// The relation that the text which is being bound means by `name`.

@@ -33,6 +33,8 @@ pub(super) struct Relation {
     pub key: Vec<usize>,
     /// Whether it is a function's result, so that its name alone stands for its only value.
     pub scalar: bool,
+    /// Whether it has gained or renamed columns since the definition that is being bound was written.
+    pub is_outdated: bool,
 }
 
 impl Relation {
@@ -199,6 +201,13 @@ impl Binder<'_> {
         let (false, Ok((level, relation))) = (is_column, self.qualifier(&name)) else {
             return Ok(None);
         };
+        // In PostgreSQL the document would follow the change, whereas `*` would not.
+        if relation.is_outdated {
+            return Err(Error::unsupported(
+                "a change to the columns of a row that a view takes whole",
+            )
+            .with_hint("Drop the view first, or have it list its columns."));
+        }
         let key = relation.fields.iter().find(|field| relation.key.contains(&field.column));
         let exists = match key {
             _ if self.scopes[level.0].relations.len() == 1 => Expr::TRUE,

@@ -6,7 +6,7 @@ use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
 };
 use weir_expr::Context;
-use weir_plan::{Column, Edit, Index, Object, Sequence, Table, View};
+use weir_plan::{Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
 use weir_types::{Error, Result, SqlState};
 
 use super::constraint::Declared;
@@ -84,7 +84,21 @@ impl Editor {
             let missing = default.eval(&[], &Context { now: self.now, ..Context::default() })?;
             self.edit_table(table.id, |table| table.columns[number].missing = missing);
         }
+        self.check_whole_rows(table)?;
         self.add_constraints(table.id, constraints)
+    }
+
+    /// Fails if a view makes documents of whole rows of `table`, whose columns have just changed.
+    fn check_whole_rows(&self, table: &Table) -> Result<()> {
+        // Only functions with this word in their names take a whole row, and binding is costly.
+        let may_take_rows = |view: &&Arc<View>| {
+            view.uses.contains(&ObjectId::Table(table.id)) && view.definition.sql.contains("json")
+        };
+        for view in self.catalog.views().filter(may_take_rows) {
+            bind::view(Text::Kept(&view.definition), view.materialized, &self.catalog)
+                .map_err(|error| error.with_detail(format!("View {} does.", view.name)))?;
+        }
+        Ok(())
     }
 
     fn drop_column(&mut self, table: &Table, number: usize, behavior: DropBehavior) -> Result<()> {
@@ -168,7 +182,7 @@ impl Editor {
                 let number = column_of(table, old)?;
                 check_free(table, &new)?;
                 self.edit_table(table.id, |table| table.columns[number].name = new);
-                Ok(())
+                self.check_whole_rows(table)
             }
             (ObjectType::ObjectTabconstraint, Object::Table(table)) => {
                 self.rename_constraint(table, old, new)

@@ -153,6 +153,27 @@ fn a_change_that_old_rows_break_leaves_nothing_behind() -> Result<()> {
 }
 
 #[test]
+fn the_columns_of_a_row_that_a_view_takes_whole_cannot_change_unseen() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
+         CREATE VIEW plain AS SELECT id FROM u; CREATE VIEW above AS SELECT to_json(p) FROM plain p;
+         CREATE VIEW whole AS SELECT to_jsonb(t), to_json(u.id) FROM t, u",
+    )?;
+    for (change, expected) in [
+        ("ALTER TABLE t ADD x int", "0A000"),
+        ("ALTER TABLE t RENAME id TO k", "0A000"),
+        ("CREATE OR REPLACE VIEW plain AS SELECT id, 1 AS one FROM u", "2BP01"),
+        ("ALTER TABLE t ALTER id TYPE bigint; ALTER TABLE t RENAME TO s", "ok"),
+        ("ALTER TABLE u ADD x int; ALTER TABLE u RENAME id TO k", "ok"),
+    ] {
+        assert_eq!(code(client.batch_execute(change)), expected, "{change}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_transaction_commits_its_schema_and_its_rows_together() -> Result<()> {
     let cluster = cluster()?;
     let (mut client, mut other) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
