@@ -45,3 +45,8 @@ And the executor joined two filters with `AND`, under which
 a row that makes the first NULL still meets the second. Keys lose nothing, since both the executor and a read of held keys take them from the filters above.
 A review then found that limit too weak: with large parameters, an array of five elements or one `= ANY` of documents was enough. Such tests now stay above the view.
 The cost is that `LIKE` or arithmetic on a view of a join is now tested after the join.
+
+A limit on their number still let a large hidden value show as `54000`, because a comparison paid for the whole of both operands in advance. It now pays
+for what it looks at, so a constant bounds its cost, and one with no such bound is taken to cost what two of the largest values would. Tests move while
+those bounds add up to three quarters of a row's fuel: about 24 comparisons of two columns, or of numerics, and far more with other constants. Exempting them from
+the limit would have let a client hold a thread for many seconds. The bound fails only for arrays or documents that begin with many equal numbers of thousands of digits.

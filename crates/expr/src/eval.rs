@@ -13,7 +13,7 @@ use crate::{Comparison, Expr};
 /// What a row may take, together with the operands that are held while it is computed.
 const MAX_HELD_BYTES: usize = 128 << 20;
 /// The fuel for one node of an expression, apart from the size of its operands.
-const NODE_FUEL: u64 = 8;
+pub(crate) const NODE_FUEL: u64 = 8;
 /// The fuel for an error that evaluation goes on from.
 const ERROR_FUEL: u64 = 256;
 
@@ -219,14 +219,9 @@ fn compare(comparison: Comparison, a: &Value, b: &Value) -> Result<Option<bool>>
 /// [`Value::sql_cmp`], paid for.
 #[inline]
 pub(crate) fn order(a: &Value, b: &Value) -> Result<Ordering> {
-    let size = match (a, b) {
-        (Value::Text(a), Value::Text(b)) => a.len().min(b.len()) as u64 / 8,
-        (Value::Bytes(a), Value::Bytes(b)) => a.len().min(b.len()) as u64 / 8,
-        (Value::Null, _) | (_, Value::Null) => 0,
-        _ => a.fuel() + b.fuel(),
-    };
-    fuel::spend(NODE_FUEL + size)?;
-    Ok(a.sql_cmp(b))
+    let order = a.sql_cmp(b);
+    fuel::spend(NODE_FUEL)?;
+    Ok(order)
 }
 
 /// `OR` if `decisive` is true, and `AND` if it is false.

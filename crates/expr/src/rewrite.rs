@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use weir_types::{Value, fuel};
 
+use crate::eval::NODE_FUEL;
 use crate::{Comparison, Context, Expr};
 
 /// The fuel for folding one node of a plan, besides a multiple of its operands' size.
@@ -16,8 +17,8 @@ const SMALL_CONSTANT_BYTES: usize = 256;
 
 /// The size of all the tests that may be tried on one hidden row.
 const MAX_LEAKPROOF_NODES: usize = 1024;
-/// How many documents one of those tests may compare it with.
-const SHORT_LIST: usize = 8;
+/// The most fuel that they may spend on it, whatever it holds. The rest is for the view's own tests.
+const MAX_LEAKPROOF_FUEL: u64 = fuel::ROW / 4 * 3;
 
 /// The operands of an expression, by whichever kind of reference it was given.
 macro_rules! operands {
@@ -212,40 +213,75 @@ impl Expr {
     }
 
     /// Leaves in `tests` those that may be tried on a row which their author is not to see, and gives
-    /// the others. They cannot fail, and together are too small to use up a row's fuel.
+    /// the others. They cannot fail, and together cannot use up a row's fuel, however large its values.
     pub fn keep_leakproof(tests: &mut Vec<Expr>) -> Vec<Expr> {
-        let mut allowed = MAX_LEAKPROOF_NODES;
+        let mut kept = (0, 0);
         let is_risky = |test: &mut Expr| {
-            let mut nodes = 0;
-            test.visit(&mut |_| nodes += 1);
+            let (mut nodes, mut fuel): (usize, u64) = kept;
+            test.visit(&mut |node| {
+                (nodes, fuel) = (nodes + 1, fuel.saturating_add(node.most_fuel()));
+            });
             let is_risky =
-                nodes > allowed || test.can_fail() || test.contains(&Self::may_pass_a_limit);
-            allowed -= if is_risky { 0 } else { nodes };
+                nodes > MAX_LEAKPROOF_NODES || fuel > MAX_LEAKPROOF_FUEL || test.can_fail();
+            kept = if is_risky { kept } else { (nodes, fuel) };
             is_risky
         };
         tests.extract_if(.., is_risky).collect()
     }
 
-    /// Whether this one node may build too much, or work for too long. Even a constant one tells of
-    /// a row if it does, since the row decides whether it is reached.
-    fn may_pass_a_limit(&self) -> bool {
+    /// The most fuel that this one node may spend on any row, or `u64::MAX` if it may also hold too
+    /// much. Even a constant one tells of a row if it fails, since the row decides whether it is reached.
+    fn most_fuel(&self) -> u64 {
+        // A comparison stops at the end of the smaller value, but numbers are first given one scale.
+        let against = |constant: &Value| match constant {
+            Value::Numeric(_) | Value::Json(_) | Value::Array(_) => None,
+            scalar => Some(NODE_FUEL + scalar.fuel() / 8),
+        };
+        // An operand that is not simply borrowed is measured.
+        let to_hold = |operand: &Expr| match operand {
+            Self::Column(_) | Self::Literal(_) => 0,
+            _ if operand.is_boolean() => 0,
+            _ => fuel::COMPARISON / 2,
+        };
         let is_of_row = |expr: &Expr| {
             !expr.contains(&|node| !matches!(node, Self::Column(_) | Self::Coalesce(_)))
         };
-        let is_document = |value: &Value| matches!(value, Value::Json(_));
+        let has_case = |expr: &Expr| expr.contains(&|node| matches!(node, Self::Case { .. }));
         match self {
-            Self::Array(_) => true,
-            // The value is paid for once for each element. A parameter may turn out to be anything.
+            Self::Array(_) => u64::MAX,
+            Self::IsNull(operand) => to_hold(operand),
+            Self::Compare(_, a, _) | Self::NotDistinct(a, _) if a.is_boolean() => NODE_FUEL,
+            Self::Compare(_, a, b) | Self::NotDistinct(a, b) => {
+                match a.as_literal().or(b.as_literal()).and_then(against) {
+                    Some(fuel) => fuel,
+                    // The left side is held while a `CASE` on the right compares, and so on down.
+                    None if to_hold(a) > 0 && has_case(b) => u64::MAX,
+                    None => fuel::COMPARISON + to_hold(a) + to_hold(b),
+                }
+            }
+            // A parameter may turn out to be anything.
             Self::Any(_, value, array) => match (value.as_literal(), array.as_literal()) {
-                (Some(value), None) => {
-                    value.fuel() > SMALL_CONSTANT_BYTES as u64 || !is_of_row(array)
+                (Some(value), None) if is_of_row(array) && against(value).is_some() => {
+                    3 * fuel::COMPARISON
                 }
-                (None, Some(list)) => {
-                    let list = list.as_array().unwrap_or_default();
-                    !is_of_row(value) || (list.len() > SHORT_LIST && list.iter().any(is_document))
+                (None, Some(list)) if is_of_row(value) => {
+                    let list = list.as_array().unwrap_or_default().iter();
+                    list.map(|element| against(element).unwrap_or(fuel::COMPARISON)).sum()
                 }
-                _ => true,
+                _ => u64::MAX,
             },
+            _ => 0,
+        }
+    }
+
+    /// Whether its form alone shows that it is a boolean.
+    fn is_boolean(&self) -> bool {
+        match self {
+            Self::Literal(value) => matches!(value, Value::Bool(_)),
+            Self::Case { otherwise, .. } => otherwise.is_boolean(),
+            Self::Coalesce(all) => all.iter().any(Self::is_boolean),
+            Self::Compare(..) | Self::NotDistinct(..) | Self::Any(..) | Self::IsNull(_) => true,
+            Self::Not(_) | Self::And(_) | Self::Or(_) => true,
             _ => false,
         }
     }

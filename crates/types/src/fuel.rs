@@ -13,6 +13,7 @@
 //! function here takes a closure that cannot await, so no other task ever sees its limit.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
 
 use crate::{Budget, Error, Lease, Result, SqlState};
 
@@ -22,6 +23,10 @@ pub const ROW: u64 = 1 << 29;
 pub const SLICE: u64 = 1 << 20;
 /// What work that cannot pause, such as a page of the store, spends before it stops at the next row.
 pub const PAGE: u64 = 1 << 24;
+/// The most that one comparison of two values spends, unless they hold many long numbers that are equal.
+pub const COMPARISON: u64 = 1 << 24;
+/// What it spends for each pair of elements that it reaches.
+pub(crate) const COMPARED_ELEMENT: u64 = 4;
 /// A value of up to this size is built without asking.
 const SMALL_VALUE_BYTES: usize = 256 << 10;
 /// Stands for the fuel that is left when no limit is in force.
@@ -59,6 +64,16 @@ thread_local! {
 pub fn count(fuel: u64) {
     TANK.with(|tank| tank.spent.set(tank.spent.get().wrapping_add(fuel)));
     deduct(fuel);
+}
+
+/// Compares two strings, and counts the work unless it is slight.
+#[inline]
+pub(crate) fn compare_bytes(a: &[u8], b: &[u8]) -> Ordering {
+    let words = a.len().min(b.len()) as u64 / 8;
+    if words > COMPARED_ELEMENT {
+        count(words);
+    }
+    a.cmp(b)
 }
 
 #[inline]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Interval, Json, Numeric, Result, SqlState};
+use crate::{Error, Interval, Json, Numeric, Result, SqlState, fuel};
 
 /// An immutable string that is cheap to clone, and needs no allocation up to 23 bytes.
 pub type Text = smol_str::SmolStr;
@@ -107,20 +107,23 @@ impl Value {
     }
 
     /// SQL's order under collation C. NULL equals NULL and follows everything else.
+    ///
+    /// It counts [fuel] as it goes, so it costs what the smaller value does, or less.
     pub fn sql_cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Int(a), Self::Int(b)) | (Self::Timestamp(a), Self::Timestamp(b)) => a.cmp(b),
-            (Self::Text(a), Self::Text(b)) => a.as_str().cmp(b.as_str()),
+            (Self::Text(a), Self::Text(b)) => fuel::compare_bytes(a.as_bytes(), b.as_bytes()),
             (Self::Bool(a), Self::Bool(b)) => a.cmp(b),
             (Self::Float(a), Self::Float(b)) => canonical(*a).total_cmp(&canonical(*b)),
             (Self::Numeric(a), Self::Numeric(b)) => a.sql_cmp(b),
-            (Self::Bytes(a), Self::Bytes(b)) => a.cmp(b),
+            (Self::Bytes(a), Self::Bytes(b)) => fuel::compare_bytes(a, b),
             (Self::Uuid(a), Self::Uuid(b)) => a.cmp(b),
             (Self::Date(a), Self::Date(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.span().cmp(&b.span()),
             (Self::Json(a), Self::Json(b)) => a.sql_cmp(b),
             (Self::Array(a), Self::Array(b)) => {
-                let mut orders = a.iter().zip(b.iter()).map(|(a, b)| a.sql_cmp(b));
+                let pairs = a.iter().zip(b.iter()).inspect(|_| fuel::count(fuel::COMPARED_ELEMENT));
+                let mut orders = pairs.map(|(a, b)| a.sql_cmp(b));
                 orders.find(|order| order.is_ne()).unwrap_or(a.len().cmp(&b.len()))
             }
             _ => self.rank().cmp(&other.rank()),

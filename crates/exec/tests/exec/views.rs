@@ -328,6 +328,31 @@ fn a_costly_test_tells_nothing_of_a_hidden_row() {
     }
 }
 
+/// Plain comparisons cost more the larger the row's values are.
+#[test]
+fn a_large_hidden_value_does_not_show_in_what_it_costs_to_compare() {
+    let mut database = Database::after(
+        "CREATE TABLE users (id int PRIMARY KEY, private bool);
+         CREATE TABLE posts (id int PRIMARY KEY, author int, doc jsonb, n numeric, body text);
+         INSERT INTO users VALUES (1, false), (2, true);
+         INSERT INTO posts VALUES (1, 1, '1', 1, 'a'),
+             (2, 2, to_jsonb(repeat('x', 8000000)), repeat('9', 20000)::numeric, repeat('x', 8000000));
+         CREATE VIEW v AS SELECT p.* FROM posts p JOIN users u ON u.id = author WHERE NOT private",
+    );
+    let list = |count, item: &dyn Fn(usize) -> String, by| (1..=count).map(item).join(by);
+    for test in [
+        list(100, &|n| format!("doc > '{n}'"), " OR "),
+        list(100, &|n| format!("doc <> '\"{n}\"'"), " AND "),
+        format!("n IN ({})", list(3000, &|n| format!("{n}.5"), ", ")),
+        (0..20).fold("body".to_owned(), |inner, _| {
+            format!("CASE WHEN coalesce(body, '') = {inner} THEN body END")
+        }) + " = ''",
+    ] {
+        let rows = database.run(&format!("SELECT id FROM v WHERE {test}"));
+        assert_eq!(rows.map(drop).map_err(|error| error.code), Ok(()), "{}", &test[..40]);
+    }
+}
+
 /// A test of few nodes can pass those limits too, given large parameters.
 #[test]
 fn a_large_parameter_tells_nothing_of_a_hidden_row() {

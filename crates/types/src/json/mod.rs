@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::text::JsonText;
 use crate::value::{ARC_HEADER, ELEMENT_FUEL};
-use crate::{Error, Numeric, Result, SqlState, Text, Type, Value, check_size, datetime};
+use crate::{Error, Numeric, Result, SqlState, Text, Type, Value, check_size, datetime, fuel};
 
 /// A document. `Ord` is identity: SQL's order is [`sql_cmp`](Self::sql_cmp).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -128,11 +128,14 @@ impl Json {
                 || a.iter().zip(b).map(|(a, b)| compare(a, b)).find(|order| order.is_ne());
             a.len().cmp(&b.len()).then_with(|| first_difference().unwrap_or(Ordering::Equal))
         }
+        let strings = |a: &Text, b: &Text| fuel::compare_bytes(a.as_bytes(), b.as_bytes());
+        fuel::count(fuel::COMPARED_ELEMENT);
         match (self, other) {
+            (Self::String(a), Self::String(b)) => strings(a, b),
             (Self::Number(a), Self::Number(b)) => a.sql_cmp(b),
             (Self::Array(a), Self::Array(b)) => containers(a, b, Self::nested_cmp),
             (Self::Object(a), Self::Object(b)) => {
-                containers(a, b, |a, b| a.0.cmp(&b.0).then_with(|| a.1.nested_cmp(&b.1)))
+                containers(a, b, |a, b| strings(&a.0, &b.0).then_with(|| a.1.nested_cmp(&b.1)))
             }
             _ => self.cmp(other),
         }

@@ -111,6 +111,7 @@ impl Numeric {
             return a.cmp(&b);
         }
         self.class().cmp(&other.class()).then_with(|| {
+            crate::fuel::count(self.fuel() + other.fuel());
             let (a, b, _) = self.aligned(other);
             a.cmp(&b)
         })
