@@ -398,6 +398,27 @@ async fn errors_reveal_no_row_that_a_view_hides() {
 }
 
 #[tokio::test]
+async fn explain_counts_rows_only_for_those_who_may_read_them() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let site = "
+        CREATE TABLE votes (id int PRIMARY KEY, story int);
+        CREATE MATERIALIZED VIEW popular WITH (key = 'story') AS
+            SELECT story, count(*) FROM votes GROUP BY story HAVING count(*) > 9;
+        CREATE ROLE web LOGIN;
+        GRANT SELECT ON popular TO web";
+    root.batch_execute(site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    let size = async || {
+        let plan = web.query("EXPLAIN SELECT * FROM popular WHERE story = 1", &[]).await.unwrap();
+        plan.last().unwrap().get::<_, &str>(0).trim().to_owned()
+    };
+    assert_eq!(size().await, "in 1 indexes");
+    root.batch_execute("GRANT SELECT ON votes TO web").await.unwrap();
+    assert_eq!(size().await, "about 0 rows, and 0 kB in each of 1 indexes");
+}
+
+#[tokio::test]
 async fn a_broken_constraint_shows_its_row_only_to_those_who_may_read_it() {
     let cluster = Cluster::start(small()).unwrap();
     let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();

@@ -9,7 +9,7 @@ use weir_plan::{Catalog, Lookup, OutputColumn, Reader, Table, Target, View};
 use weir_sql::Statement;
 use weir_sql::ddl::Ddl;
 use weir_store::Priority;
-use weir_types::{Error, PackedRow, Result, Row, ShardId, Type, Value};
+use weir_types::{Error, PackedRow, Result, Row, ShardId, TableId, Type, Value};
 use weir_views::ViewQuery;
 
 use crate::Worker;
@@ -17,23 +17,25 @@ use crate::migration::Draft;
 use crate::outcome::{Rows, Tag};
 use crate::statement::plan_of;
 
-/// The size of a stored table is estimated from whole shards, once those have had so many rows.
+/// The size of a stored table is estimated from the first pages of shards, once those have had so many rows.
 const SAMPLED_ROWS: usize = 4096;
 
 pub(crate) fn columns() -> Vec<OutputColumn> {
     vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }]
 }
 
-/// A statement is explained on the `catalog` that it was bound to, and DDL on the one at `head`.
+/// A statement is explained on the `catalog` that it was bound to, and DDL on the latest. Sizes are
+/// shown only of what is derived from tables that the client `may_read`.
 pub(crate) async fn explain(
     statement: &Statement,
     catalog: &Arc<Catalog>,
     worker: &Worker,
+    may_read: impl Fn(TableId) -> bool,
 ) -> Result<Rows> {
     let head = worker.stream().head();
     let text = match statement {
         Statement::Ddl(ddl) => rehearse(ddl, &head)?,
-        _ => describe(statement, catalog, (worker, &head)).await?,
+        _ => describe(statement, catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
     Ok(Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None }))
@@ -70,6 +72,7 @@ async fn describe(
     statement: &Statement,
     catalog: &Arc<Catalog>,
     (worker, head): (&Worker, &Step),
+    may_read: impl Fn(TableId) -> bool,
 ) -> Result<String> {
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let (heading, order) = match statement {
@@ -90,12 +93,17 @@ async fn describe(
         (Explanation::of(plan, order, catalog)?, String::new());
     section(&mut text, &heading, steps);
     for table in stored.into_iter().filter_map(|id| catalog.table(id)) {
-        let (rows, bytes) = size_of_stored(table, worker, head).await?;
+        // A count of stored rows includes those that the view hides.
+        let is_open =
+            |id| catalog.table(id).is_some_and(|t| t.derivation.is_some() || may_read(id));
         let indexes = catalog.indexes_of(table.id).len();
-        let size = format!(
-            "about {rows} rows, and {} kB in each of {indexes} indexes",
-            bytes.div_ceil(1000)
-        );
+        let size = match catalog.beneath(table.id).into_iter().all(is_open) {
+            true => format!(
+                "{} in each of {indexes} indexes",
+                size_of_stored(table, worker, head).await?
+            ),
+            false => format!("in {indexes} indexes"),
+        };
         section(
             &mut text,
             &format!("Kept by every write in {}", describe_stored(table, catalog)),
@@ -106,39 +114,27 @@ async fn describe(
     Ok(text)
 }
 
-/// About how many rows a stored table has, and how many bytes those take.
-async fn size_of_stored(table: &Table, worker: &Worker, head: &Step) -> Result<(usize, usize)> {
-    let (count, (mut rows, mut bytes, mut sampled)) =
-        (head.state.placement.shard_count(), (0, 0, 0));
+/// About how many rows a stored table has, and how many bytes those take. It reads one page of a shard
+/// at most, so for a large table it can give only a lower bound.
+async fn size_of_stored(table: &Table, worker: &Worker, head: &Step) -> Result<String> {
+    let count = head.state.placement.shard_count();
+    let (mut rows, mut bytes, mut sampled, mut is_whole) = (0, 0, 0, true);
     while sampled < count
+        && is_whole
         && rows < SAMPLED_ROWS
         && head.state.catalog.index(table.primary).is_some()
     {
-        let lookup = Lookup {
-            index: table.primary,
-            target: Target::Shard(ShardId(sampled)),
-            selection: Arc::default(),
-        };
-        let mut resume = None;
-        loop {
-            let page =
-                worker.shards().page(head.position, lookup.clone(), resume, Priority::Scan).await?;
-            rows += page.found.rows.len();
-            bytes += page
-                .found
-                .rows
-                .iter()
-                .map(|row| PackedRow::pack(row).as_bytes().len())
-                .sum::<usize>();
-            resume = page.resume;
-            if resume.is_none() {
-                break;
-            }
-        }
-        sampled += 1;
+        let target = Target::Shard(ShardId(sampled));
+        let lookup = Lookup { index: table.primary, target, selection: Arc::default() };
+        let page = worker.shards().page(head.position, lookup, None, Priority::Scan).await?;
+        rows += page.found.rows.len();
+        bytes +=
+            page.found.rows.iter().map(|row| PackedRow::pack(row).as_bytes().len()).sum::<usize>();
+        (sampled, is_whole) = (sampled + 1, page.resume.is_none());
     }
     let in_all = |part: usize| part * usize::from(count) / usize::from(sampled.max(1));
-    Ok((in_all(rows), in_all(bytes)))
+    let bound = if is_whole { "about" } else { "probably over" };
+    Ok(format!("{bound} {} rows, and {} kB", in_all(rows), in_all(bytes).div_ceil(1000)))
 }
 
 fn title(view: &View, reader: &Reader) -> String {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_plan::{Catalog, Privilege, Role};
+use weir_plan::{Catalog, Object, ObjectId, Privilege, Role};
 use weir_types::{Error, Result};
 
 use super::Session;
@@ -40,13 +40,20 @@ impl Session {
     /// action can break a constraint in such a table, and so can an `INSERT`.
     pub(super) fn conceal_values(&self, error: &mut Error) {
         let Some(name) = &error.table else { return };
-        let (latest, known) = (self.worker.stream().head().state.catalog.clone(), self.catalog());
-        let (roles, table) = (latest.roles(), known.named(name));
-        let may_read = |role: &Arc<Role>| {
-            role.superuser || table.is_some_and(|t| roles.allow(role, t.id(), Privilege::Select))
-        };
-        if !roles.get(self.role).is_some_and(may_read) {
+        if !self.readable()(self.catalog().named(name).map(Object::id)) {
             error.detail = None;
+        }
+    }
+
+    /// A test of whether the role may read a relation, by the latest grants. Only a superuser may read
+    /// one that is not known.
+    pub(super) fn readable(&self) -> impl Fn(Option<ObjectId>) -> bool + use<> {
+        let (latest, role) = (self.worker.stream().head().state.catalog.clone(), self.role);
+        move |relation| {
+            latest.roles().get(role).is_some_and(|role| {
+                let is_granted = |id| latest.roles().allow(role, id, Privilege::Select);
+                role.superuser || relation.is_some_and(is_granted)
+            })
         }
     }
 

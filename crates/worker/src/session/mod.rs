@@ -263,7 +263,10 @@ impl Session {
             Statement::Explain(_) => {
                 let binding = self.current_binding(statement).await?;
                 let Statement::Explain(subject) = &binding.statement else { unreachable!() };
-                let explained = Box::pin(explain::explain(subject, &binding.catalog, &self.worker));
+                let readable = self.readable();
+                let may_read = |table| readable(Some(weir_plan::ObjectId::Table(table)));
+                let explained =
+                    Box::pin(explain::explain(subject, &binding.catalog, &self.worker, may_read));
                 Outcome::Rows(self.guard.run(explained).await?)
             }
             other => self.control(other).await?,
