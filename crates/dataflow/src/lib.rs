@@ -24,8 +24,9 @@ const ROWS_PER_CHANGE: usize = 16;
 const SPARE_ROWS: usize = 1024;
 /// The most that it may change in all. Beyond this, building them again is no dearer.
 const MAX_ROWS: usize = 100_000;
-/// And the most that those rows may take, before and after. It is half of what the log takes at once.
-const MAX_BYTES: usize = 32 << 20;
+/// The most bytes of all the rows that go to the log together: its own changes, those that follow from
+/// them, and the old rows that were looked up for that.
+pub const MAX_BYTES: usize = 48 << 20;
 
 const _: () = assert!(MAX_REFERRERS < SPARE_ROWS);
 
@@ -68,8 +69,10 @@ pub fn derive(
     let above = |table: &TableId| catalog.derived_from(*table).iter().copied();
     let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
     due.extend(corrections.map(|corrections| corrections.table));
-    let own_rows = changes.len() + corrections.map_or(0, |corrections| corrections.rows.len());
-    let (mut derived, mut bytes, mut unanswered) = (Vec::new(), 0, BTreeSet::new());
+    let own = || changes.iter().chain(corrections.iter().flat_map(|corrections| &corrections.rows));
+    let own_rows = own().count();
+    let mut size = Size { bytes: own().map(bytes_of).sum(), old_rows: BTreeSet::new() };
+    let (mut derived, mut unanswered) = (Vec::new(), BTreeSet::new());
 
     // A stored table is younger than its sources, so the order of ids is one in which changes flow.
     while let Some(id) = due.pop_first() {
@@ -83,7 +86,8 @@ pub fn derive(
             continue;
         }
         let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
-        let mut operator = Operator { catalog, table, deltas: &deltas, facts, is_waiting: false };
+        let mut operator =
+            Operator { catalog, table, deltas: &deltas, facts, size: &mut size, is_waiting: false };
         let outcome = match derivation {
             Derivation::Groups(groups) => operator.groups(groups, corrections),
             Derivation::Join(join) => operator.join(join, corrections),
@@ -96,14 +100,17 @@ pub fn derive(
         changed.retain(|_, (before, after)| before != after);
         let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
         for (old, new) in changed.values() {
-            let (before, after) = (pack(old), pack(new));
-            bytes += before.iter().chain(&after).map(|row| row.as_bytes().len()).sum::<usize>();
-            if bytes > MAX_BYTES {
-                return Err(Stop::Unfit(id));
+            let change = Change { table: id, before: pack(old), after: pack(new) };
+            size.bytes += bytes_of(&change);
+            if size.bytes > MAX_BYTES {
+                break;
             }
-            derived.push(Change { table: id, before, after });
+            derived.push(change);
         }
-        if changed.len() > ROWS_PER_CHANGE * own_rows + SPARE_ROWS || derived.len() > MAX_ROWS {
+        if changed.len() > ROWS_PER_CHANGE * own_rows + SPARE_ROWS
+            || derived.len() > MAX_ROWS
+            || size.bytes > MAX_BYTES
+        {
             return Err(Stop::Unfit(id));
         }
         if !changed.is_empty() && !catalog.derived_from(id).is_empty() {
@@ -114,12 +121,25 @@ pub fn derive(
     if unanswered.is_empty() { Ok(derived) } else { Err(Stop::Unanswered(derived)) }
 }
 
+/// What counts against [`MAX_BYTES`] so far.
+struct Size {
+    bytes: usize,
+    /// The old rows among that. Each is sent once, however often it is asked for.
+    old_rows: BTreeSet<Question>,
+}
+
+/// What the rows of a change take, packed.
+pub fn bytes_of(change: &Change) -> usize {
+    change.before.iter().chain(&change.after).map(|row| row.as_bytes().len()).sum()
+}
+
 /// One stored table, while its changes are derived. Its methods give `None` if it is unfit.
 struct Operator<'a, 'f> {
     catalog: &'a Catalog,
     table: &'a Table,
     deltas: &'a Deltas,
     facts: &'a mut Facts<'f>,
+    size: &'a mut Size,
     /// Whether a question has gone unanswered. It then goes on only to ask the others.
     is_waiting: bool,
 }
@@ -133,9 +153,15 @@ impl<'a> Operator<'a, '_> {
 
     /// The row of `table` with this primary key as it was before the transaction, if that is known.
     fn old_row(&mut self, table: TableId, key: &Key) -> Option<Option<Row>> {
-        let Fact::Row(row) = self.ask(&Question::Row(table, key.clone()))? else {
+        let question = Question::Row(table, key.clone());
+        let Fact::Row(row) = self.ask(&question)? else {
             unreachable!("a fact answers its question")
         };
+        if let Some(row) = &row
+            && self.size.old_rows.insert(question)
+        {
+            self.size.bytes += row.as_bytes().len();
+        }
         let table = self.catalog.table(table).expect("a stored table's sources exist");
         Some(row.map(|row| table.unpack(row.as_bytes())))
     }

@@ -43,6 +43,10 @@ pub const MAX_PAGES: usize = 128;
 pub const MAX_TINY_PAGES: usize = 1024;
 pub const TINY_PAGE_BYTES: usize = 256;
 
+/// What the upkeep of stored tables may hold without a lease, so that a crowded worker's small writes
+/// suspend none.
+pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;
+
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 pub const MAX_OPERATORS_TRIED: usize = 5_000;
 /// The most joins that are reordered together, and the most sources that are tried as the first.

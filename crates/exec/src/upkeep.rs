@@ -1,26 +1,27 @@
 //! Looks up what it takes to keep stored tables in step with a transaction, and to build them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_dataflow::{MAX_REFERRERS, Stop, accumulated, derive, group_row, is_same_group};
+use weir_dataflow::{MAX_REFERRERS, Stop, accumulated, bytes_of, derive, group_row, is_same_group};
 use weir_expr::{Context, Expr};
 use weir_plan::{
     Corrections, Derivation, Derived, Fact, Group, Groups, Lookup, Plan, Question, Range, Read,
     Reduce, Selection, Table, Target, Top,
 };
 use weir_types::{
-    Change, Error, IndexId, Key, PackedRow, Result, Row, ShardId, SqlState, TableId, Value,
+    Change, Error, IndexId, Key, Lease, PackedRow, Result, Row, ShardId, SqlState, TableId, Value,
 };
 
+use crate::limits::{FIRST_LOOKAHEAD, FIRST_ROWS, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES};
 use crate::overlay::{Overlay, Version};
 use crate::scope::{Scope, Shared};
 use crate::slices::pace;
 use crate::{Page, Snapshot, Transaction};
 
 /// What some changes mean for the stored tables.
-#[derive(Default)]
 pub struct Consequences {
     /// Their changes, and the rows that those were worked out from.
     pub derived: Derived,
@@ -28,6 +29,41 @@ pub struct Consequences {
     pub reads: Vec<Read>,
     /// The stored tables that cannot follow, and must be suspended.
     pub unfit: Vec<TableId>,
+    /// The memory of the rows in `derived`.
+    pub lease: Lease,
+}
+
+/// The answers so far, each with what was read for it.
+struct Known {
+    facts: BTreeMap<Question, (Fact, Vec<Read>)>,
+    bytes: usize,
+    lease: Lease,
+    /// Whether the lease could not be had.
+    was_refused: bool,
+}
+
+impl Known {
+    fn insert(&mut self, question: Question, (fact, reads): (Fact, Vec<Read>)) {
+        let (Question::Row(_, key) | Question::Referrers(.., key) | Question::Extreme(.., key)) =
+            &question;
+        // The question is also in the set of those asked, and the nodes of a tree can be half empty.
+        self.bytes += 2 * (size_of::<(Question, Question, Fact, Vec<Read>)>() + key.heap_size());
+        self.bytes += match &fact {
+            Fact::Row(row) => row.as_ref().map_or(0, |row| row.as_bytes().len()),
+            Fact::Referrers(keys) => {
+                keys.iter().map(|key| size_of::<Key>() + key.heap_size()).sum()
+            }
+            Fact::Extreme(value) => value.heap_size(),
+        };
+        self.facts.insert(question, (fact, reads));
+    }
+
+    /// Leases the memory of the answers, and of the changes that have been `derived` from them.
+    fn charge(&mut self, derived: &[Change]) -> Result<()> {
+        let derived = size_of_val(derived) + derived.iter().map(bytes_of).sum::<usize>();
+        let bytes = (self.bytes + derived).saturating_sub(UNCHARGED_UPKEEP_BYTES);
+        self.lease.resize(bytes).inspect_err(|_| self.was_refused = true)
+    }
 }
 
 /// How far a pass over one shard of a stored table has come. It first looks at the rows that are there,
@@ -50,27 +86,49 @@ impl Transaction {
     pub async fn consequences(
         &self,
         changes: &[Change],
-        mut corrections: Option<Corrections>,
+        corrections: Option<Corrections>,
         backfilled: &[IndexId],
     ) -> Result<Consequences> {
-        let catalog = &self.scope.shared.stored;
-        let (mut known, mut unfit) = (BTreeMap::<Question, (Fact, Vec<Read>)>::new(), Vec::new());
+        let (Shared { stored, budget, .. }, is_write) =
+            (&*self.scope.shared, corrections.is_none());
+        let mut known =
+            Known { facts: BTreeMap::new(), bytes: 0, lease: budget.lease(), was_refused: false };
+        match self.work_out(changes, corrections, backfilled, &mut known).await {
+            // A build can wait for memory. A write must not fail for what only its views need.
+            Err(_) if is_write && known.was_refused => {
+                let above = changes.iter().flat_map(|change| stored.derived_from(change.table));
+                let unfit = Vec::from_iter(BTreeSet::from_iter(above.copied()));
+                let (derived, reads) = Default::default();
+                Ok(Consequences { derived, reads, unfit, lease: budget.lease() })
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn work_out(
+        &self,
+        changes: &[Change],
+        mut corrections: Option<Corrections>,
+        backfilled: &[IndexId],
+        known: &mut Known,
+    ) -> Result<Consequences> {
+        let (catalog, mut unfit) = (&self.scope.shared.stored, Vec::new());
         loop {
             let mut asked = BTreeSet::new();
             let mut facts = |question: &Question| {
                 asked.insert(question.clone());
-                if !known.contains_key(question) {
+                if !known.facts.contains_key(question) {
                     known.insert(question.clone(), (self.fact_at_hand(question)?, Vec::new()));
                 }
-                Some(known[question].0.clone())
+                Some(known.facts[question].0.clone())
             };
             let work = || Ok(derive(catalog, (changes, corrections.as_ref()), &unfit, &mut facts));
             match self.scope.shared.metered(work)?.0 {
                 Err(Stop::Unfit(table)) => unfit.push(table),
                 Err(Stop::Unanswered(derived)) => {
-                    asked.retain(|question| !known.contains_key(question));
+                    asked.retain(|question| !known.facts.contains_key(question));
                     let overlay = self.overlay_for(&asked, &derived);
-                    let search = self.look_up(asked, &mut known, (&overlay, backfilled));
+                    let search = self.look_up(asked, known, (&overlay, backfilled));
                     unfit.extend(Box::pin(search).await?);
                 }
                 // A row that is right stays right, so the log need not hear of it.
@@ -79,9 +137,11 @@ impl Transaction {
                         .as_mut()
                         .is_some_and(|c| keep_effective(c, &changes, catalog)) => {}
                 Ok(changes) => {
+                    known.charge(&changes)?;
+                    let lease = replace(&mut known.lease, self.scope.shared.budget.lease());
                     let (mut facts, mut reads) = (Vec::new(), Vec::new());
                     for (question, (fact, mut read)) in
-                        known.into_iter().filter(|(q, _)| asked.contains(q))
+                        take(&mut known.facts).into_iter().filter(|(q, _)| asked.contains(q))
                     {
                         facts.push((question, fact));
                         reads.append(&mut read);
@@ -90,6 +150,7 @@ impl Transaction {
                         derived: Derived { corrections, facts, changes },
                         reads,
                         unfit,
+                        lease,
                     });
                 }
             }
@@ -138,18 +199,27 @@ impl Transaction {
     async fn look_up(
         &self,
         questions: BTreeSet<Question>,
-        known: &mut BTreeMap<Question, (Fact, Vec<Read>)>,
+        known: &mut Known,
         (overlay, backfilled): (&Arc<Overlay>, &[IndexId]),
     ) -> Result<BTreeSet<TableId>> {
         let (rows, others): (Vec<_>, Vec<_>) =
             questions.into_iter().partition(|q| matches!(q, Question::Row(..)));
-        let ranges = rows.iter().filter_map(|question| self.range_of_row(question)).collect();
-        let found = self.scope.shared.snapshot.ranges(ranges).await?;
-        known.extend(
-            rows.into_iter().zip(found.into_iter().map(|prefix| (row_fact(prefix), Vec::new()))),
-        );
+        let (mut rows, mut count) = (&rows[..], FIRST_ROWS);
+        while !rows.is_empty() {
+            let (round, before) =
+                (rows.split_off(..count.min(rows.len())).expect("it is within"), known.bytes);
+            let ranges = round.iter().filter_map(|question| self.range_of_row(question)).collect();
+            for (question, prefix) in
+                round.iter().zip(self.scope.shared.snapshot.ranges(ranges).await?)
+            {
+                known.insert(question.clone(), (row_fact(prefix), Vec::new()));
+            }
+            known.charge(&[])?;
+            // Rows are counted only once they are here, so a round must not bring too many.
+            count = (ROUND_BYTES * round.len() / (known.bytes - before).max(1)).max(1);
+        }
         let mut unfit = BTreeSet::new();
-        for batch in others.chunks(crate::limits::FIRST_LOOKAHEAD) {
+        for batch in others.chunks(FIRST_LOOKAHEAD) {
             let answers = batch.iter().map(|question| self.answer(question, overlay, backfilled));
             let answers = futures::future::join_all(Vec::from_iter(answers)).await;
             for (question, answer) in batch.iter().zip(answers) {
@@ -158,9 +228,10 @@ impl Transaction {
                     (Question::Extreme(id, ..), Err(error)) if is_about_rows(&error) => {
                         unfit.insert(*id);
                     }
-                    (_, answer) => _ = known.insert(question.clone(), answer?),
+                    (_, answer) => known.insert(question.clone(), answer?),
                 }
             }
+            known.charge(&[])?;
         }
         Ok(unfit)
     }

@@ -5,15 +5,15 @@
 //! A build measures each shard a page at a time, and sends the corrections through the log. A new table, a
 //! suspended one and one whose source has been truncated are all built in this way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Submission};
-use weir_exec::{Consequences, Pass, Transaction};
-use weir_log::{MAX_SUBMISSION_BYTES, Refusal, Step};
-use weir_plan::{Catalog, Corrections, Fact, Staleness, Upkeep};
+use weir_exec::{Consequences, Lease, Pass, Transaction};
+use weir_log::{Refusal, Step};
+use weir_plan::{Corrections, Staleness, Upkeep};
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
 use super::check::{Background, Task, passes};
@@ -36,41 +36,15 @@ const PAUSES: std::ops::Range<Duration> = Duration::from_millis(500)..Duration::
 /// For each table that has been resumed lately: when, and after how long a pause.
 pub(super) type Rebuilds = BTreeMap<TableId, (Instant, Duration)>;
 
-/// Puts the `consequences` of its changes into `submission`.
-fn attach(submission: &mut Submission, Consequences { derived, mut reads, unfit }: Consequences) {
+/// Puts the `consequences` of its changes into `submission`. Gives the lease on their memory.
+pub(super) fn attach(submission: &mut Submission, consequences: Consequences) -> Lease {
+    let Consequences { derived, mut reads, unfit, lease } = consequences;
     submission.derived = derived;
     submission.reads.append(&mut reads);
     submission
         .commands
         .extend(unfit.into_iter().map(|table| Command::KeepUp(table, Upkeep::Suspend)));
-}
-
-/// Likewise, unless the log might refuse so much. The stored tables that read its rows are then suspended.
-pub(super) fn attach_or_suspend(
-    submission: &mut Submission,
-    consequences: Consequences,
-    catalog: &Catalog,
-) {
-    let (reads, commands) = (submission.reads.len(), submission.commands.len());
-    attach(submission, consequences);
-    // The rest is left for its keys and its reads.
-    if bytes_of_rows(submission) > MAX_SUBMISSION_BYTES / 4 * 3 {
-        submission.reads.truncate(reads);
-        submission.commands.truncate(commands);
-        let above = submission.changes.iter().flat_map(|change| catalog.derived_from(change.table));
-        let unfit = Vec::from_iter(BTreeSet::from_iter(above.copied()));
-        let (derived, reads) = Default::default();
-        attach(submission, Consequences { derived, reads, unfit });
-    }
-}
-
-fn bytes_of_rows(Submission { changes, derived, .. }: &Submission) -> usize {
-    let changed = changes.iter().chain(&derived.changes).flat_map(|c| [&c.before, &c.after]);
-    let looked_up = derived.facts.iter().filter_map(|(_, fact)| match fact {
-        Fact::Row(row) => Some(row),
-        _ => None,
-    });
-    changed.chain(looked_up).flatten().map(|row| row.as_bytes().len()).sum()
+    lease
 }
 
 impl Migrations {
@@ -160,7 +134,7 @@ impl Migrations {
             let (transaction, backfilled) =
                 (self.background(task, &step, room)?, step.state.backfilled());
             let mut submission = self.empty_submission(step.position);
-            attach(
+            let _lease = attach(
                 &mut submission,
                 transaction.consequences(&[], Some(corrections.clone()), &backfilled).await?,
             );

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, MigrationId, Rival, Submission};
-use weir_exec::{Recheck, Transaction};
+use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Constraint, Premise, Premises};
 use weir_types::{Position, Result};
@@ -42,8 +42,8 @@ pub(crate) struct Committing {
     retry: Retry,
     /// For a transaction that changes the schema, what others must know of it.
     rival: Option<Rival>,
-    /// Whether it has looked at stored tables, besides what its statements read.
-    has_consequences: bool,
+    /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
+    consequences: Option<Lease>,
 }
 
 /// Whether a transaction can go to the log.
@@ -64,7 +64,7 @@ impl Committing {
             now,
             retry,
             rival: None,
-            has_consequences: false,
+            consequences: None,
         }
     }
 
@@ -115,7 +115,7 @@ impl Committing {
     /// Whether a conflict may be the doing of a migration or a stored table, and not of a row that its statements read.
     fn may_be_outdated(&self) -> bool {
         let head = self.workspace.worker().stream().head();
-        self.has_consequences
+        self.consequences.is_some()
             || head.state.catalog.version() != self.workspace.step().state.catalog.version()
             || head.state.pending_constraints().next().is_some()
     }
@@ -197,12 +197,13 @@ impl Committing {
             .iter()
             .any(|change| !state.catalog.derived_from(change.table).is_empty())
         {
+            // The last attempt's rows are gone.
+            self.consequences = None;
             let backfilled = state.backfilled();
             let consequences =
                 Box::pin(self.transaction().consequences(&submission.changes, None, &backfilled))
                     .await?;
-            super::build::attach_or_suspend(&mut submission, consequences, &state.catalog);
-            self.has_consequences = true;
+            self.consequences = Some(super::build::attach(&mut submission, consequences));
         }
         Ok(Readiness::Ready(submission))
     }

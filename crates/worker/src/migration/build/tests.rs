@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_exec::{MemorySnapshot, Pass, Snapshot};
+use weir_exec::{Budget, MemorySnapshot, Pass, Snapshot, Transaction};
 use weir_plan::{Catalog, Corrections, Edit, Index, ObjectId, Upkeep};
 use weir_types::{Change, IndexId, PackedRow, Position, ShardId, TableId, Value};
 
@@ -130,4 +130,26 @@ async fn a_table_whose_next_extreme_cannot_be_computed_is_suspended() {
     let (delete, transaction) =
         ([Change { table, before: row, after: None }], build.database.begin());
     assert_eq!(transaction.consequences(&delete, None, &[]).await.unwrap().unfit, [build.counts]);
+}
+
+#[tokio::test]
+async fn a_write_leases_the_old_rows_that_it_looks_up_or_else_suspends_their_table() {
+    let mut build = Build::new();
+    let table = build.votes;
+    let vote = |id: i64, story| {
+        let after = Some(PackedRow::pack(&[id, story].map(Value::Int)));
+        Change { table, before: None, after }
+    };
+    let (old, new): (Vec<_>, Vec<_>) = (100..5000).map(|n| (vote(n, n), vote(-n, n))).unzip();
+    build.database.commit(&build.database.begin(), &old).await.unwrap();
+    let within = async |budget: &Budget, changes| {
+        let (snapshot, catalog) = (build.database.clone(), build.database.catalog().clone());
+        let transaction = Transaction::new(Arc::new(snapshot), catalog, budget.clone());
+        transaction.consequences(changes, None, &[]).await.unwrap()
+    };
+    let (plenty, none) = (Budget::new(64 << 20), Budget::new(0));
+    let consequences = within(&plenty, &new).await;
+    assert!(consequences.unfit.is_empty() && plenty.leased() > 100 * new.len());
+    assert_eq!(within(&none, &new).await.unfit, [build.counts]);
+    assert_eq!(within(&none, &new[..10]).await.unfit, []);
 }
