@@ -120,6 +120,11 @@ impl Endpoint {
         self.0.server.cluster.store(id, Ordering::Relaxed);
     }
 
+    /// From now on, large requests take turns to arrive, so that together they hold at most `bytes` meanwhile.
+    pub fn limit_arriving(&self, bytes: u64) {
+        self.0.server.limit_arriving(bytes);
+    }
+
     /// Answers every request of type `R` with `handle`. Until its first wait, a handler runs on the
     /// task that reads its connection, so it should do nothing slow before then.
     pub fn serve<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)

@@ -102,6 +102,11 @@ impl Frames {
         Ok(Some((header, content.slice_ref(body))))
     }
 
+    /// The length of the frame that [`next`](Self::next) has just found to be incomplete, if it is known.
+    pub fn awaited_bytes(&self) -> Option<u32> {
+        self.0.get(..PREFIX_BYTES).map(|mut prefix| prefix.get_u32_le())
+    }
+
     /// Whether part of a frame has arrived.
     pub fn is_mid_frame(&self) -> bool {
         !self.0.is_empty()

@@ -2,17 +2,19 @@
 //!
 //! Requests start in the order they arrive and finish in any order. A handler runs to its end even
 //! if its caller has gone, unless that turns out to be of another cluster. A caller with too many requests in
-//! progress, or too many replies unread, is not read from until that changes.
+//! progress, or too many replies unread, is not read from until that changes. Nor is one whose large
+//! request must wait for those of others to arrive, on a node that limits them.
 
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{collections::BTreeMap, io, task::Poll, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
 use weir_types::decode;
 
 use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
@@ -21,6 +23,10 @@ use crate::{Listener, Method, Request, Socket, Tls, outbox::Outbox, traffic::Tra
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
 const PONG_INTERVAL: Duration = Duration::from_millis(500);
+/// A request of up to this size is read without waiting for room.
+const SMALL_FRAME_BYTES: u32 = 256 << 10;
+/// A caller that holds room and sends nothing for this long is hung up on, since others may be waiting.
+const MAX_STALL: Duration = Duration::from_secs(3);
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -33,6 +39,8 @@ pub struct Server {
     handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
+    /// The bytes that large requests may take while they arrive: those that are free, and all.
+    arriving: OnceLock<(Semaphore, u32)>,
 }
 
 /// Handlers usually hold the endpoint that holds them. Breaking that cycle when the runtime ends
@@ -48,7 +56,30 @@ impl Drop for DropHandlers {
 
 impl Server {
     pub fn new(traffic: Traffic) -> Self {
-        Self { traffic, handlers: RwLock::default(), cluster: Arc::default() }
+        Self {
+            traffic,
+            handlers: RwLock::default(),
+            cluster: Arc::default(),
+            arriving: OnceLock::new(),
+        }
+    }
+
+    pub fn limit_arriving(&self, bytes: u64) {
+        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+        self.arriving.get_or_init(|| (Semaphore::new(bytes as usize), bytes));
+    }
+
+    /// Waits for room for the rest of a frame, if it needs any. One that is larger than all the room arrives alone.
+    async fn room_for(&self, frames: &Frames, outbox: &Outbox) -> Option<SemaphorePermit<'_>> {
+        let bytes = frames.awaited_bytes().filter(|&bytes| bytes > SMALL_FRAME_BYTES)?;
+        let (free, all) = self.arriving.get()?;
+        let mut room = pin!(free.acquire_many(bytes.min(*all)));
+        loop {
+            match timeout(PONG_INTERVAL, &mut room).await {
+                Ok(room) => return Some(room.expect("the semaphore is never closed")),
+                Err(_) => outbox.push(frame::encode(&Header::Pong, &())),
+            }
+        }
     }
 
     pub fn add<R: Request, F>(&self, handle: impl Fn(R) -> F + Send + Sync + 'static)
@@ -124,10 +155,18 @@ impl Server {
     ) -> io::Result<()> {
         let slots = Arc::new(Semaphore::new(MAX_REQUESTS_IN_PROGRESS));
         let mut frames = Frames::default();
-        let mut last_pong = Instant::now();
+        let (mut last_pong, mut room) = (Instant::now(), None);
         loop {
-            frames.fill(&mut socket).await?;
+            if room.is_none() {
+                room = self.room_for(&frames, outbox).await;
+            }
+            match room {
+                Some(_) => timeout(MAX_STALL, frames.fill(&mut socket)).await??,
+                None => frames.fill(&mut socket).await?,
+            }
             while let Some((header, body)) = frames.next()? {
+                // From here on it is for the handler to count what it keeps.
+                room = None;
                 outbox.room().await;
                 let mut reply = match header {
                     Header::Request { call, method, cluster } => {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use weir_net::{Address, CallError, Endpoint, Request, sim};
+use weir_net::{Address, CallError, Endpoint, GREETING, Request, sim};
 
 const PATIENCE: Duration = Duration::from_secs(30);
+const ARRIVING_BYTES: u32 = 400 << 10;
 
 /// Returns `payload` after `delay_ms`.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +35,7 @@ fn simulate(client: impl AsyncFnOnce(Endpoint) + 'static) {
     simulation.host("server", || async {
         let endpoint = Endpoint::bind(sim::host(1), &server(), server()).await?;
         endpoint.join_cluster(1);
+        endpoint.limit_arriving(ARRIVING_BYTES.into());
         endpoint.serve(|echo: Echo| async move {
             tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
             echo.payload
@@ -72,6 +74,23 @@ fn a_silent_peer_is_hung_up_on_and_reached_again_later() {
         assert!(matches!(echo(&endpoint, 0, b"").await, Err(CallError::Unsent(_))));
         turmoil::repair("client", "server");
         assert_eq!(echo(&endpoint, 0, b"back").await.unwrap(), b"back");
+    });
+}
+
+#[test]
+fn a_large_request_waits_for_room_which_a_stalled_caller_loses() {
+    simulate(async |endpoint| {
+        let mut stalled = endpoint.host().connect(&server()).await.unwrap();
+        let prefix = [ARRIVING_BYTES, !ARRIVING_BYTES, 0].map(u32::to_le_bytes).concat();
+        stalled.write_all(&[&GREETING[..], &prefix].concat()).await.unwrap();
+        assert_eq!(echo(&endpoint, 0, b"small").await.unwrap(), b"small");
+        let large = vec![7; 2 * ARRIVING_BYTES as usize];
+        let (mut pongs, call) = (Vec::new(), echo(&endpoint, 0, &large));
+        tokio::pin!(call);
+        tokio::select! {
+            _ = &mut call => panic!("both frames were let in"),
+            _ = stalled.read_to_end(&mut pongs) => assert!(call.await.unwrap() == large),
+        }
     });
 }
 

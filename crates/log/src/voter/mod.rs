@@ -47,6 +47,8 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 const HISTORY_DIVISOR: u64 = 5;
 /// And this part is for submissions that wait for their verdicts.
 const INTAKE_DIVISOR: u64 = 8;
+/// And this part for large requests that are still arriving.
+const ARRIVING_DIVISOR: u64 = 8;
 
 /// A running voter. It runs until its runtime ends, and panics if its disk fails.
 #[derive(Clone)]
@@ -120,6 +122,7 @@ impl Voter {
             let message = format!("{me} is not a voter");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let storage = Storage::open(disk).await?;
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
         let shared = Arc::new(Shared {
