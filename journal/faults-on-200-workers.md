@@ -36,8 +36,9 @@ the run failed with "a worker does not answer". Searching a history of 6,000 ans
 - That alone made the check weaker on large clusters, which a review found. The deadline was looked at only after a try had failed, so a worker that was down
   until long after it could pass, if its turn came later still. Now every worker is first sent a probe, without waiting for a turn: one small read of a keyed
   view, of a whole view and of a table. It must have answered by the deadline, and the answers are checked with the rest.
-- One difference remains where surveys wait for turns. A worker that answers the probe in time, but could not have answered some other query until after
-  the deadline, passes if its turn comes later and its first try succeeds. Failing every late survey would instead fail a sound cluster for the checker's own queue.
+- A second review found that still weaker: a worker that answered the probe in time, but could not have answered some other query until after the deadline,
+  passed if its turn came later. Now one round goes to the head of the queue, and the run fails unless every worker is asked all of its queries by the deadline.
+- One difference remains where surveys wait for turns. A worker passes if it fails a query only for the keys of another round, and only until its turn. Failing every late survey would instead fail a sound cluster for the checker's own queue.
 
 The system had a part in it too. A scan doubled its rounds from 2 shards to at most 128, so 1,024 nearly empty shards took 14 round trips, with 1.5 lookups in
 a message. While shards turn out tiny, rounds now grow eightfold, which makes four. Shards are a random sample of a table, so that risks little memory; keys are not, and

@@ -249,7 +249,8 @@ impl<C: Connect> Workload<C> {
         }
         let turns =
             Semaphore::new(SURVEYS_TIMES_WORKERS.div_ceil(self.run.cluster.workers().len()));
-        let settle_group = |group| self.settle_group(group, &turns);
+        let is_first = Cell::new(true);
+        let settle_group = |group| self.settle_group(group, &turns, &is_first);
         let histories = join_all(self.groups.iter().map(settle_group)).await;
         // Only now, since checking the answers of hundreds of workers keeps this thread for seconds,
         // and statements that were in flight would time out.
@@ -263,7 +264,12 @@ impl<C: Connect> Workload<C> {
     }
 
     /// Gives the group's rounds, each with the answers of every worker added.
-    async fn settle_group(&self, group: &Group, turns: &Semaphore) -> Vec<History> {
+    async fn settle_group(
+        &self,
+        group: &Group,
+        turns: &Semaphore,
+        is_first: &Cell<bool>,
+    ) -> Vec<History> {
         let client = |worker| Client::new(&self.run, Some(worker), self.config.timeout);
         let mut clients = self.run.cluster.workers().into_iter().map(client).collect_vec();
         let mut histories = Vec::new();
@@ -271,9 +277,19 @@ impl<C: Connect> Workload<C> {
             // A survey's turn may come after the deadline. So that a worker gains no time to recover
             // by that, each must first answer a probe, which is cheap enough to send to all at once.
             let deadline = Instant::now() + self.config.patience;
+            // A probe tries only three queries. So the first round of all goes to the head of the queue
+            // instead, and must ask each worker every query in time.
+            let is_first = is_first.replace(false);
             let survey = async |client: &mut Client<'_, C>| {
-                self.probe(client, history.round, deadline).await;
+                if !is_first {
+                    self.probe(client, history.round, deadline).await;
+                }
                 let _turn = turns.acquire().await;
+                if is_first && Instant::now() > deadline {
+                    let detail =
+                        format!("a worker was not asked in time for round {}", history.round);
+                    return self.run.violated(Kind::NoConvergence, detail);
+                }
                 self.survey(client, history.round, deadline).await;
             };
             join_all(clients.iter_mut().map(survey)).await;

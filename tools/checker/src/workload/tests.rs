@@ -50,7 +50,7 @@ async fn serve_no_rows(mut socket: DuplexStream) -> io::Result<()> {
 }
 
 /// The violations of a worker that is down for `outage`, and whose turn comes long after that.
-async fn violations_of_late_survey(outage: Duration) -> Vec<Kind> {
+async fn violations_of_late_survey(outage: Duration, is_first: bool) -> Vec<Kind> {
     let workload = Workload::new(DownUntil(Instant::now() + outage), Config::new(0));
     let (group, turns) = (&workload.groups[0], Semaphore::new(0));
     group.kept.borrow_mut().push(History { round: 1, events: Vec::new() });
@@ -58,13 +58,19 @@ async fn violations_of_late_survey(outage: Duration) -> Vec<Kind> {
         sleep(workload.config.patience * 3).await;
         turns.add_permits(1);
     };
-    join(workload.settle_group(group, &turns), others).await;
+    join(workload.settle_group(group, &turns, &Cell::new(is_first)), others).await;
     workload.report().violations.iter().map(|violation| violation.kind).collect()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_worker_gains_no_time_by_being_surveyed_late() {
     let (patience, second) = (Config::new(0).patience, Duration::from_secs(1));
-    assert_eq!(violations_of_late_survey(patience - second).await, []);
-    assert_eq!(violations_of_late_survey(patience + second).await, [Kind::NoConvergence]);
+    assert_eq!(violations_of_late_survey(patience - second, false).await, []);
+    assert_eq!(violations_of_late_survey(patience + second, false).await, [Kind::NoConvergence]);
+}
+
+/// The worker might have been unable, until then, to answer some query that no probe tries.
+#[tokio::test(start_paused = true)]
+async fn a_run_does_not_pass_unless_every_worker_is_asked_every_query_in_time() {
+    assert_eq!(violations_of_late_survey(Duration::ZERO, true).await, [Kind::NoConvergence]);
 }
