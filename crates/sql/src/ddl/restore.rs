@@ -130,7 +130,8 @@ impl Editor {
         }
         if self.catalog.ids() != Catalog::default().ids() {
             return Err(out_of_turn("the cluster is not new").with_hint(
-                "Restore into one that has never had a table, view, sequence or role.",
+                "Restore into one that has never had a table, view, sequence or role, even in a \
+                 transaction that was rolled back.",
             ));
         }
         // Its id is above the image's, so none of those is handed out while the rows are loaded.
