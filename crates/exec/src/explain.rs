@@ -1,4 +1,4 @@
-//! Physical plans as text, and the reasons why one would cost more than its answer.
+//! Physical plans as text.
 
 use std::fmt::Write;
 
@@ -8,6 +8,7 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View};
 use weir_types::{Result, TableId};
 
+use crate::caveat::caveats;
 use crate::planner::{Planner, read_of};
 use crate::step::{Access, Limit, Method, Step};
 
@@ -33,7 +34,7 @@ impl Explanation {
         write_step(&mut steps, &compiled.step, catalog, 0);
         let stored = stored_beneath(&compiled.step, catalog);
         let reads_view = plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
-        let caveats = if reads_view { caveats(&compiled.step, catalog, false) } else { Vec::new() };
+        let caveats = if reads_view { caveats(plan, &compiled, catalog) } else { Vec::new() };
         Ok(Explanation { steps, stored, caveats })
     }
 
@@ -281,48 +282,4 @@ pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
         Some(Staleness::Suspended) => " (suspended)",
     };
     format!("{}: {what}{state}", table.name)
-}
-
-pub(crate) fn sorts_for_limit(step: &Step) -> bool {
-    matches!(step, Step::Sort(sort) if sort.presorted == 0 && sort.limit.count.is_some())
-}
-
-/// Whether `step` has few rows, however large the tables are.
-fn is_short(step: &Step, catalog: &Catalog) -> bool {
-    match (step, step.access()) {
-        (_, Some(access)) => catalog
-            .index(access.index)
-            .is_some_and(|index| index.unique && access.key.len() == index.columns.len()),
-        (Step::Limit { limit, .. }, _) if limit.partition.is_empty() && limit.count.is_some() => {
-            true
-        }
-        (Step::Join(join), _) if !join.kind.keeps_right() => is_short(&join.left, catalog),
-        _ => step.inputs().into_iter().all(|input| is_short(input, catalog)),
-    }
-}
-
-/// Why a read of a view by `step` would cost more than its answer. It `is_keyed` if that should be short.
-pub(crate) fn caveats(step: &Step, catalog: &Catalog, is_keyed: bool) -> Vec<String> {
-    let tables = |step: &Step| {
-        let read = step.all().filter_map(|step| Some(table_name(step.access()?.table, catalog)));
-        read.unique().join(", ")
-    };
-    let caveat = |step: &Step| match step {
-        Step::Pushdown(pushdown) if is_keyed && pushdown.access.key.is_empty() => Some(format!(
-            "a miss scans {}, because the key does not lead to an index of it",
-            tables(step)
-        )),
-        Step::Aggregate(grouping) if !is_short(&grouping.input, catalog) => {
-            let reduces =
-                grouping.aggregates.iter().any(|aggregate| !aggregate.function.is_ordered());
-            let why = "an aggregate can be stored only if it does not read the time, and each of its rows is one row of a table and what that refers to";
-            reduces.then(|| format!("a miss aggregates rows of {}: {why}", tables(step)))
-        }
-        _ if sorts_for_limit(step) && !is_short(step, catalog) => Some(format!(
-            "a miss sorts rows of {}, because no index can hold them in that order",
-            tables(step)
-        )),
-        _ => None,
-    };
-    step.all().filter_map(caveat).unique().collect()
 }

@@ -4,6 +4,7 @@
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
 
+mod caveat;
 mod chain;
 mod constraint;
 mod cursor;
@@ -32,7 +33,7 @@ pub use effects::{LastValues, SavedValues};
 pub use explain::{Explanation, Vertex, describe_index, describe_stored, diagram};
 pub use memory::MemorySnapshot;
 pub use planned::{Planned, Program};
-pub use planner::advise;
+pub use planner::{advise, pattern_of};
 pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};

@@ -57,6 +57,11 @@ pub const MAX_VARIANTS: usize = 4;
 pub const MAX_BRANCHES: usize = 8;
 /// The most keys of an order that an index is made for.
 pub const MAX_ORDER_COLUMNS: usize = 4;
+/// A read is wasteful if it takes so many rows, and this many for each that it has reason to take.
+pub const MIN_WASTEFUL_ROWS: usize = 128;
+pub const WASTE_FACTOR: usize = 4;
+/// The largest pattern of a read that is learned.
+pub const MAX_PATTERN_NODES: usize = 128;
 /// An aggregate is moved below each join in two ways, so the search doubles with every one.
 pub const MAX_JOINS_BELOW_AGGREGATE: usize = 10;
 /// The largest expression that a stored table may have.

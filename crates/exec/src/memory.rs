@@ -106,7 +106,11 @@ impl MemorySnapshot {
         let table =
             self.catalog.index(lookup.index).and_then(|index| self.catalog.table(index.table));
         let entries = self.entries(lookup.index);
-        let mut entries = entries.iter().filter(|(key, _)| {
+        let entries = match &lookup.target {
+            Target::Key(prefix) => entries.range(prefix.clone()..prefix.clone().past()),
+            _ => entries.range::<Key, _>(..),
+        };
+        let mut entries = entries.filter(|(key, _)| {
             key.as_bytes() >= resume
                 && match &lookup.target {
                     Target::Key(prefix) => key.as_bytes().starts_with(prefix.as_bytes()),

@@ -12,7 +12,7 @@ use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
 use crate::cursor::Evaluation;
-use crate::limits::{TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES};
+use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Planner, bound};
 use crate::scope::{Scope, Shared};
 use crate::{RowStream, Snapshot};
@@ -70,9 +70,15 @@ impl Program {
             .collect()
     }
 
-    /// Whether it sorts all the rows of something in order to keep the first few.
-    pub fn sorts_for_limit(&self) -> bool {
-        self.compiled.step.all().any(crate::explain::sorts_for_limit)
+    /// Whether a run that has `read` so many rows, to give those that it `kept`, calls for a better plan.
+    pub fn is_wasteful(&self, read: usize, kept: usize) -> bool {
+        let steps = || self.compiled.step.all();
+        // Each row that it gives may take one from each of its tables, but a sort can always be spared.
+        let tables = || match steps().any(crate::caveat::sorts_for_limit) {
+            true => 1,
+            false => steps().filter(|step| step.access().is_some()).count(),
+        };
+        read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * tables()
     }
 
     /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`, or if the query must be

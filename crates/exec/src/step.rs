@@ -144,6 +144,7 @@ pub(crate) struct Limit {
     pub partition: Vec<usize>,
     pub order: Vec<SortKey>,
     pub offset: Option<Expr>,
+    /// How many rows to keep, or how many ranks if they are numbered by `dense_rank`.
     pub count: Option<Expr>,
     pub with_ties: bool,
     pub numbering: Option<Numbering>,

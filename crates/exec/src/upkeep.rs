@@ -259,8 +259,9 @@ impl Transaction {
         let plan = match (question, table.derivation.as_deref()) {
             (Question::Referrers(_, nth, key), Some(Derivation::Join(join))) => {
                 let limit = Some(Expr::literal(MAX_REFERRERS as i64 + 1));
-                let keys = pinned(*id, &join.parts[*nth].key, key)?
-                    .select(stored.primary_key(table).columns.clone());
+                let (holder, columns) = join.referrers_in(*id, *nth, stored);
+                let keys = pinned(holder, &columns, key)?
+                    .select(stored.primary_key(scope.table(holder)?).columns.clone());
                 keys.top_k(Top { limit, ..Top::default() })
             }
             (Question::Extreme(_, nth, key), Some(Derivation::Groups(groups))) => {

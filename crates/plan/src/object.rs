@@ -354,10 +354,33 @@ pub struct Reader {
     pub name: Option<String>,
     /// The columns whose values a read must give.
     pub key: Vec<usize>,
-    /// The orders, other than the view's own, in which reads have been seen to want the first few rows.
-    pub orders: Vec<Vec<SortKey>>,
+    /// The reads that have been seen to take far more rows than they give, and are now provided for.
+    pub learned: Vec<LearnedRead>,
     /// The indexes that its reads use, and those of the stored tables that they use.
     pub indexes: Vec<IndexId>,
+}
+
+impl Reader {
+    /// The most reads that one reader learns. Each may cost every write an index or a stored table.
+    pub const MAX_LEARNED: usize = 8;
+
+    /// What there is yet to learn from a wasteful read with this `pattern`, if anything.
+    pub fn to_learn(&self, pattern: crate::Plan) -> Option<LearnedRead> {
+        let known = || self.learned.iter().filter(|known| known.pattern == pattern);
+        let (is_thorough, is_done) = (known().next().is_some(), known().any(|k| k.is_thorough));
+        (!is_done && self.learned.len() < Self::MAX_LEARNED)
+            .then_some(LearnedRead { pattern, is_thorough })
+    }
+}
+
+/// A way in which a view is read, beyond giving a key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LearnedRead {
+    /// Tests, a limit or an aggregate over the view, with parameters for all values.
+    pub pattern: crate::Plan,
+    /// Whether it needs more than an index for its key and order, because its tests drop most rows, or
+    /// because it merges very many lists.
+    pub is_thorough: bool,
 }
 
 /// A source of distinct integers. Its next value is the cluster's state, not the catalog's.

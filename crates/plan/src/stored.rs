@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_types::{Change, IndexId, Key, Notice, PackedRow, Position, ShardId, TableId, Value};
 
-use crate::Object;
+use crate::{Catalog, Object};
 
 /// How a stored table's rows follow from those of its sources, which may be stored tables too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +74,23 @@ impl StoredJoin {
     /// Where the columns of part `nth` start in the stored row.
     pub fn start_of(&self, nth: usize) -> usize {
         self.parts[..nth].iter().map(|part| part.columns.len()).sum()
+    }
+
+    /// The table, and its columns, in which to look for the rows that refer to partner `nth`. That is
+    /// the join's `own` table, unless the partner is stored too. Every write beneath such a partner changes
+    /// those rows, so writers that read them would conflict, and they read the root's instead.
+    pub fn referrers_in(
+        &self,
+        own: TableId,
+        nth: usize,
+        catalog: &Catalog,
+    ) -> (TableId, Vec<usize>) {
+        let (root, partner) = (&self.parts[0], &self.parts[nth]);
+        let is_stored =
+            catalog.table(partner.table).is_some_and(|table| table.derivation.is_some());
+        let in_root = partner.key.iter().map(|&column| root.columns.get(column)?.as_column());
+        let in_root = in_root.collect::<Option<_>>().filter(|_| is_stored);
+        in_root.map_or_else(|| (own, partner.key.clone()), |columns| (root.table, columns))
     }
 }
 

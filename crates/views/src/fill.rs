@@ -26,7 +26,7 @@ use crate::answers::{Cached, Name};
 use crate::cell::{Dependency, Version};
 use crate::limits::{
     FETCH_FUEL, FETCHED_ROW_FUEL, GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, MAX_FILLS,
-    MAX_QUEUE_AGE, MIN_ROWS_TO_LEARN, WASTE_TO_LEARN,
+    MAX_QUEUE_AGE,
 };
 use crate::{Answer, ReadError, ViewQuery, Views};
 
@@ -245,13 +245,13 @@ impl Views {
         answer
     }
 
-    /// Asks for an index in the order that `query` sorts by, if it has `read` far more rows than it `kept`.
+    /// Asks for what would serve `query` better, if it has `read` far more rows than it `kept`.
     fn learn(&self, query: &ViewQuery, read: usize, kept: usize) {
-        if let Some(order) = &query.unserved_order
-            && read >= MIN_ROWS_TO_LEARN.max(WASTE_TO_LEARN * kept)
+        if let Some(lesson) = &query.lesson
+            && query.program.is_wasteful(read, kept)
             && !query.has_asked.swap(true, Relaxed)
         {
-            (self.0.config.learn)(query.reader, order.clone());
+            (self.0.config.learn)(query.reader, lesson.clone());
         }
     }
 }

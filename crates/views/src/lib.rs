@@ -28,7 +28,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
-use weir_expr::SortKey;
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
@@ -60,8 +59,8 @@ pub struct Config {
     pub cell_bytes: usize,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
-    /// Is told when reads keep sorting a reader's rows in some order, only to take the first few.
-    pub learn: Box<dyn Fn(ReaderId, Vec<SortKey>) + Send + Sync>,
+    /// Is told of a read that has taken far more rows than it gave.
+    pub learn: Box<dyn Fn(ReaderId, weir_plan::LearnedRead) + Send + Sync>,
 }
 
 /// The result of a query, and the positions at which it is true.

@@ -53,10 +53,6 @@ pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 /// How long a read waits for the cache to reach its floor.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 
-/// An index is asked for once a sort under a limit has read so many rows, and this many for each it kept.
-pub const MIN_ROWS_TO_LEARN: usize = 128;
-pub const WASTE_TO_LEARN: usize = 4;
-
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
 const _: () =
     assert!(2 * MAX_FILLS_PER_VIEW <= MAX_FILLS, "one slow view must leave room for others");

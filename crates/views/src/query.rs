@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use weir_exec::Program;
-use weir_expr::{Context, Expr, SortKey};
-use weir_plan::{Catalog, Plan, Query, Reader};
+use weir_exec::{Program, pattern_of};
+use weir_expr::{Context, Expr};
+use weir_plan::{Catalog, LearnedRead, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
 /// A query whose answers can be cached.
@@ -16,8 +16,8 @@ pub struct ViewQuery {
     pub reader: ReaderId,
     /// What it gives for each column of that reader's key, if it gives one value for each.
     key: Vec<Expr>,
-    /// The view's columns by which it takes the first few rows, if no index has them in that order.
-    pub(crate) unserved_order: Option<Vec<SortKey>>,
+    /// What that reader could learn from it, should it prove wasteful.
+    pub(crate) lesson: Option<LearnedRead>,
     pub(crate) has_asked: AtomicBool,
 }
 
@@ -48,13 +48,15 @@ impl ViewQuery {
             .map(|&column| value_of(column))
             .collect::<Option<_>>()
             .unwrap_or_default();
-        let unserved_order = first_page_order(&query.plan)
-            .filter(|_| program.sorts_for_limit() && fit(reader).is_some());
+        let is_of_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if *id == view);
+        let lesson = pattern_of(&query.plan)
+            .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
+            .and_then(|pattern| reader.to_learn(pattern));
         Some(ViewQuery {
             program,
             reader: reader.id,
             key,
-            unserved_order,
+            lesson,
             has_asked: AtomicBool::new(false),
         })
     }
@@ -74,28 +76,4 @@ fn view_under_filters(mut plan: &Plan) -> Option<(weir_types::ViewId, Vec<&Expr>
         plan = input;
     }
     if let Plan::View { id, .. } = plan { Some((*id, tests)) } else { None }
-}
-
-/// If `plan` is the first rows of a view in an order of its columns, that order.
-fn first_page_order(plan: &Plan) -> Option<Vec<SortKey>> {
-    fn in_view(plan: &Plan, column: usize) -> Option<usize> {
-        match plan {
-            Plan::View { .. } => Some(column),
-            Plan::Filter { input, .. } => in_view(input, column),
-            Plan::Project { input, exprs } => in_view(input, exprs[column].as_column()?),
-            _ => None,
-        }
-    }
-    match plan {
-        Plan::Project { input, .. } => first_page_order(input),
-        Plan::TopK { input, top }
-            if top.partition.is_empty() && top.limit.is_some() && !top.order.is_empty() =>
-        {
-            top.order
-                .iter()
-                .map(|key| Some(SortKey { column: in_view(input, key.column)?, ..*key }))
-                .collect()
-        }
-        _ => None,
-    }
 }

@@ -107,7 +107,7 @@ impl Worker {
             pool: shares.pool.clone(),
             cell_bytes: row_cache_bytes as usize,
             fills: shares.fills.clone(),
-            learn: Box::new(move |reader, order| learner.add_order(reader, order)),
+            learn: Box::new(move |reader, read| learner.learn(reader, read)),
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let metrics = Metrics::new(&host);

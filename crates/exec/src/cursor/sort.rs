@@ -73,7 +73,9 @@ impl<'a> Sorter<'a> {
     fn add(&mut self, row: Row, run: &Run) -> Result<()> {
         let limit = &self.sort.limit;
         if self.end.is_none() {
-            self.end = Some(limit.end(&run.context(&self.params))?);
+            // A limit on dense ranks says nothing of how many rows are kept.
+            let counts_rows = limit.numbering != Some(Numbering::DenseRank);
+            self.end = Some(limit.end(&run.context(&self.params))?.filter(|_| counts_rows));
         }
         let lease = self.lease.get_or_insert_with(|| run.lease());
         let partition = self.partitions.entry(row.key(&limit.partition)).or_default();
@@ -202,7 +204,9 @@ impl Cursor for Limiter<'_> {
             let is_tied =
                 self.previous.as_ref().is_some_and(|p| compare_rows(order, p, &row).is_eq());
             let [number, rank, dense_rank] = &mut self.numbers;
-            if is_full(*number) && !(*with_ties && is_tied) {
+            let taken =
+                if *numbering == Some(Numbering::DenseRank) { *dense_rank } else { *number };
+            if is_full(taken) && !(*with_ties && is_tied) {
                 if partition.is_empty() {
                     return Ok(Next::End);
                 }

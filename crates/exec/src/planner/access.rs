@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
-use weir_plan::{Index, RowOrder, Table};
+use weir_plan::{Derivation, Index, RowOrder, Table};
 use weir_types::{Result, TableId, Value};
 
 use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, Planned, RANGE_ROWS,
-    TABLE_ROWS, Want, effort,
+    STORED_SHARE, TABLE_ROWS, Want, effort,
 };
 use super::facts::{Pin, as_pin, bounds};
 use super::{Planner, can_send};
@@ -129,7 +129,7 @@ impl Planner<'_> {
         let rows = rows * if pinned < request.tests.len() { FILTER_SHARE } else { 1.0 };
         if let Some(advisor) = &self.advisor {
             let is_ordered = advisor.advises_orders && request.want.rows.is_some();
-            if let Some(ideal) = request.ideal(is_ordered)
+            if let Some(ideal) = request.ideal(is_ordered, advisor.is_thorough)
                 && !fits.iter().any(|fit| request.is_met(fit, &ideal))
             {
                 let index = self.add_index(table.id, &ideal.columns);
@@ -206,9 +206,23 @@ impl Request<'_> {
     /// How many rows have `pins`, or with none, lie in the range.
     fn rows(&self, pins: &[(Pin, f64)]) -> f64 {
         match pins {
-            [(_, rows), others @ ..] => (rows * FILTER_SHARE.powi(others.len() as i32)).max(2.0),
+            [(_, rows), others @ ..] => {
+                (rows * FILTER_SHARE.powi(others.len() as i32) * self.stored_share(others)).max(2.0)
+            }
             [] if self.ranged().is_some() => RANGE_ROWS,
             [] => TABLE_ROWS,
+        }
+    }
+
+    /// How much shorter a list of this table is than one of its source, given the `pins` beyond the first.
+    fn stored_share(&self, pins: &[(Pin, f64)]) -> f64 {
+        let has_flag = pins.iter().any(|(_, rows)| *rows == FLAG_ROWS);
+        match self.table.derivation.as_deref() {
+            Some(Derivation::Groups(_)) => FILTER_SHARE,
+            Some(Derivation::Join(join)) if has_flag || join.parts[0].filter.is_some() => {
+                STORED_SHARE
+            }
+            _ => 1.0,
         }
     }
 
@@ -240,12 +254,14 @@ impl Request<'_> {
     }
 
     /// The pinned columns, and then those of the order if it `is_ordered`, or else one with a range.
-    fn ideal(&self, is_ordered: bool) -> Option<Ideal> {
+    /// An index without the pinned flags will do instead, unless the advice `is_thorough`.
+    fn ideal(&self, is_ordered: bool, is_thorough: bool) -> Option<Ideal> {
         // An index is sharded by its first column, so that must not be a flag.
         let key = self.pins.iter().filter(|(_, rows)| *rows < FLAG_ROWS).map(|(pin, _)| pin.column);
         let key = key.collect_vec();
         let pinned = self.pins.iter().filter(|_| !key.is_empty());
         let mut columns = pinned.map(|(pin, _)| SortKey::ascending(pin.column)).collect_vec();
+        let key = if is_thorough { columns.iter().map(|key| key.column).collect() } else { key };
         let order = &self.want.order[..self.want.order.len().min(MAX_ORDER_COLUMNS)];
         let free = order.iter().filter(|key| is_ordered && self.pin(key.column).is_none());
         // The first is made ascending, and read backwards if need be, so that more readers can share it.

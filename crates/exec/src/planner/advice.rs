@@ -11,15 +11,17 @@ use weir_plan::{
 };
 use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type, Value};
 
-use super::Planner;
 use super::estimate::PAGE_ROWS;
-use crate::explain::caveats;
+use super::{Compiled, Planner};
+use crate::caveat::caveats;
 use crate::step::Step;
 
 pub(super) struct Advisor<'a> {
     fresh_id: &'a mut dyn FnMut() -> u32,
     /// Whether indexes may be made for orders, as well as for keys.
     pub advises_orders: bool,
+    /// Whether the read has proved wasteful even with those, so that its tests are provided for too.
+    pub is_thorough: bool,
     /// What has been made, whether or not it came to be used.
     made: Vec<Object>,
 }
@@ -40,19 +42,29 @@ pub fn advise(
     admit(&view.query.plan)?;
     let mut planner = Planner::new(catalog, None);
     planner.catalog.apply(&[View { readers: vec![reader.clone()], ..view.clone() }.into()]);
-    planner.advisor = Some(Advisor { fresh_id, advises_orders: true, made: Vec::new() });
+    planner.advisor =
+        Some(Advisor { fresh_id, advises_orders: true, is_thorough: false, made: Vec::new() });
     let is_keyed_elsewhere =
         reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
 
-    let mut steps = vec![planner.compile(read_of(view, reader, &view.query.order), &[])?.step];
-    let notices = caveats(&steps[0], &planner.catalog, !reader.key.is_empty());
+    let read = read_of(view, reader, &view.query.order);
+    let compiled = planner.compile(read.clone(), &[])?;
+    let notices = caveats(&read, &compiled, &planner.catalog);
+    let mut steps = vec![compiled.step];
     // A view that is indexed is probably never read whole, unless its own limit makes that short.
     if is_keyed_elsewhere && !has_outer_limit(&view.query.plan) {
         steps.clear();
     }
-    for order in &reader.orders {
-        steps.push(planner.compile(read_of(view, reader, order), &[])?.step);
+    // A view that numbers its rows is read from the first of them, whether or not it says how many.
+    let numbers = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some());
+    if !steps.is_empty() && view.query.plan.operators().any(numbers) {
+        steps.push(planner.compile(first_page(read_of(view, reader, &[]), &[]), &[])?.step);
     }
+    for read in &reader.learned {
+        planner.advisor.as_mut().expect("set above").is_thorough = read.is_thorough;
+        steps.push(planner.compile(read.pattern.clone(), &[])?.step);
+    }
+    planner.advisor.as_mut().expect("set above").is_thorough = false;
     // A transaction that has written beneath a stored table must still be able to look the key up.
     planner.advisor.as_mut().expect("set above").advises_orders = false;
     if !reader.key.is_empty() {
@@ -85,6 +97,20 @@ pub fn advise(
     Ok(Advice { made, indexes: indexes.into_iter().collect(), notices })
 }
 
+/// How a read with this `pattern` would be planned once all had been learned of it, and with what catalog.
+pub(crate) fn advised(pattern: Plan, catalog: &Catalog) -> Result<(Compiled, Catalog)> {
+    // A catalog that is being advised has objects whose ids it does not yet know to be taken.
+    let mut ids = catalog.ids();
+    let is_free =
+        |&id: &u32| catalog.table(TableId(id)).is_none() && catalog.index(IndexId(id)).is_none();
+    let fresh_id =
+        &mut || std::iter::repeat_with(|| ids.allocate()).find(is_free).expect("it never ends");
+    let mut planner = Planner::new(catalog, None);
+    planner.advisor =
+        Some(Advisor { fresh_id, advises_orders: true, is_thorough: true, made: Vec::new() });
+    Ok((planner.compile(pattern, &[])?, planner.catalog))
+}
+
 fn has_outer_limit(plan: &Plan) -> bool {
     match plan {
         Plan::Project { input, .. } | Plan::Filter { input, .. } => has_outer_limit(input),
@@ -101,12 +127,13 @@ pub(crate) fn read_of(view: &View, reader: &Reader, order: &[SortKey]) -> Plan {
         .iter()
         .enumerate()
         .map(|(at, &column)| Expr::Column(column).equals(Expr::Param(at)));
-    let (rows, limit) = (rows.filter(Expr::and(pins)), Some(Expr::literal(PAGE_ROWS as i64)));
-    if order.is_empty() {
-        rows
-    } else {
-        rows.top_k(Top { order: order.to_vec(), limit, ..Top::default() })
-    }
+    let rows = rows.filter(Expr::and(pins));
+    if order.is_empty() { rows } else { first_page(rows, order) }
+}
+
+fn first_page(rows: Plan, order: &[SortKey]) -> Plan {
+    let limit = Some(Expr::literal(PAGE_ROWS as i64));
+    rows.top_k(Top { order: order.to_vec(), limit, ..Top::default() })
 }
 
 /// The lookups that building a stored table and keeping it up to date make, other than by a primary key.
@@ -133,7 +160,8 @@ fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
             extremes.map(extreme).chain(first).collect()
         }
         Some(Derivation::Join(join)) => {
-            join.parts[1..].iter().map(|part| pinned(table.id, &part.key)).collect()
+            let referrers = |nth| join.referrers_in(table.id, nth, catalog);
+            (1..join.parts.len()).map(referrers).map(|(id, key)| pinned(id, &key)).collect()
         }
     }
 }

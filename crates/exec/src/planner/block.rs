@@ -7,12 +7,13 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{JoinKind, Plan};
 use weir_types::Result;
 
 use super::check_constants;
-use super::facts::{as_equality, as_pin, equality, nodes};
+use super::facts::{as_equality, as_pin, equality, nodes, where_true};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_INLINED_NODES};
 
 /// A set of sources, with a bit for each.
@@ -27,6 +28,8 @@ pub(super) struct Block<'p> {
     pub outputs: Vec<Expr>,
     /// The wanted order: what each key sorts by, and how.
     pub order: Vec<(Expr, SortKey)>,
+    /// The roots of the rankings that have been added, and those rankings.
+    pub ranked: Sources,
     joins: usize,
 }
 
@@ -163,7 +166,7 @@ impl<'p> Block<'p> {
         check_constants(&condition)?;
         let mut leakproof = condition.into_conjuncts();
         let risky = Expr::keep_leakproof(&mut leakproof);
-        for expr in leakproof {
+        for expr in leakproof.into_iter().map(where_true) {
             let after = self.sources_of(&expr);
             self.tests.push(Test { expr, after, owner, is_leakproof: true });
         }
@@ -226,7 +229,7 @@ impl<'p> Block<'p> {
         let meets = |class: &Class| columns.iter().any(|column| class.columns.contains(column));
         let values =
             self.classes.iter().filter(|class| meets(class)).flat_map(|class| &class.value);
-        if !itertools::Itertools::all_equal(&mut values.chain(&value)) {
+        if !values.chain(&value).all_equal() {
             return false;
         }
         let mut merged = Class { columns: columns.clone(), value, null_safe };
@@ -274,6 +277,26 @@ impl<'p> Block<'p> {
     /// The conditions on which a source that is not inner is joined.
     pub fn conditions(&self, nth: usize) -> impl Iterator<Item = &Test> {
         self.tests.iter().filter(move |test| test.owner == Some(nth))
+    }
+
+    /// The columns of source `nth`, counted from its first, if its only conditions equate those with others'.
+    pub fn matched_columns(&self, nth: usize) -> Option<Vec<usize>> {
+        let (own, mut matched) = (1 << nth, Vec::new());
+        for test in self.conditions(nth) {
+            let (a, b, _) = as_equality(&test.expr).filter(|_| test.is_leakproof)?;
+            let (ours, theirs) = if self.sources_of(a) == own { (a, b) } else { (b, a) };
+            let is_apart = self.sources_of(ours) == own && self.sources_of(theirs) & own == 0;
+            matched.push(ours.as_column().filter(|_| is_apart)? - self.sources[nth].columns.start);
+        }
+        (!matched.is_empty()).then(|| matched.into_iter().unique().collect())
+    }
+
+    /// Makes the right side of a semi or an anti join do nothing, since something else does its work.
+    pub fn leave_out(&mut self, nth: usize) {
+        let source = &mut self.sources[nth];
+        source.plan = Cow::Owned(Plan::Constant { rows: Vec::new(), width: source.columns.len() });
+        source.kind = JoinKind::Left;
+        self.tests.retain(|test| test.owner != Some(nth));
     }
 
     /// The sources that must be joined before source `nth`.

@@ -20,6 +20,10 @@ pub(super) const LIST_ROWS: f64 = 10.0;
 pub(super) const PAGE_ROWS: f64 = 20.0;
 /// The share of rows that pass any other test.
 pub(super) const FILTER_SHARE: f64 = 0.5;
+/// A stored table has so many rows for each of its source's, if it groups or filters them.
+pub(super) const STORED_SHARE: f64 = 0.1;
+/// A list that is cut short by a limit is taken to be this many times as long as others.
+pub(super) const LIMITED_LIST_FACTOR: f64 = 10.0;
 /// What a row costs if it is merged from every shard.
 pub(super) const MERGED_ROW_COST: f64 = 10.0;
 /// Guesses are capped, so that they can be multiplied.
@@ -73,7 +77,7 @@ impl Planned {
 pub(super) fn effort((rows, cost, startup): (f64, f64, f64), ordered: usize, want: &Want) -> f64 {
     let unordered = want.order.len().saturating_sub(ordered);
     if ordered == 0 && unordered > 0 {
-        return cost + rows.max(1.0);
+        return (cost + rows.max(1.0)) * want.rows.map_or(1.0, |_| LIMITED_LIST_FACTOR);
     }
     // Rows that tie in the part of the order that is given must all be read.
     let ties = 1.0 + unordered as f64 / want.order.len().max(1) as f64;

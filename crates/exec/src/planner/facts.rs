@@ -28,6 +28,39 @@ pub(super) fn is_never_true(test: &Expr) -> bool {
     matches!(test, Expr::Compare(_, a, b) if **a == Expr::NULL || **b == Expr::NULL)
 }
 
+/// A simpler test that is true for the same rows as `test`. The forms that it knows are those of a
+/// subquery under `OR`, and of a count that an outer join gives.
+pub(super) fn where_true(test: Expr) -> Expr {
+    fn cannot_be_true(test: &Expr) -> bool {
+        match test {
+            Expr::Case { branches, otherwise } => {
+                branches.iter().all(|(_, then)| cannot_be_true(then)) && cannot_be_true(otherwise)
+            }
+            _ => *test == Expr::NULL || *test == Expr::FALSE,
+        }
+    }
+    match &test {
+        _ if test.can_fail() => test,
+        Expr::Case { branches, otherwise }
+            if let [(condition, then)] = &branches[..]
+                && *then == Expr::TRUE
+                && cannot_be_true(otherwise) =>
+        {
+            where_true(condition.clone())
+        }
+        Expr::Compare(comparison, a, b)
+            if let (Expr::Coalesce(operands), Expr::Literal(bound)) = (&**a, &**b)
+                && let [value, Expr::Literal(default)] = &operands[..]
+                && !(default.is_null()
+                    || bound.is_null()
+                    || comparison.holds(default.sql_cmp(bound))) =>
+        {
+            value.clone().compare(*comparison, Expr::clone(b))
+        }
+        _ => test,
+    }
+}
+
 pub(super) fn has_params(expr: &Expr) -> bool {
     expr.contains(&|node| matches!(node, Expr::Param(_) | Expr::Now))
 }
@@ -208,8 +241,8 @@ fn is_unique_within(
         }
         Plan::Aggregate { input, group, .. } => {
             let sources: Vec<_> = columns.iter().filter_map(|&c| group.get(c).copied()).collect();
-            (0..group.len()).all(|column| columns.contains(&column))
-                || !group.is_empty() && is_unique(input, &sources)
+            group.iter().all(|&column| determines(input, &sources, column, &is_unique))
+                || is_unique(input, &sources)
         }
         Plan::TopK { input, top } => {
             let keeps_one = top.limit == Some(Expr::Literal(Value::Int(1))) && !top.with_ties;
@@ -228,6 +261,65 @@ fn is_unique_within(
             is_unique(right, &joined(&of_right, |key| key.right)) && is_unique(left, &of_left)
         }
         Plan::Union(_) | Plan::FlatMap { .. } => false,
+    }
+}
+
+/// Whether the rows of `plan` that agree on the `known` columns agree on `column` too.
+fn determines(
+    plan: &Plan,
+    known: &[usize],
+    column: usize,
+    is_unique: &dyn Fn(&Plan, &[usize]) -> bool,
+) -> bool {
+    let within = |plan: &Plan, known: &[usize], column| determines(plan, known, column, is_unique);
+    match plan {
+        _ if known.contains(&column) => true,
+        // This also counts the try, and there may be none left.
+        _ if !is_unique(&Plan::unit(), &[]) => false,
+        Plan::Filter { input, .. } => within(input, known, column),
+        Plan::Project { input, exprs } if let Some(column) = exprs[column].as_column() => within(
+            input,
+            &Vec::from_iter(known.iter().filter_map(|&c| exprs[c].as_column())),
+            column,
+        ),
+        Plan::Join { kind, left, right, on, residual } => {
+            let (mut of_left, mut of_right) = split(known, left);
+            // The padding of an outer join could pass for a row whose key is NULL.
+            of_right.retain(|_| *kind == JoinKind::Inner);
+            let Some(column) = column.checked_sub(left.width()) else {
+                of_left.extend(
+                    on.iter().filter(|key| of_right.contains(&key.right)).map(|key| key.left),
+                );
+                return within(left, &of_left, column);
+            };
+            let given = Vec::from_iter(on.iter().filter(|key| within(left, &of_left, key.left)));
+            // Whether a left row is padded must depend on known columns alone.
+            let is_decided =
+                *kind == JoinKind::Inner || residual.is_none() && given.len() == on.len();
+            of_right.extend(given.iter().map(|key| key.right));
+            is_decided && within(right, &of_right, column)
+        }
+        _ => is_unique(plan, known),
+    }
+}
+
+/// Whether `column` of `plan` is a table's, and cannot be NULL.
+pub(super) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bool {
+    let within = |plan: &Plan, column| is_never_null(plan, column, catalog);
+    match plan {
+        Plan::Table { id, .. } => {
+            catalog.table(*id).is_some_and(|table| table.columns[column].not_null)
+        }
+        Plan::Filter { input, .. } => within(input, column),
+        Plan::Project { input, exprs } => {
+            exprs[column].as_column().is_some_and(|c| within(input, c))
+        }
+        Plan::Join { kind, left, right, .. } => match column.checked_sub(left.width()) {
+            None => within(left, column),
+            Some(column) => *kind == JoinKind::Inner && within(right, column),
+        },
+        Plan::Union(branches) => branches.iter().all(|branch| within(branch, column)),
+        _ => false,
     }
 }
 

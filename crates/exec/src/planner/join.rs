@@ -63,6 +63,8 @@ struct Due {
     linking: Vec<Expr>,
     linking_risky: Vec<Expr>,
     then: Vec<Expr>,
+    /// What the linking tests imply of its own columns, where they equate those with known values.
+    known: Vec<Expr>,
     /// Whether any is more than an equality with an earlier column.
     filters: bool,
 }
@@ -241,7 +243,7 @@ impl Planner<'_> {
             if self.tries_left == 0 && !matches!(*source.plan, Plan::Table { .. }) {
                 return Ok(candidate);
             }
-            let tests = (due.own.clone(), &due.own_risky[..]);
+            let tests = ([&due.own[..], &due.known].concat(), &due.own_risky[..]);
             let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
             // A side that is not keyed might not fit in memory, so it is probed if at all possible.
             if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed()) {
@@ -367,6 +369,15 @@ impl Joined {
         }
         due.filters = !due.own.is_empty() && !due.linking.is_empty();
         for test in &block.tests {
+            if test.owner == Some(nth)
+                && let Some((&Expr::Column(a), &Expr::Column(b), null_safe)) =
+                    as_equality(&test.expr)
+                && let (ours, theirs) = if source.columns.contains(&a) { (a, b) } else { (b, a) }
+                && let Some(value) = block.class_of(theirs).and_then(|class| class.value.clone())
+                && source.columns.contains(&ours)
+            {
+                due.known.push(equality(Expr::Column(ours), value, null_safe));
+            }
             let is_ready = |sources: Sources| sources != 0 && test.after & !sources == 0;
             let falls_due = is_ready(self.sources | own) && !is_ready(self.sources);
             let list = match test.owner {

@@ -15,6 +15,7 @@ mod block;
 mod estimate;
 mod facts;
 mod join;
+mod pattern;
 mod stored;
 mod top;
 mod variants;
@@ -28,9 +29,10 @@ use weir_types::{Error, Result, SqlState, TableId};
 
 use self::advice::Advisor;
 pub use self::advice::advise;
-pub(crate) use self::advice::read_of;
+pub(crate) use self::advice::{advised, read_of};
 use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
+pub use self::pattern::pattern_of;
 use crate::limits::{MAX_OPERATORS_TRIED, MAX_SENT_BYTES, MAX_TEST_CONSTANTS};
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
@@ -89,6 +91,7 @@ impl<'a> Planner<'a> {
     /// Plans a statement, whose rows are to come in `order`.
     pub fn compile(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
+        self.broad_params.clear();
         for operator in plan.operators() {
             self.reads_views |= matches!(operator, Plan::View { .. });
             for expr in operator.exprs() {
@@ -222,6 +225,11 @@ impl<'a> Planner<'a> {
     /// Whether `index` is sure to find every row, or will be once the advice has been taken.
     fn is_complete(&self, index: &Index) -> bool {
         self.advisor.is_some() || self.scope.map_or(index.ready, |scope| scope.is_complete(index))
+    }
+
+    /// Whether to look for what only a read that has proved wasteful is given.
+    fn is_thorough(&self) -> bool {
+        self.advisor.as_ref().is_none_or(|advisor| advisor.is_thorough)
     }
 
     fn is_volatile(&self, plan: &Plan) -> bool {

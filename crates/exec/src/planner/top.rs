@@ -1,12 +1,12 @@
 //! Plans the first rows of each partition.
 
 use itertools::Itertools;
-use weir_expr::{Comparison, Expr, SortKey};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, SortKey};
 use weir_plan::{JoinKind, Numbering, Plan, Top};
 use weir_types::{Result, Value};
 
-use super::estimate::{MOST, PAGE_ROWS, Planned, Want};
-use super::facts::{bounds, carry, is_fixed, pins};
+use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
+use super::facts::{as_pin, bounds, carry, is_fixed, is_never_null, is_unique, pins};
 use super::{Planner, sorted};
 use crate::step::{Join, Limit, Method, Step};
 
@@ -40,8 +40,10 @@ impl Planner<'_> {
             let whole = sorted(whole, limit.clone());
             let limit = Box::new(limit);
             let whole = Planned { ordered: 0, ..whole.wrap(|input| Step::Limit { input, limit }) };
-            let whole = whole.filter(above);
-            return Ok(self.by_partition(input, top, tests, &whole)?.unwrap_or(whole));
+            // Each partition is a list that the limit cuts short.
+            let cost = whole.cost * count.map_or(1.0, |_| LIMITED_LIST_FACTOR);
+            let whole = Planned { cost: cost.min(MOST), ..whole }.filter(above);
+            return Ok(self.by_partition((input, top), tests, want, &whole)?.unwrap_or(whole));
         }
 
         let ordered = limit.meets(&want.order, input.width(), varies);
@@ -70,9 +72,9 @@ impl Planner<'_> {
     /// beats the plan that sorts them `whole`.
     fn by_partition(
         &mut self,
-        input: &Plan,
-        top: &Top,
+        (input, top): (&Plan, &Top),
         mut tests: Vec<Expr>,
+        want: &Want,
         whole: &Planned,
     ) -> Result<Option<Planned>> {
         if self.is_volatile(input) || self.tries_left == 0 {
@@ -80,19 +82,25 @@ impl Planner<'_> {
         }
         let (width, count) = (input.width(), top.partition.len());
         let (of_rows, _) = carry(tests.clone(), |column| (column < width).then_some(column));
-        let listing =
-            input.clone().filter(Expr::and(of_rows)).aggregate(top.partition.clone(), Vec::new());
-        let mut keys = self.plan(&listing, Vec::new(), &Want::default())?;
-        if whole.is_keyed() || !keys.is_keyed() {
-            let is_plain = top.limit.is_some()
-                && !input.operators().any(|plan| matches!(plan, Plan::Join { .. }));
-            let stored =
-                is_plain.then(|| self.stored_aggregate(input, &top.partition, &[])).flatten();
-            let Some(stored) = stored else { return Ok(None) };
-            let (of_keys, _) =
-                carry(tests.clone(), |column| top.partition.iter().position(|&c| c == column));
-            keys = self.plan(&stored, of_keys, &Want::default())?;
-        }
+        let keys = match self.partitions_in_order((input, top), &tests, want)? {
+            Some(keys) => Some(keys),
+            None if top.limit.is_some() => {
+                self.short_listing((input, &top.partition), &of_rows, want)?
+            }
+            None => None,
+        };
+        let keys = match keys.filter(|keys| keys.is_keyed() || !whole.is_keyed()) {
+            Some(keys) if keys.is_keyed() => keys,
+            // The rows that pass the tests tell which partitions are wanted, even if they are many.
+            unkeyed => {
+                let rows = input.clone().filter(Expr::and(of_rows));
+                let listing = rows.aggregate(top.partition.clone(), Vec::new());
+                let keys = self.plan(&listing, Vec::new(), &Want::default())?;
+                let keys = Some(keys).filter(|keys| keys.is_keyed() && !whole.is_keyed());
+                let Some(keys) = keys.or(unkeyed) else { return Ok(None) };
+                keys
+            }
+        };
         let pin = |(at, &column): (usize, &usize)| {
             Expr::Column(column).not_distinct(Expr::Param(self.params + at))
         };
@@ -103,6 +111,7 @@ impl Planner<'_> {
         }
         let (rows, cost) = (keys.rows * each.rows, keys.cost + keys.rows * each.cost);
         let right_width = width + usize::from(top.numbering.is_some());
+        let ordered = keys.ordered;
         let method = Method::Probe((0..count).map(Expr::Column).collect());
         let (kind, left, right, residual) = (JoinKind::Inner, keys.step, each.step, Vec::new());
         let step = Step::Join(Box::new(Join { kind, left, right, right_width, method, residual }));
@@ -110,21 +119,119 @@ impl Planner<'_> {
             .project(count + right_width, (count..count + right_width).map(Expr::Column).collect());
         let (rows, cost, startup) =
             (rows.min(whole.rows), cost.min(MOST), keys.startup + each.startup);
-        Ok(Some(Planned { step, rows, cost, startup, ordered: 0, is_single: false }))
+        Ok(Some(Planned { step, rows, cost, startup, ordered, is_single: false }))
+    }
+
+    /// If each partition gives one row, and rows are wanted in the order that chose it, the partitions in
+    /// that order. It is the order of their stored `min` or `max`.
+    fn partitions_in_order(
+        &mut self,
+        (input, top): (&Plan, &Top),
+        tests: &[Expr],
+        want: &Want,
+    ) -> Result<Option<Planned>> {
+        let keeps_one = top.limit == Some(Expr::literal(1_i64)) && top.offset.is_none();
+        let Some(&first) = top.order.first().filter(|&key| want.order.first() == Some(key)) else {
+            return Ok(None);
+        };
+        // An aggregate passes over NULLs, so those must come last.
+        let has_value = !first.nulls_first || is_never_null(input, first.column, &self.catalog);
+        let function =
+            if first.descending { AggregateFunction::Max } else { AggregateFunction::Min };
+        let best = [Aggregate::new(function, vec![Expr::Column(first.column)])];
+        let is_useful = keeps_one && has_value && want.rows.is_some();
+        let stored = is_useful.then(|| self.stored_aggregate(input, &top.partition, &best));
+        let Some(stored) = stored.flatten() else { return Ok(None) };
+        let (of_keys, _) = carry(tests.to_vec(), |c| top.partition.iter().position(|&p| p == c));
+        let count = top.partition.len();
+        let want = Want { order: vec![SortKey { column: count, ..first }], ..want.clone() };
+        let keys = self.plan(&stored, of_keys, &want)?;
+        let without_value =
+            |step: Box<Step>| step.project(count + 1, (0..count).map(Expr::Column).collect());
+        Ok((keys.ordered > 0).then(|| keys.wrap(without_value)))
+    }
+
+    /// The values of `partition` that the rows of `input` which pass `tests` have, each once, and perhaps
+    /// others. They are found without reading those rows.
+    fn short_listing(
+        &mut self,
+        (input, partition): (&Plan, &[usize]),
+        tests: &[Expr],
+        want: &Want,
+    ) -> Result<Option<Planned>> {
+        let is_of_partition = |test: &Expr| test.columns().iter().all(|c| partition.contains(c));
+        // If the partition's own columns are tested, those lead to it. Otherwise others must.
+        let tested = tests.iter().filter_map(as_pin).filter(|_| !tests.iter().any(is_of_partition));
+        let columns =
+            partition.iter().copied().chain(tested.map(|pin| pin.column).unique()).collect_vec();
+        let Some(values) = self.values_of(input, &columns) else { return Ok(None) };
+        let (tests, _) = carry(tests.to_vec(), |column| columns.iter().position(|&c| c == column));
+        let all = (0..partition.len()).collect_vec();
+        let listing = match is_unique(&values, &all, &self.catalog) {
+            true => values.filter(Expr::and(tests)).select(all),
+            false => values.filter(Expr::and(tests)).aggregate(all, Vec::new()),
+        };
+        // If the wanted order starts with the partitions', the first few of those may be enough.
+        let of_listing = |key: &SortKey| {
+            Some(SortKey { column: partition.iter().position(|&c| c == key.column)?, ..*key })
+        };
+        let order = want.order.iter().map_while(of_listing).collect_vec();
+        let want = Want { rows: want.rows.filter(|_| !order.is_empty()), order, is_reduced: false };
+        self.plan(&listing, Vec::new(), &want).map(Some)
+    }
+
+    /// A plan that has every combination of `columns` that `plan` has, and few rows for each. It leaves out
+    /// the joins that give none of them, and so may have other combinations too.
+    fn values_of(&mut self, plan: &Plan, columns: &[usize]) -> Option<Plan> {
+        let is_joined =
+            plan.operators().any(|below| matches!(below, Plan::Join { .. } | Plan::Union(_)));
+        let beneath = match plan {
+            Plan::Filter { input, .. } if is_joined => self.values_of(input, columns),
+            Plan::Project { input, exprs } if is_joined => {
+                let columns =
+                    columns.iter().map(|&c| exprs[c].as_column()).collect::<Option<Vec<_>>>();
+                columns.and_then(|columns| self.values_of(input, &columns))
+            }
+            Plan::Join { kind, left, right, on, .. } => {
+                let (width, is_inner) = (left.width(), *kind == JoinKind::Inner);
+                let in_left = |&c: &usize| {
+                    let key = on.iter().find(|key| is_inner && key.right + width == c);
+                    (c < width).then_some(c).or(key.map(|key| key.left))
+                };
+                let in_right = |&c: &usize| {
+                    let key = on.iter().find(|key| key.left == c);
+                    c.checked_sub(width).or(key.map(|key| key.right)).filter(|_| is_inner)
+                };
+                let sides: [(_, Option<Vec<_>>); 2] = [
+                    (left, columns.iter().map(in_left).collect()),
+                    (right, columns.iter().map(in_right).collect()),
+                ];
+                sides.into_iter().find_map(|(side, columns)| self.values_of(side, &columns?))
+            }
+            Plan::Union(branches) => {
+                let branches = branches.iter().map(|branch| self.values_of(branch, columns));
+                branches.collect::<Option<_>>().map(Plan::Union)
+            }
+            _ => None,
+        };
+        beneath.or_else(|| match is_unique(plan, columns, &self.catalog) {
+            true => Some(plan.clone().select(columns.iter().copied())),
+            false => self.stored_aggregate(plan, columns, &[]),
+        })
     }
 }
 
 impl Limit {
     /// Turns a bound that `tests` put on the rows' numbers, which are in `column`, into a limit.
     fn stop_at_bound(&mut self, tests: &[Expr], column: usize) {
-        if matches!(self.numbering, Some(Numbering::RowNumber | Numbering::Rank))
+        if self.numbering.is_some()
             && self.count.is_none()
             && self.offset.is_none()
             && let Some((most, _)) = bounds(tests, column).and_then(|bounds| bounds.most)
         {
             let is_negative = most.clone().compare(Comparison::Lt, Expr::literal(0_i64));
             self.count = Some(Expr::when(is_negative, Expr::literal(0_i64), most));
-            self.with_ties = self.numbering == Some(Numbering::Rank);
+            self.with_ties = self.numbering != Some(Numbering::RowNumber);
         }
     }
 

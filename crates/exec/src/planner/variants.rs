@@ -4,14 +4,13 @@
 
 use std::borrow::Cow;
 
-use itertools::Itertools;
 use weir_expr::Expr;
-use weir_plan::JoinKind;
+use weir_plan::{JoinKind, Plan};
 use weir_types::Result;
 
 use super::block::{Block, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
-use super::facts::{as_equality, equality, lists};
+use super::facts::{bounds, equality, lists, where_true};
 use super::{Planner, union};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
 
@@ -44,22 +43,48 @@ impl Planner<'_> {
             block = chosen;
         }
         let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
-        let is_poor = best.effort(want) > PAGE_ROWS.powi(4) && is_repeatable && self.tries_left > 0;
-        for branches in splits(&block, want).into_iter().filter(|_| is_poor) {
+        let is_poor = best.effort(want) > PAGE_ROWS.powi(4) || !best.is_keyed();
+        for Split { replaced, branches } in splits(&block, want) {
+            let is_needed = replaced.is_some_and(|at| self.pages_among_ties(&block, at));
+            if !(is_poor || is_needed) || !is_repeatable || self.tries_left == 0 {
+                continue;
+            }
             let mut planned = Vec::new();
             for test in branches {
                 let mut branch = block.clone();
+                replaced.into_iter().for_each(|at| _ = branch.tests.remove(at));
                 branch.add_test(test, block.all(), None)?;
                 branch.settle();
                 planned.push(self.arrange(&branch, want)?);
             }
             let planned = union(planned, want);
-            if planned.effort(want) < 0.5 * best.effort(want) {
+            best.rows = best.rows.min(planned.rows);
+            if planned.effort(want) < 0.5 * best.effort(want)
+                || is_needed && planned.ordered == want.order.len()
+            {
                 best = planned;
             }
         }
         Ok(best)
     }
+
+    /// Whether test `at` is like `(likes, id) < (x, y)`, and the first key of the order is that stored
+    /// value. Very many rows may tie in a count, and a scan can be bounded by one column only.
+    fn pages_among_ties(&self, block: &Block, at: usize) -> bool {
+        let first = block.order.iter().find(|(expr, _)| !block.is_fixed(expr));
+        first.and_then(|(expr, _)| expr.as_column()).is_some_and(|column| {
+            let is_stored = matches!(*block.sources[block.source_of(column)].plan, Plan::Table { id, .. } if self.table(id).is_ok_and(|table| table.derivation.is_some()));
+            is_stored && bounds([&block.tests[at].expr], column).is_some_and(|b| b.least.is_some() || b.most.is_some())
+        })
+    }
+}
+
+/// Tests that might each be served by another index.
+struct Split {
+    /// The place of the block's test that they stand for, if they do.
+    replaced: Option<usize>,
+    /// Each of the block's rows passes exactly one.
+    branches: Vec<Expr>,
 }
 
 /// For a test like `id IN (1, 2, 3)`, the block with that list as a source.
@@ -83,20 +108,12 @@ fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
 /// For a test like `author IN (SELECT ...)`, the block with an inner join to that subquery's distinct values.
 fn from_subqueries<'p>(block: &Block<'p>) -> Vec<Block<'p>> {
     let variant = |nth: usize| {
-        let (source, own) = (&block.sources[nth], 1 << nth);
-        let mut matched = Vec::new();
-        for test in block.conditions(nth) {
-            let (a, b, _) = as_equality(&test.expr).filter(|_| test.is_leakproof)?;
-            let (ours, theirs) = if block.sources_of(a) == own { (a, b) } else { (b, a) };
-            let is_apart = block.sources_of(ours) == own && block.sources_of(theirs) & own == 0;
-            matched.push(ours.as_column().filter(|_| is_apart)? - source.columns.start);
-        }
-        let matched = matched.into_iter().unique().collect_vec();
+        let (source, matched) = (&block.sources[nth], block.matched_columns(nth)?);
         let place =
             |column| matched.iter().position(|&c| c == column).map_or(Expr::NULL, Expr::Column);
         let exprs = (0..source.columns.len()).map(place).collect();
         let distinct = source.plan.clone().into_owned().aggregate(matched.clone(), Vec::new());
-        let mut variant = (!matched.is_empty()).then(|| block.clone())?;
+        let mut variant = block.clone();
         variant.sources[nth].plan = Cow::Owned(distinct.project(exprs));
         variant.make_inner(nth);
         variant.settle();
@@ -108,16 +125,20 @@ fn from_subqueries<'p>(block: &Block<'p>) -> Vec<Block<'p>> {
         .collect()
 }
 
-/// Sets of tests of which each row passes exactly one, and that might each be served by another index.
-fn splits(block: &Block, want: &Want) -> Vec<Vec<Expr>> {
-    let tests = block.tests.iter().filter(|test| test.owner.is_none() && test.is_leakproof);
-    let branches = tests.filter_map(|test| match &test.expr {
+fn splits(block: &Block, want: &Want) -> Vec<Split> {
+    let tests = block
+        .tests
+        .iter()
+        .enumerate()
+        .filter(|(_, test)| test.owner.is_none() && test.is_leakproof);
+    let branches = tests.filter_map(|(place, test)| match &test.expr {
         Expr::Or(branches) if branches.len() <= MAX_BRANCHES => {
             let only = |at: usize| {
-                let earlier = branches[..at].iter().map(|branch| !branch.clone().is_true());
+                let earlier =
+                    branches[..at].iter().map(|branch| !where_true(branch.clone()).is_true());
                 Expr::and(earlier.chain([branches[at].clone()]))
             };
-            Some((0..branches.len()).map(only).collect())
+            Some(Split { replaced: Some(place), branches: (0..branches.len()).map(only).collect() })
         }
         _ => None,
     });
@@ -126,5 +147,8 @@ fn splits(block: &Block, want: &Want) -> Vec<Vec<Expr>> {
     let unusual =
         first.filter(|(expr, key)| expr.as_column().is_some() && key.descending != key.nulls_first);
     let by_null = unusual.map(|(expr, _)| vec![!expr.clone().is_null(), expr.clone().is_null()]);
-    branches.take(MAX_VARIANTS).chain(by_null).collect()
+    branches
+        .take(MAX_VARIANTS)
+        .chain(by_null.map(|branches| Split { replaced: None, branches }))
+        .collect()
 }

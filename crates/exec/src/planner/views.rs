@@ -2,7 +2,7 @@
 
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
-use weir_types::{Error, Result, SqlState, Value};
+use weir_types::{Error, HashMap, Result, SqlState, Value};
 
 use super::facts::{as_pin, has_params, is_unique};
 use super::{Constant, Planner};
@@ -13,7 +13,7 @@ impl Planner<'_> {
         self.settle_ties(plan, true);
         if self.reads_views {
             self.hoist(plan, false);
-            self.expand(plan, false, 0, &mut 0)?;
+            self.expand(plan, Place::default(), 0, &mut 0)?;
         }
         Ok(())
     }
@@ -80,6 +80,17 @@ impl Planner<'_> {
         if *expr == Expr::Now {
             return self.make_param(expr, is_of_view);
         }
+        if let (Expr::Or(branches), true) = (&mut *expr, is_test) {
+            // `(a, b) < (x, y)` names `x` twice, and bounds `a` only if both become one parameter.
+            let first = self.constants.len();
+            branches.iter_mut().for_each(|branch| self.hoist_from(branch, true, is_of_view));
+            let (made, start) =
+                (&self.constants[first..], self.params - (self.constants.len() - first));
+            let mut firsts = HashMap::default();
+            let same =
+                made.iter().zip(start..).map(|(c, own)| *firsts.entry(&c.expr).or_insert(own));
+            return renumber(expr, start, &Vec::from_iter(same));
+        }
         for operand in expr.children_mut() {
             let is_hoisted = match operand {
                 Expr::Param(_) | Expr::Literal(Value::Null | Value::Bool(_)) => false,
@@ -104,7 +115,7 @@ impl Planner<'_> {
     fn expand(
         &mut self,
         plan: &mut Plan,
-        in_view: bool,
+        place: Place,
         depth: usize,
         operators: &mut usize,
     ) -> Result<()> {
@@ -118,22 +129,52 @@ impl Planner<'_> {
             let mut definition = self.catalog.view(id).ok_or_else(gone)?.query.plan.clone();
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
-            self.expand(&mut definition, true, depth + 1, operators)?;
+            self.expand(
+                &mut definition,
+                Place { in_view: true, is_joined: false },
+                depth + 1,
+                operators,
+            )?;
             *plan =
                 if definition.width() == width { definition } else { definition.select(0..width) };
             return Ok(());
         }
+        let reads_view = matches!(plan, Plan::Aggregate { .. })
+            && plan.operators().any(|below| matches!(below, Plan::View { .. }));
+        let is_joined = place.is_joined || matches!(plan, Plan::Join { .. });
         for input in plan.children_mut() {
-            self.expand(input, in_view, depth + 1, operators)?;
+            self.expand(input, Place { is_joined, ..place }, depth + 1, operators)?;
         }
-        if let Plan::Aggregate { input, group, aggregates } = plan
-            && in_view
-            // The distinct rows of a join are mostly a subquery's arguments, which are looked up one by one.
-            && !(aggregates.is_empty() && input.operators().any(|below| matches!(below, Plan::Join { .. })))
-            && let Some(stored) = self.stored_aggregate(input, group, aggregates)
-        {
-            *plan = stored;
+        if let Plan::Aggregate { input, group, aggregates } = plan {
+            // Beneath a join, the distinct rows of another are mostly a subquery's arguments, which are
+            // looked up one by one.
+            let is_join = |below: &Plan| matches!(below, Plan::Join { .. });
+            let are_arguments =
+                aggregates.is_empty() && input.operators().any(is_join) && place.is_joined;
+            let stored = match place.in_view {
+                true if are_arguments => None,
+                true => self.mostly_stored(input, group, aggregates),
+                false if reads_view => self.stored_for_any_key(input, group, aggregates),
+                false => None,
+            };
+            stored.into_iter().for_each(|stored| *plan = stored);
         }
         Ok(())
+    }
+}
+
+/// Where an operator is in a statement.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    in_view: bool,
+    /// Whether there is a join above it, in the same view.
+    is_joined: bool,
+}
+
+/// Gives the parameters from `start` on the numbers that are listed.
+fn renumber(expr: &mut Expr, start: usize, numbers: &[usize]) {
+    match expr {
+        Expr::Param(number) if *number >= start => *number = numbers[*number - start],
+        _ => expr.children_mut().for_each(|operand| renumber(operand, start, numbers)),
     }
 }

@@ -107,6 +107,11 @@ impl Database {
         database
     }
 
+    /// Another with the same rows, which changes apart from this.
+    pub fn copy(&self) -> Database {
+        Database { snapshot: self.snapshot.clone(), ..Database::default() }
+    }
+
     pub fn begin(&self) -> Open {
         let catalog = self.snapshot.catalog().clone();
         Open { transaction: self.snapshot.begin(), catalog, savepoints: Vec::new() }

@@ -12,10 +12,11 @@ use itertools::Itertools;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use weir_exec::{Budget, Explanation, Pass, Program, Snapshot, Transaction, advise};
-use weir_expr::{Context, Expr, SortKey};
+use weir_expr::{Aggregate, Context, Expr, SortKey};
 use weir_harness::RandomSql;
 use weir_plan::{
-    Catalog, Corrections, Edit, OutputColumn, Plan, Query, Reader, Staleness, Top, Upkeep, View,
+    Catalog, Corrections, Edit, LearnedRead, OutputColumn, Plan, Query, Reader, Staleness, Top,
+    Upkeep, View,
 };
 use weir_types::{
     Change, PackedRow, Position, ReaderId, Result, Row, ShardId, SqlState, TableId, Type, Value,
@@ -57,6 +58,13 @@ struct Run {
 fn query_of(plan: Plan, order: Vec<SortKey>) -> Query {
     let column = OutputColumn { name: String::new(), ty: Type::Int8 };
     Query { columns: vec![column; plan.width()], plan, order }
+}
+
+/// The rows of one key of `view`.
+fn keyed(view: &View, reader: &Reader) -> Plan {
+    let pin = |(at, &c): (usize, &usize)| Expr::Column(c).equals(Expr::Param(at));
+    let whole = Plan::View { id: view.id, width: view.query.columns.len() };
+    whole.filter(Expr::and(reader.key.iter().enumerate().map(pin)))
 }
 
 fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> Result<Vec<Row>> {
@@ -133,13 +141,41 @@ impl Run {
         };
         for _ in 0..2 {
             let key = self.random.columns(width, 2).into_iter().unique().collect();
-            let (id, orders) = (ReaderId(ids.allocate()), vec![self.random.order(width)]);
-            let mut reader = Reader { id, name: None, key, orders, indexes: Vec::new() };
+            let (id, learned) = (ReaderId(ids.allocate()), Vec::new());
+            let mut reader = Reader { id, name: None, key, learned, indexes: Vec::new() };
+            reader.learned = self.reads_to_learn(&view, &reader);
             let advice = advise(&view, &reader, &self.catalog(), &mut || ids.allocate()).unwrap();
             reader.indexes = advice.indexes;
             view.readers.push(reader);
             let edits = advice.made.into_iter().map(Edit::Put).chain([view.clone().into()]);
             self.edit(|catalog| catalog.apply(&edits.collect_vec()));
+        }
+    }
+
+    /// The first page of a key in some order, and the count of its rows.
+    fn reads_to_learn(&mut self, view: &View, reader: &Reader) -> Vec<LearnedRead> {
+        let (rows, width) = (keyed(view, reader), view.query.columns.len());
+        let limit = Some(Expr::literal(2_i64));
+        let page =
+            rows.clone().top_k(Top { order: self.random.order(width), limit, ..Top::default() });
+        let count = rows.aggregate(Vec::new(), vec![Aggregate::count_rows()]);
+        let learned = |pattern| LearnedRead { pattern, is_thorough: !self.random.one_in(3) };
+        [page, count].into_iter().map(learned).collect()
+    }
+
+    /// Teaches every reader such reads.
+    fn learn(&mut self) {
+        for view in self.catalog().views() {
+            for reader in &view.readers {
+                for mut read in self.reads_to_learn(view, reader) {
+                    read.is_thorough = false;
+                    let learned = weir_sql::ddl::learn(&self.catalog(), reader.id, &read, advise);
+                    learned
+                        .unwrap()
+                        .into_iter()
+                        .for_each(|new| self.edit(|catalog| *catalog = new));
+                }
+            }
         }
     }
 
@@ -225,8 +261,7 @@ impl Run {
             let whole = Plan::View { id: view.id, width };
             self.compare(transaction, (view, whole.clone()), &[(Vec::new(), all.clone())], time);
             for reader in &view.readers {
-                let pin = |(at, &c): (usize, &usize)| Expr::Column(c).equals(Expr::Param(at));
-                let keyed = whole.clone().filter(Expr::and(reader.key.iter().enumerate().map(pin)));
+                let keyed = keyed(view, reader);
                 let key_of = |row: &Row| reader.key.iter().map(|&c| row[c].clone()).collect_vec();
                 let absent = (0..VALUES).map(|n| vec![Value::Int(n); reader.key.len()]);
                 let rows_at = |key: Vec<Value>| {
@@ -244,8 +279,21 @@ impl Run {
                     all.iter().map(key_of).chain(absent).unique().map(rows_at).collect_vec();
                 self.compare(transaction, (view, keyed.clone()), &keys, time);
 
-                let asked =
-                    reader.orders.first().cloned().unwrap_or_else(|| self.random.order(width));
+                let count = keyed.clone().aggregate(Vec::new(), vec![Aggregate::count_rows()]);
+                let counted = |(key, rows): &(Vec<Value>, Vec<Row>)| {
+                    (key.clone(), vec![Row::from_iter([Value::Int(rows.len() as i64)])])
+                };
+                self.compare(
+                    transaction,
+                    (view, count),
+                    &keys.iter().map(counted).collect_vec(),
+                    time,
+                );
+
+                let asked = match reader.learned.first().map(|read| &read.pattern) {
+                    Some(Plan::TopK { top, .. }) => top.order.clone(),
+                    _ => self.random.order(width),
+                };
                 let order =
                     asked.into_iter().chain((0..width).map(SortKey::ascending)).collect_vec();
                 let count = 1 + self.random.below(3);
@@ -355,6 +403,7 @@ fn random_sql() {
                 assert_eq!(error.code, SqlState::STATEMENT_TOO_COMPLEX, "{view}");
             }
         }
+        run.learn();
         (0..4).for_each(|_| run.step());
         run
     });
@@ -369,6 +418,9 @@ fn usual_views() {
         (run.random.fallible, run.random.has_ties) = (false, false);
         for view in weir_sql::parse(views).unwrap() {
             run.database.run(view.text()).unwrap();
+        }
+        if seed % 2 == 0 {
+            run.learn();
         }
         (0..10).for_each(|_| run.step());
         run

@@ -9,7 +9,7 @@ use std::error::Error;
 use std::fmt::Write;
 
 use weir_exec::{Explanation, describe_stored};
-use weir_expr::SortKey;
+use weir_expr::Expr;
 use weir_plan::Plan;
 use weir_sql::Statement;
 
@@ -65,7 +65,7 @@ impl goldenscript::Runner for Sites {
             _ => return Err("only reads and schema changes have plans here".into()),
         };
         if context.tags.contains("learned") {
-            self.0.iter_mut().for_each(|site| learn_order(site, &query.plan));
+            self.0.iter_mut().for_each(|site| learn(site, &query.plan));
         }
 
         let catalog = self.0[0].snapshot.catalog().clone();
@@ -91,24 +91,16 @@ impl goldenscript::Runner for Sites {
     }
 }
 
-/// Does what a worker would after many a `read` of the first page of a view.
-fn learn_order(site: &mut Database, read: &Plan) {
-    let catalog = site.snapshot.catalog();
-    let (mut order, mut reader) = (Vec::<SortKey>::new(), None);
-    for operator in read.operators() {
-        match operator {
-            Plan::TopK { top, .. } => order.clone_from(&top.order),
-            Plan::Project { exprs, .. } => {
-                order
-                    .iter_mut()
-                    .for_each(|key| key.column = exprs[key.column].as_column().unwrap());
-            }
-            Plan::View { id, .. } => reader = Some(catalog.view(*id).unwrap().readers[0].id),
-            _ => {}
-        }
-    }
-    let learned = weir_sql::ddl::add_order(catalog, reader.unwrap(), &order, weir_exec::advise);
-    site.snapshot.set_catalog(learned.unwrap().into());
+/// Does what a worker would after a wasteful `read` of a view.
+pub fn learn(site: &mut Database, read: &Plan) {
+    let (catalog, pattern) = (site.snapshot.catalog(), weir_exec::pattern_of(read).unwrap());
+    let tested = Vec::from_iter(pattern.operators().flat_map(Plan::exprs).flat_map(Expr::columns));
+    let Some(Plan::View { id, .. }) = pattern.operators().last() else { unreachable!() };
+    let mut readers = catalog.view(*id).unwrap().readers.iter();
+    let reader = readers.find(|reader| reader.key.iter().all(|c| tested.contains(c))).unwrap();
+    let Some(lesson) = reader.to_learn(pattern) else { return };
+    let learned = weir_sql::ddl::learn(catalog, reader.id, &lesson, weir_exec::advise).unwrap();
+    learned.into_iter().for_each(|learned| site.snapshot.set_catalog(learned.into()));
     futures::executor::block_on(site.snapshot.build());
 }
 

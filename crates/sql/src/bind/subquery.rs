@@ -7,7 +7,7 @@
 use pg_query::Node;
 use pg_query::protobuf::{SubLink, SubLinkType};
 use weir_expr::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Typed};
-use weir_plan::{JoinKind, Plan};
+use weir_plan::{JoinKind, Plan, Top};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
@@ -15,7 +15,7 @@ use super::deferred::{Kind, Stage};
 use super::query::Rows;
 use crate::algebra::{filter, truncate};
 use crate::ast::{self, bail, cast};
-use crate::decorrelate::{Correlation, Spelling};
+use crate::decorrelate::{Correlation, Spelling, is_matched_by_equality};
 use crate::optimize::{has_at_most_one_row, is_never_null};
 use crate::symbol::{Level, as_deferred};
 
@@ -263,7 +263,12 @@ impl Binder<'_> {
         !matches!(test, Expr::Compare(_, a, b) if never_null(a) && never_null(b))
     }
 
-    fn exists(&mut self, site: &mut Site, plan: Plan) -> Result<Expr> {
+    fn exists(&mut self, site: &mut Site, mut plan: Plan) -> Result<Expr> {
+        // A count by columns can be stored. Any other had better stop at the first row.
+        if !is_matched_by_equality(site.level, &plan) {
+            plan =
+                plan.select([]).top_k(Top { limit: Some(Expr::literal(1_i64)), ..Top::default() });
+        }
         let count = plan.aggregate(Vec::new(), vec![Aggregate::count_rows()]);
         self.apply(site, JoinKind::Inner, count.project(vec![positive(Expr::Column(0))]))?;
         Ok(Expr::Column(site.stage.plan.width() - 1))

@@ -34,7 +34,7 @@ pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::image;
-pub use self::view::add_order;
+pub use self::view::learn;
 pub use self::widen::widens;
 
 /// Says what one way of reading a view needs. What it makes gets its ids from the function that it is given.

@@ -9,8 +9,7 @@ use pg_query::Node;
 use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, ObjectType, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
-use weir_expr::SortKey;
-use weir_plan::{Catalog, Object, ObjectId, Query, Reader, View};
+use weir_plan::{Catalog, LearnedRead, Object, ObjectId, Query, Reader, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
@@ -22,9 +21,6 @@ use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, ViewQuery};
 use crate::inline_views;
-
-/// The most orders that a reader is given indexes for, because its reads have asked for them.
-const MAX_ORDERS: usize = 4;
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
 struct Request<'a> {
@@ -225,8 +221,14 @@ impl Editor {
         let mut readers =
             old.iter().filter(|old| old.query == view.query).flat_map(|old| &old.readers);
         let same = readers.find(|reader| (&reader.name, &reader.key) == (&name, &key)).cloned();
-        let (orders, indexes) = Default::default();
-        same.unwrap_or_else(|| Reader { id: ReaderId(self.fresh_id()), name, key, orders, indexes })
+        let (learned, indexes) = Default::default();
+        same.unwrap_or_else(|| Reader {
+            id: ReaderId(self.fresh_id()),
+            name,
+            key,
+            learned,
+            indexes,
+        })
     }
 
     /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.
@@ -246,25 +248,30 @@ impl Editor {
     }
 }
 
-/// `catalog`, in which `reader` has all that it needs to give its first rows in `order`.
-pub fn add_order(
+/// `catalog`, in which `reader` has all that it needs for `read`, unless there is nothing more to give it.
+pub fn learn(
     catalog: &Catalog,
     reader: ReaderId,
-    order: &[SortKey],
+    read: &LearnedRead,
     advise: Advise,
-) -> Result<Catalog> {
-    let mut editor = Editor::new(catalog, 0, advise);
-    if let Some((view, _)) = catalog.reader(reader) {
-        let mut view = View::clone(view);
-        let own = view.readers.iter_mut().filter(|own| {
-            own.id == reader
-                && own.orders.len() < MAX_ORDERS
-                && own.orders.iter().all(|known| known != order)
-        });
-        own.for_each(|own| own.orders.push(order.to_vec()));
-        editor.put_view(view)?;
+) -> Result<Option<Catalog>> {
+    let Some((view, before)) = catalog.reader(reader) else { return Ok(None) };
+    // Another worker may have asked first.
+    if before.to_learn(read.pattern.clone()).as_ref() != Some(read) {
+        return Ok(None);
     }
-    Ok(editor.finish().0)
+    // If it already has what plain advice would give it, then that was not enough.
+    for is_thorough in [false, true].into_iter().skip(read.is_thorough.into()) {
+        let (mut editor, mut view) = (Editor::new(catalog, 0, advise), View::clone(view));
+        let own = view.readers.iter_mut().find(|own| own.id == reader).expect("it is the view's");
+        own.learned.push(LearnedRead { is_thorough, ..read.clone() });
+        editor.put_view(view)?;
+        let learned = editor.finish().0;
+        if learned.indexes().any(|index| catalog.index(index.id).is_none()) {
+            return Ok(Some(learned));
+        }
+    }
+    Ok(None)
 }
 
 fn breaks(what: &str, cause: Error) -> Error {

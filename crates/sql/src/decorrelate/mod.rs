@@ -126,6 +126,11 @@ impl Correlation<'_> {
     }
 }
 
+/// Whether all that `plan` does with the outer row is to equate its values with its own.
+pub(crate) fn is_matched_by_equality(level: Level, plan: &Plan) -> bool {
+    lift::groups(level, plan, &[], &[]).is_some()
+}
+
 /// Whether `plan` has exactly one row, whatever the data.
 fn is_one_row(plan: &Plan) -> bool {
     match plan {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId};
 use weir_exec::advise;
-use weir_expr::SortKey;
 use weir_log::Step;
 use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId, Staleness};
 use weir_sql::Needs;
@@ -113,9 +112,14 @@ impl Draft {
         self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));
     }
 
-    pub(super) fn add_order(&mut self, reader: ReaderId, order: &[SortKey]) -> Result<()> {
-        self.catalog = Arc::new(weir_sql::ddl::add_order(&self.catalog, reader, order, advise)?);
-        Ok(())
+    /// Gives `reader` what it needs for `read`, and says whether there was anything to give.
+    pub(super) fn learn(
+        &mut self,
+        reader: ReaderId,
+        read: &weir_plan::LearnedRead,
+    ) -> Result<bool> {
+        let learned = weir_sql::ddl::learn(&self.catalog, reader, read, advise)?;
+        Ok(learned.map(|catalog| self.catalog = Arc::new(catalog)).is_some())
     }
 
     /// The stored tables that will have to be built because of it.

@@ -26,15 +26,16 @@ mod staging;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
-use weir_expr::SortKey;
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
+use weir_plan::LearnedRead;
 use weir_store::Shards;
 use weir_types::{Error, Notice, Position, ReaderId, Result, SqlState};
 
@@ -53,6 +54,9 @@ use crate::room::Hall;
 /// off.
 const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 
+/// The most wasteful reads that are remembered. Beyond that, they are studied again.
+const MAX_STUDIED: usize = 4096;
+
 /// A worker's part in migrations. Clones share everything.
 #[derive(Clone)]
 pub(crate) struct Migrations(Arc<Parts>);
@@ -68,6 +72,8 @@ struct Parts {
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
     rebuilds: Mutex<build::Rebuilds>,
+    /// The reads that are being learned, or for which there was nothing to build.
+    studied: Mutex<HashSet<(ReaderId, LearnedRead)>>,
 }
 
 impl Migrations {
@@ -79,8 +85,8 @@ impl Migrations {
         pins: Pins,
         hall: Hall,
     ) -> Migrations {
-        let (turn, held, rebuilds) = Default::default();
-        let parts = Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds };
+        let (turn, held, rebuilds, studied) = Default::default();
+        let parts = Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds, studied };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
@@ -102,15 +108,29 @@ impl Migrations {
         .await
     }
 
-    /// Gives `reader`, in the background, what it needs to find its first rows in `order`.
-    pub fn add_order(&self, reader: ReaderId, order: Vec<SortKey>) {
+    /// Gives `reader`, in the background, what it needs for `read`.
+    pub fn learn(&self, reader: ReaderId, read: LearnedRead) {
+        let mut studied = self.0.studied.lock();
+        if studied.len() >= MAX_STUDIED {
+            studied.clear();
+        }
+        if !studied.insert((reader, read.clone())) {
+            return;
+        }
         let this = self.clone();
         tokio::spawn(async move {
-            let stage =
-                |draft: &mut Draft, _: &Step| draft.add_order(reader, &order).map(|()| Vec::new());
-            if let Err(error) = this.run_alone(stage, &Guard::default()).await {
-                tracing::debug!(%error, "a view has not been given an index for an order that is read");
+            let nothing = Error::new(SqlState::DUPLICATE_OBJECT, "there is nothing to build");
+            let stage = |draft: &mut Draft, _: &Step| {
+                draft.learn(reader, &read)?.then(Vec::new).ok_or_else(|| nothing.clone())
+            };
+            match this.run_alone(stage, &Guard::default()).await {
+                Err(error) if error == nothing => return,
+                Err(error) => {
+                    tracing::debug!(%error, "a view has not been provided for a wasteful read")
+                }
+                Ok(_) => {}
             }
+            this.0.studied.lock().remove(&(reader, read));
         });
     }
 

@@ -10,6 +10,7 @@ use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
 use weir_types::{Row, TableId, Value};
 
+use super::split::or_of_no_rows;
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
 use crate::limits::MAX_JOINS_BELOW_AGGREGATE;
@@ -42,21 +43,28 @@ impl Planner<'_> {
         {
             return self.stored_aggregate(input, &group, &aggregates);
         }
-        if aggregates.iter().any(counts_distinct)
+        if aggregates.iter().any(is_distinct)
             && aggregates.iter().map(class_of).unique().count() > 1
         {
             return self.by_class(input, group, aggregates);
         }
-        if aggregates.iter().any(counts_distinct) {
-            return self.distinct_counts(input, group, aggregates);
+        if aggregates.iter().any(is_distinct) {
+            return self.of_distinct(input, group, aggregates);
         }
         if let Some(mapped) = Mapped::of(input) {
             return self.stored_groups(mapped, group, aggregates);
         }
         if let Plan::Union(branches) = input {
-            let stages = Stages::of(aggregates).filter(|_| !aggregates.is_empty())?;
+            let stages = Stages::of(aggregates)?;
+            // A branch whose rows are distinct already needs nothing stored.
+            let is_distinct =
+                |branch| aggregates.is_empty() && is_unique(branch, group, &self.catalog);
+            let as_they_are = branches.iter().map(is_distinct).collect_vec();
             let partial =
-                branches.iter().map(|branch| self.stored_aggregate(branch, group, &stages.partial));
+                branches.iter().zip(as_they_are).map(|(branch, as_it_is)| match as_it_is {
+                    true => Some(branch.clone().select(group.iter().copied())),
+                    false => self.stored_aggregate(branch, group, &stages.partial),
+                });
             let (merge, finish) = stages.second(group.len());
             let all = Plan::Union(partial.collect::<Option<_>>()?);
             return Some(all.aggregate((0..group.len()).collect(), merge).project(finish));
@@ -85,7 +93,7 @@ impl Planner<'_> {
         Some(Plan::clone(left).join(*kind, self.stored_aggregate(right, &by, &[])?, on, None))
     }
 
-    /// Each `count(DISTINCT x)` on its own, and the other aggregates together, joined by their groups.
+    /// Each aggregate with `DISTINCT` on its own, and the other aggregates together, joined by their groups.
     fn by_class(
         &mut self,
         input: &Plan,
@@ -110,35 +118,43 @@ impl Planner<'_> {
         Some(joined?.project([columns(0..group.len()), outputs].concat()))
     }
 
-    /// Aggregates that are all the same `count(DISTINCT x)`: a count of the groups by `x` as well.
-    fn distinct_counts(
+    /// Aggregates that are all the same, and have `DISTINCT x`: aggregates of the groups by `x` as well.
+    fn of_distinct(
         &mut self,
         input: &Plan,
         group: &[usize],
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
-        let Aggregate { args, filter, .. } = &aggregates[0];
-        let input =
-            without_padding(input, &[group, &Vec::from_iter(aggregates[0].columns())].concat());
+        let first @ Aggregate { args, filter, function, order, .. } = &aggregates[0];
+        let read = [group, &Vec::from_iter(first.columns())].concat();
+        let input = without_padding(input, &read, &|_, _| true);
         if let Some(column) = args[0].as_column()
             && is_unique(&input, &[group, &[column]].concat(), &self.catalog)
         {
+            if function.is_ordered() {
+                return Some(input.aggregate(group.to_vec(), aggregates.to_vec()));
+            }
             let plain = aggregates.iter().map(|a| Aggregate { distinct: false, ..a.clone() });
             return self.stored_aggregate(&input, group, &plain.collect_vec());
         }
         self.aggregate_early(&input, group, aggregates).or_else(|| {
-            let counted = filter
-                .clone()
-                .map_or(args[0].clone(), |f| Expr::when(f, args[0].clone(), Expr::NULL));
+            let (all, x) = ((0..group.len()).collect_vec(), group.len());
+            // An array has its NULLs, so those cannot stand for the rows that a filter drops.
+            let is_of_one_value = filter.is_none()
+                && args[1..].iter().all(Expr::is_constant)
+                && order.iter().all(|key| args[0].as_column() == Some(key.column));
+            (!function.is_ordered() || is_of_one_value).then_some(())?;
+            let value = counted_value(first);
             let pairs =
-                input.clone().project([columns(group.iter().copied()), vec![counted]].concat());
-            let pairs = self.stored_aggregate(&pairs, &(0..=group.len()).collect_vec(), &[])?;
-            let count = Aggregate::new(AggregateFunction::Count, columns([group.len()]));
-            self.stored_aggregate(
-                &pairs,
-                &(0..group.len()).collect_vec(),
-                &vec![count; aggregates.len()],
-            )
+                input.clone().project([columns(group.iter().copied()), vec![value]].concat());
+            let pairs = self.stored_aggregate(&pairs, &(0..=x).collect_vec(), &[])?;
+            if function.is_ordered() {
+                let mut of_pairs = first.map_columns(|_| x);
+                of_pairs.args[0] = Expr::Column(x);
+                return Some(pairs.aggregate(all, vec![of_pairs; aggregates.len()]));
+            }
+            let of_pairs = Aggregate::new(function.clone(), columns([x]));
+            self.stored_aggregate(&pairs, &all, &vec![of_pairs; aggregates.len()])
         })
     }
 
@@ -158,11 +174,21 @@ impl Planner<'_> {
             .collect_vec();
         key.extend(group.is_empty().then(|| Expr::literal(0_i64)));
         let is_plain = key.iter().all(|expr| expr.as_column().is_some() || expr.is_constant());
-        // The next `min` or `max` of a group is found by an index, so its key must be in columns.
-        if !is_plain && aggregates.iter().any(Groups::is_extreme) {
+        // The next `min` or `max` of a group is found by an index, so its key and its value must be in columns.
+        let is_indexable = |aggregate: &Aggregate| {
+            let value = mapped.compose(&counted_value(aggregate));
+            is_plain && value.is_some_and(|value| value.as_column().is_some())
+        };
+        if !aggregates.iter().filter(|of| Groups::is_extreme(of)).all(is_indexable) {
+            let (mut mapped, mut aggregates) = (mapped, aggregates.to_vec());
+            for extreme in aggregates.iter_mut().filter(|of| Groups::is_extreme(of)) {
+                let value = mapped.compose(&counted_value(extreme))?;
+                let column = place(&mut mapped.columns, value);
+                *extreme = Aggregate::new(extreme.function.clone(), columns([column]));
+            }
             let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
             let mapped = self.stored_columns(mapped, &read.collect_vec())?;
-            return self.stored_groups(mapped, group, aggregates);
+            return self.stored_groups(mapped, group, &aggregates);
         }
         let mut wanted = aggregates.to_vec();
         for aggregate in &mut wanted {
@@ -172,9 +198,7 @@ impl Planner<'_> {
             (aggregate.order, aggregate.distinct) =
                 (Vec::new(), aggregate.distinct && !aggregate.is_linear());
             if Groups::is_extreme(aggregate) {
-                let is_plain =
-                    aggregate.args[0].as_column().is_some() && aggregate.filter.is_none();
-                (is_plain && self.follows_writes_alone(mapped.table)).then_some(())?;
+                self.follows_writes_alone(mapped.table).then_some(())?;
                 aggregate.distinct = false;
             } else if !aggregate.is_linear() {
                 return None;
@@ -223,13 +247,8 @@ impl Planner<'_> {
         }
         // The only group has no row while it is empty.
         let only = rows.filter(Expr::Column(0).equals(key[0].clone()));
-        let value = |(column, aggregate): (usize, &Aggregate)| match aggregate.function {
-            AggregateFunction::Count => {
-                Expr::Coalesce(vec![Expr::Column(column), Expr::literal(0_i64)])
-            }
-            _ => Expr::Column(column),
-        };
-        let values = places.into_iter().zip(aggregates).map(value).collect();
+        let values =
+            places.into_iter().zip(aggregates).map(|(at, of)| or_of_no_rows(at, of)).collect();
         Some(Plan::unit().join(JoinKind::Left, only, Vec::new(), None).project(values))
     }
 
@@ -263,9 +282,8 @@ impl Planner<'_> {
     }
 
     fn find_or_add_join(&mut self, join: StoredJoin) -> Option<TableId> {
-        let (source, join) = (join.parts[0].table, Derivation::Join(join));
-        let found = self.find_stored(source, |known| (*known == join).then_some(()));
-        found.map(|(id, ())| id).or_else(|| self.add_stored(join))
+        let found = self.find_join(join.parts[0].table, |known| *known == join);
+        found.or_else(|| self.add_stored(Derivation::Join(join)))
     }
 
     /// An aggregate of a join, with one side of that aggregated first and stored.
@@ -293,7 +311,7 @@ impl Planner<'_> {
             let stages = Stages::of(aggregates)?;
             let (merge, finish) = stages.second(group.len());
             let joined = aggregate_side(join, side, (group, &stages.partial), stored)?;
-            let merged = self.stored_aggregate(&joined, &all, &merge);
+            let merged = self.mostly_stored(&joined, &all, &merge);
             Some(merged.unwrap_or_else(|| joined.aggregate(all.clone(), merge)).project(finish))
         })
     }
@@ -427,13 +445,19 @@ pub(super) fn links(
     is_exact.then(|| (places, null_safe.contains(&true)))
 }
 
-fn counts_distinct(aggregate: &Aggregate) -> bool {
-    aggregate.distinct && aggregate.function == AggregateFunction::Count
+fn is_distinct(aggregate: &Aggregate) -> bool {
+    aggregate.distinct && !aggregate.is_linear() && !Groups::is_extreme(aggregate)
+}
+
+/// The argument of `aggregate`, or NULL for a row that its filter drops.
+fn counted_value(aggregate: &Aggregate) -> Expr {
+    let value = aggregate.args[0].clone();
+    aggregate.filter.iter().fold(value, |value, test| Expr::when(test.clone(), value, Expr::NULL))
 }
 
 /// The aggregates of one class can be stored together.
 fn class_of(aggregate: &Aggregate) -> Option<&Aggregate> {
-    counts_distinct(aggregate).then_some(aggregate)
+    is_distinct(aggregate).then_some(aggregate)
 }
 
 /// `(a LEFT JOIN b) LEFT JOIN c` as `a LEFT JOIN (b LEFT JOIN c)`, if `c` is joined to `b` alone and the
@@ -465,7 +489,7 @@ fn nested_to_the_right(join: &Plan, aggregates: &[Aggregate]) -> Option<Plan> {
 }
 
 /// An aggregate of a projection as one of its input, if it is grouped by plain columns of that.
-fn through(
+pub(super) fn through(
     exprs: &[Expr],
     group: &[usize],
     aggregates: &[Aggregate],
@@ -482,8 +506,13 @@ fn through(
     are_storable.then_some((group, aggregates))
 }
 
-/// `plan` without the outer joins that give none of the columns `read`. They only repeat rows.
-fn without_padding(plan: &Plan, read: &[usize]) -> Plan {
+/// `plan` without the outer joins that give none of the columns `read`, and so at most repeat rows.
+/// `may_go` is asked of each, with its right side and the columns on which that is joined.
+pub(super) fn without_padding(
+    plan: &Plan,
+    read: &[usize],
+    may_go: &dyn Fn(&Plan, &[usize]) -> bool,
+) -> Plan {
     let also = |exprs: Vec<&Expr>| {
         read.iter().copied().chain(exprs.into_iter().flat_map(Expr::columns)).collect_vec()
     };
@@ -494,23 +523,24 @@ fn without_padding(plan: &Plan, read: &[usize]) -> Plan {
                 .enumerate()
                 .map(|(c, expr)| if read.contains(&c) { expr.clone() } else { Expr::NULL });
             let exprs = exprs.collect_vec();
-            without_padding(input, &exprs.iter().flat_map(Expr::columns).collect_vec())
+            without_padding(input, &exprs.iter().flat_map(Expr::columns).collect_vec(), may_go)
                 .project(exprs)
         }
         Plan::Filter { input, predicate } => {
-            without_padding(input, &also(vec![predicate])).filter(predicate.clone())
+            without_padding(input, &also(vec![predicate]), may_go).filter(predicate.clone())
         }
-        Plan::Join { kind: JoinKind::Left, left, right, .. }
-            if read.iter().all(|&c| c < left.width()) =>
+        Plan::Join { kind: JoinKind::Left, left, right, on, .. }
+            if read.iter().all(|&c| c < left.width())
+                && may_go(right, &on.iter().map(|key| key.right).collect_vec()) =>
         {
             let exprs = [columns(0..left.width()), vec![Expr::NULL; right.width()]].concat();
-            without_padding(left, read).project(exprs)
+            without_padding(left, read, may_go).project(exprs)
         }
         Plan::Join { kind, left, right, on, residual } => {
             let mut read = also(residual.iter().collect());
             read.retain(|&column| column < left.width());
             read.extend(on.iter().map(|key| key.left));
-            without_padding(left, &read).join(
+            without_padding(left, &read, may_go).join(
                 *kind,
                 Plan::clone(right),
                 on.clone(),

@@ -8,9 +8,10 @@
 
 mod groups;
 mod ranking;
+mod split;
 
 use weir_expr::Expr;
-use weir_plan::{Derivation, Plan, is_system_table};
+use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
 use super::Planner;
@@ -74,7 +75,7 @@ fn is_storable(expr: &Expr) -> bool {
 }
 
 /// The place of `item` in `list`, where it is added if need be.
-fn place<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub(super) fn place<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|known| *known == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1
@@ -92,6 +93,14 @@ impl Planner<'_> {
             let found = fits(self.catalog.table(id)?.derivation.as_ref()?)?;
             self.is_readable(id).then_some((id, found))
         })
+    }
+
+    /// Likewise, for a stored join with that root.
+    fn find_join(&self, root: TableId, fits: impl Fn(&StoredJoin) -> bool) -> Option<TableId> {
+        let fits = |derivation: &Derivation| {
+            matches!(derivation, Derivation::Join(join) if join.parts[0].table == root && fits(join)).then_some(())
+        };
+        self.find_stored(root, fits).map(|(id, ())| id)
     }
 
     fn is_readable(&self, id: TableId) -> bool {

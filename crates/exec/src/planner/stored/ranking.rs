@@ -1,25 +1,28 @@
-//! Lets an index serve a key or an order that is not a column of one table: `lower(email)`, or a topic's
-//! videos by their number of likes.
+//! Lets an index serve a key, an order or a test that is not of one table's columns: `lower(email)`, a
+//! topic's videos by their number of likes, or a tag's posts by their date.
 //!
 //! The stored join has a row for each row of a *root* table, with its key, the values to sort by, and the
-//! columns by which it is looked up. Only partners with the root's own primary key take part, so a write
-//! changes one stored row. It is added to the block as one more source, joined to the root by that key.
-//! No source is taken away, so the block's rows stay the same.
+//! columns by which it is looked up. Some of those come from *partners*, which are rows that the root's row
+//! refers to by their primary keys. It is added to the block as one more source, joined to the root by
+//! the root's key. The sources that give columns all stay, so the block's rows stay the same.
+//!
+//! A *thorough* ranking also applies the block's tests, and is looked up by its partners' columns. Whether
+//! that is worth its writes depends on the data, so one is made only for a read that has proved wasteful.
 
 use std::borrow::Cow;
 
 use itertools::Itertools;
 use weir_expr::Expr;
-use weir_plan::{Derivation, JoinKind, Part, Plan, StoredJoin};
+use weir_plan::{Derivation, Groups, JoinKind, Part, Plan, StoredJoin};
 use weir_types::Result;
 
 use super::groups::links;
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
 use crate::planner::Planner;
-use crate::planner::block::{Block, members};
+use crate::planner::block::{Block, Sources, Test, members};
 use crate::planner::estimate::{Planned, Want};
-use crate::planner::facts::{as_equality, equality, is_known};
+use crate::planner::facts::{as_equality, equality, is_known, is_unique};
 
 /// What a stored join would have to hold for one root.
 struct Ranking {
@@ -30,11 +33,24 @@ struct Ranking {
     partners: Vec<usize>,
     /// The block's expressions that it is to be sorted or looked up by.
     exprs: Vec<Expr>,
+    /// The partners' columns among those, by which it is looked up.
+    partner_keys: Vec<usize>,
+    /// The block's tests of partners. Whether a row passes them all is among those too.
+    verdict: Vec<Expr>,
     /// Which of the block's columns each column of its parts is. A partner's marker is none.
     layout: Vec<Option<usize>>,
     /// The block's tests that its root must pass, over the root's own columns.
     tests: Vec<Expr>,
     join: StoredJoin,
+}
+
+/// A source of which each row of the root meets at most one row.
+struct Partner {
+    nth: usize,
+    mapped: Mapped,
+    /// The block's columns that give its primary key, which are the root's or an earlier partner's.
+    key: Vec<usize>,
+    null_safe: bool,
 }
 
 impl Planner<'_> {
@@ -46,65 +62,126 @@ impl Planner<'_> {
         best: &Planned,
     ) -> Result<Vec<Block<'p>>> {
         let is_unordered = want.rows.is_some() && best.ordered < want.order.len();
-        if !(self.reads_views && self.uses_stored) || !is_unordered && best.is_keyed() {
-            return Ok(Vec::new());
-        }
         let mut variants = Vec::new();
-        for root in members(block.all()) {
-            let Some(ranking) = self.ranking(block, root, is_unordered) else { continue };
-            let (source, wanted) = (ranking.join.parts[0].table, &ranking.join);
-            let must_cover = self.advisor.is_some();
-            let fits = |derivation: &Derivation| match derivation {
-                Derivation::Join(join) if ranking.is_served_by(join, must_cover) => {
-                    Some(join.clone())
-                }
-                _ => None,
-            };
-            // One that has all the columns by which it could be looked up is better than one that has not.
-            let covering = |derivation: &Derivation| {
-                fits(derivation).filter(|j| ranking.is_served_by(j, true))
-            };
-            let found =
-                self.find_stored(source, covering).or_else(|| self.find_stored(source, fits));
-            let found = found.or_else(|| {
-                Some((self.add_stored(Derivation::Join(wanted.clone()))?, wanted.clone()))
-            });
-            if let Some((id, join)) = found {
-                variants.push(ranking.added_to(block, self.stored_rows(id), &join)?);
+        for root in members(block.all() & !block.ranked) {
+            let Plan::Table { id: source, .. } = *block.sources[root].plan else { continue };
+            let may_have_one = self.advisor.is_some() || self.find_join(source, |_| true).is_some();
+            if !(self.reads_views && self.uses_stored && may_have_one) {
+                continue;
+            }
+            // Without an advisor, either kind may be there.
+            let kinds = [
+                (true, self.is_thorough()),
+                (
+                    false,
+                    (is_unordered || !best.is_keyed())
+                        && !(self.is_thorough() && self.advisor.is_some()),
+                ),
+            ];
+            for (is_thorough, _) in kinds.into_iter().filter(|(_, is_tried)| *is_tried) {
+                let is_ordered = is_unordered || is_thorough && want.rows.is_some();
+                let Some(ranking) = self.ranking(block, root, is_ordered, is_thorough) else {
+                    continue;
+                };
+                // One that has all the columns by which it could be looked up is better than one that has not.
+                let found = self.find_join(source, |join| ranking.is_served_by(join, true));
+                let found = found.or_else(|| match self.advisor {
+                    Some(_) => self.add_stored(Derivation::Join(ranking.join.clone())),
+                    None if is_thorough => None,
+                    None => self.find_join(source, |join| ranking.is_served_by(join, false)),
+                });
+                let Some(id) = found else { continue };
+                let Some(Derivation::Join(join)) = self.table(id)?.derivation.as_deref() else {
+                    unreachable!("it is a stored join")
+                };
+                variants.push(ranking.added_to(block, self.stored_rows(id), join)?);
+                break;
             }
         }
         Ok(variants)
     }
 
-    /// Source `nth`, if it is one row of a table that has the root's primary key. Also says which column
-    /// of the root's key each of its own is, and whether NULL matches there.
-    fn partner(
-        &self,
-        block: &Block,
-        (root_key, root_start): (&[usize], usize),
-        nth: usize,
-    ) -> Option<(Mapped, Vec<usize>, bool)> {
-        let in_key = |column: usize| root_key.iter().position(|&c| c + root_start == column);
-        let (mapped, start) =
-            (Mapped::of(&block.sources[nth].plan)?, block.sources[nth].columns.start);
-        let key = &self.catalog.primary_key(self.catalog.table(mapped.table)?).columns;
-        let key =
-            key.iter().map(|&c| Some(start + mapped.place_of(c)?)).collect::<Option<Vec<_>>>()?;
-        let (key, null_safe) = links(block, nth, &key, &in_key)?;
-        let is_fit =
-            key.iter().unique().count() == root_key.len() && mapped.tests.iter().all(is_storable);
-        is_fit.then_some((mapped, key, null_safe))
+    /// The partners of source `root`, each after those that it is found through.
+    fn partners(&mut self, block: &Block, root: usize, is_thorough: bool) -> Vec<Partner> {
+        let (mut partners, mut reached) = (Vec::new(), vec![root]);
+        loop {
+            let mut others =
+                members(block.all() & !block.ranked).filter(|nth| !reached.contains(nth));
+            let Some(next) = others.find_map(|nth| self.partner(block, &reached, nth, is_thorough))
+            else {
+                return partners;
+            };
+            reached.push(next.nth);
+            partners.push(next);
+        }
     }
 
-    fn ranking(&self, block: &Block, root: usize, is_ordered: bool) -> Option<Ranking> {
+    /// Source `nth`, if the sources that have been `reached` from the root give its primary key.
+    fn partner(
+        &mut self,
+        block: &Block,
+        reached: &[usize],
+        nth: usize,
+        is_thorough: bool,
+    ) -> Option<Partner> {
+        let source = &block.sources[nth];
+        let mapped = match source.kind.keeps_right() {
+            true => Mapped::of(&source.plan)?,
+            false => self.distinct_matches(block, nth).filter(|_| is_thorough)?,
+        };
+        let table = self.catalog.table(mapped.table)?;
+        let key = self.catalog.primary_key(table).columns.iter();
+        let key = key.map(|&c| Some(source.columns.start + mapped.place_of(c)?));
+        // Of equal columns, the one nearest to the root is used.
+        let distance = |column| reached.iter().position(|&at| at == block.source_of(column));
+        let nearest = |column| {
+            distance(column)?;
+            block.equals(column).filter_map(|c| Some((distance(c)?, c))).min().map(|(_, c)| c)
+        };
+        let (key, null_safe) = links(block, nth, &key.collect::<Option<Vec<_>>>()?, &nearest)?;
+        // A count changes often, so the rows that refer to it must be found without reading stored rows.
+        let is_findable = table.derivation.is_none() || key.iter().all(|&c| distance(c) == Some(0));
+        // The latest row of a list changes with each new one, and may be shown to any number of readers,
+        // as in an inbox. Ranking each reader's rows by it takes evidence that this is needed.
+        let is_latest = matches!(table.derivation.as_deref(), Some(Derivation::Groups(groups)) if groups.aggregates.iter().any(Groups::is_extreme));
+        let root = &block.sources[reached[0]];
+        let own = key.iter().filter_map(|column| column.checked_sub(root.columns.start));
+        let is_shared = !is_unique(&root.plan, &own.collect_vec(), &self.catalog);
+        let is_wanted = is_thorough || !(is_latest && is_shared);
+        (is_findable && is_wanted && mapped.tests.iter().all(is_storable)).then_some(Partner {
+            nth,
+            mapped,
+            key,
+            null_safe,
+        })
+    }
+
+    /// For the right side of a semi or an anti join, a table with one row for each value that it matches.
+    fn distinct_matches(&mut self, block: &Block, nth: usize) -> Option<Mapped> {
+        let (plan, matched) = (&block.sources[nth].plan, block.matched_columns(nth)?);
+        let Some(stored) = self.stored_aggregate(plan, &matched, &[]) else {
+            return Mapped::of(plan);
+        };
+        let place = |c| matched.iter().position(|&m| m == c).map_or(Expr::NULL, Expr::Column);
+        Mapped::of(&stored.project((0..plan.width()).map(place).collect()))
+    }
+
+    fn ranking(
+        &mut self,
+        block: &Block,
+        root: usize,
+        is_ordered: bool,
+        is_thorough: bool,
+    ) -> Option<Ranking> {
         let (Plan::Table { id, .. }, JoinKind::Inner) =
             (&*block.sources[root].plan, block.sources[root].kind)
         else {
             return None;
         };
+        let mut partners = self.partners(block, root, is_thorough);
+        let within: Sources = partners.iter().fold(1 << root, |all, p| all | 1 << p.nth);
         let (table, own) = (self.catalog.table(*id)?, block.sources[root].columns.clone());
         let root_key = &self.catalog.primary_key(table).columns;
-        let partner = |nth: usize| self.partner(block, (root_key, own.start), nth);
         // A partner's copy of a column of the root is read from the root.
         let at_root = |expr: &Expr| {
             expr.map_columns(|c| match expr.as_column() {
@@ -112,54 +189,74 @@ impl Planner<'_> {
                 None => c,
             })
         };
-        let is_within = |expr: &Expr| {
-            is_storable(expr)
-                && members(block.sources_of(expr)).all(|nth| nth == root || partner(nth).is_some())
-        };
+        let is_within = |expr: &Expr| is_storable(expr) && block.sources_of(expr) & !within == 0;
         let order = block.order.iter().map(|(expr, _)| expr);
         let order = order.filter(|expr| is_ordered && !block.is_fixed(expr));
         let pinned = computed_pins(block).map(|(expr, ..)| expr.clone()).filter(is_within);
-        let exprs = pinned.chain(order.map(at_root).take_while(is_within)).unique().collect_vec();
+        let mut exprs = pinned.chain(order.map(at_root).take_while(is_within)).collect_vec();
+
+        let (mut partner_keys, mut verdict) = (Vec::new(), Vec::new());
+        if is_thorough {
+            // A partner's column leads to the rows if it has a value, or gets one from outside the join.
+            let is_inside = |&column: &usize| within >> block.source_of(column) & 1 == 1;
+            let nearest = |columns: &[usize]| {
+                let sources = [root].into_iter().chain(partners.iter().map(|partner| partner.nth));
+                { sources }
+                    .find_map(|nth| columns.iter().copied().find(|&c| block.source_of(c) == nth))
+            };
+            let given = block
+                .classes
+                .iter()
+                .filter(|c| c.value.is_some() || !c.columns.iter().all(is_inside));
+            partner_keys
+                .extend(given.filter_map(|c| nearest(&c.columns)).filter(|c| !own.contains(c)));
+            let tests =
+                block.tests.iter().filter(|test| is_plain(test) && test.after & !(1 << root) != 0);
+            verdict.extend(tests.map(|test| test.expr.clone()).filter(is_within));
+            exprs.extend(columns(partner_keys.iter().copied()));
+            exprs.extend((!verdict.is_empty()).then(|| passes(&verdict)));
+        }
+        let exprs = exprs.into_iter().unique().collect_vec();
+
+        // Only the partners that give something are kept, with those that they are found through.
+        let mut read = exprs.iter().flat_map(Expr::columns).collect_vec();
+        for at in (0..partners.len()).rev() {
+            let source = &block.sources[partners[at].nth];
+            match !source.kind.keeps_right() || read.iter().any(|c| source.columns.contains(c)) {
+                true => read.extend(&partners[at].key),
+                false => _ = partners.remove(at),
+            }
+        }
         // There is nothing to gain if the root has it all.
-        let is_own = |expr: &Expr| expr.as_column().is_some_and(|column| own.contains(&column));
-        if exprs.iter().all(is_own) {
+        let tests = storable_tests(block, root);
+        let is_own = |expr: &Expr| expr.as_column().is_some();
+        if partners.is_empty() && exprs.iter().all(is_own) && (tests.is_empty() || !is_thorough) {
             return None;
         }
 
         let looked_up = block.classes.iter().flat_map(|class| class.columns.iter().copied());
-        let read = exprs
-            .iter()
-            .flat_map(Expr::columns)
-            .chain(looked_up.filter(|c| own.contains(c)))
-            .sorted()
-            .dedup();
-        let (read, mut layout) =
-            (read.collect_vec(), root_key.iter().map(|c| Some(c + own.start)).collect_vec());
+        read.extend(looked_up.filter(|c| own.contains(c)));
+        let read = read.into_iter().sorted().dedup().collect_vec();
+        let mut layout = root_key.iter().map(|c| Some(c + own.start)).collect_vec();
         read.iter()
             .filter(|c| own.contains(c))
             .for_each(|&column| _ = place(&mut layout, Some(column)));
-        let tests = storable_tests(block, root);
         let kept = columns(layout.iter().flatten().map(|c| c - own.start));
         let filter = in_turn(tests.clone());
         let mut parts =
             vec![Part { table: *id, key: Vec::new(), null_safe: false, filter, columns: kept }];
-        let partners = read
-            .iter()
-            .map(|&c| block.source_of(c))
-            .filter(|&nth| nth != root)
-            .dedup()
-            .collect_vec();
-        for &nth in &partners {
-            let ((mapped, key, null_safe), range) = (partner(nth)?, &block.sources[nth].columns);
+        for Partner { nth, mapped, key, null_safe } in &partners {
+            let range = &block.sources[*nth].columns;
             let theirs = read.iter().copied().filter(|column| range.contains(column));
             let kept = theirs.clone().map(|column| mapped.columns[column - range.start].clone());
             let columns = [Expr::TRUE].into_iter().chain(kept).collect_vec();
             columns.iter().all(is_storable).then_some(())?;
+            let key = key.iter().map(|&c| layout.iter().position(|&known| known == Some(c)));
             parts.push(Part {
                 table: mapped.table,
-                key,
-                null_safe,
-                filter: in_turn(mapped.tests),
+                key: key.collect::<Option<_>>().expect("its key is read"),
+                null_safe: *null_safe,
+                filter: in_turn(mapped.tests.clone()),
                 columns,
             });
             layout.extend([None].into_iter().chain(theirs.map(Some)));
@@ -170,8 +267,10 @@ impl Planner<'_> {
         Some(Ranking {
             root,
             key_columns: root_key.len(),
-            partners,
+            partners: partners.iter().map(|partner| partner.nth).collect(),
             exprs,
+            partner_keys,
+            verdict,
             layout,
             tests,
             join: StoredJoin { parts, computed },
@@ -179,11 +278,21 @@ impl Planner<'_> {
     }
 }
 
+/// Whether `test` filters the block's rows, and may be tried on any row.
+fn is_plain(test: &Test) -> bool {
+    test.owner.is_none() && test.is_leakproof
+}
+
+/// True for the rows that pass all `tests`, and false for the others.
+fn passes(tests: &[Expr]) -> Expr {
+    Expr::and(tests.iter().cloned()).is_true()
+}
+
 /// The tests of source `root` alone that a stored join can apply, over that source's own columns.
 fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
     let start = block.sources[root].columns.start;
-    let own = block.tests.iter().filter(|test| test.owner.is_none() && test.after == 1 << root);
-    let storable = own.filter(|test| test.is_leakproof && is_storable(&test.expr));
+    let own = block.tests.iter().filter(|test| is_plain(test) && test.after == 1 << root);
+    let storable = own.filter(|test| is_storable(&test.expr));
     storable.map(|test| test.expr.map_columns(|c| c - start)).collect()
 }
 
@@ -206,13 +315,35 @@ fn computed_pins<'b>(block: &'b Block) -> impl Iterator<Item = (&'b Expr, &'b Ex
     })
 }
 
+/// `expr` with each of its parts that is `stored` in its place, if it then reads no other column.
+fn moved(expr: &Expr, stored: &impl Fn(&Expr) -> Option<Expr>) -> Option<Expr> {
+    if expr.is_constant() {
+        return Some(expr.clone());
+    }
+    stored(expr).or_else(|| {
+        let mut expr = expr.as_column().is_none().then(|| expr.clone())?;
+        expr.children_mut().try_for_each(|part| moved(part, stored).map(|new| *part = new))?;
+        Some(expr)
+    })
+}
+
+/// What gives the key of each partner of `join`: the numbers of parts, and what is kept of those.
+fn partner_keys(join: &StoredJoin) -> Vec<Vec<(usize, &Expr)>> {
+    let parts = join.parts.iter().enumerate();
+    let all = parts.flat_map(|(nth, part)| part.columns.iter().map(move |kept| (nth, kept)));
+    let all = all.collect_vec();
+    join.parts.iter().map(|part| part.key.iter().map(|&column| all[column]).collect()).collect()
+}
+
 impl Ranking {
     /// Where the rows of `join` have the value of one of the block's expressions, if they have.
     fn place_in(&self, join: &StoredJoin, expr: &Expr) -> Option<usize> {
         let kept = |(nth, part): (usize, &Part)| {
             let ours =
                 self.join.parts[nth].columns.iter().zip(&self.layout[self.join.start_of(nth)..]);
-            let column = |theirs: &Expr| *ours.clone().find(|(known, _)| *known == theirs)?.1;
+            let column = |theirs: &Expr| {
+                ours.clone().filter(|(known, _)| *known == theirs).find_map(|(_, column)| *column)
+            };
             part.columns.iter().map(column).collect_vec()
         };
         let layout = join.parts.iter().enumerate().flat_map(kept).collect_vec();
@@ -224,13 +355,13 @@ impl Ranking {
     /// Whether `join` can stand in for its own. If it `must_cover` that, it must keep as much of the root.
     fn is_served_by(&self, join: &StoredJoin, must_cover: bool) -> bool {
         let same = |(a, b): (&Part, &Part)| {
-            (a.table, &a.key, a.null_safe, &a.filter) == (b.table, &b.key, b.null_safe, &b.filter)
+            (a.table, a.null_safe, &a.filter) == (b.table, b.null_safe, &b.filter)
         };
         let (ours, theirs) = (&self.join.parts[0], &join.parts[0]);
         let covers = || {
             ours.filter == theirs.filter && ours.columns.iter().all(|c| theirs.columns.contains(c))
         };
-        join.parts.len() == self.join.parts.len()
+        partner_keys(join) == partner_keys(&self.join)
             && ours.table == theirs.table
             && theirs.filter.iter().flat_map(Expr::conjuncts).all(|test| self.tests.contains(test))
             && self.join.parts.iter().zip(&join.parts).skip(1).all(same)
@@ -242,32 +373,59 @@ impl Ranking {
     fn added_to<'p>(&self, block: &Block<'p>, rows: Plan, join: &StoredJoin) -> Result<Block<'p>> {
         let (mut variant, root) = (block.clone(), &block.sources[self.root].columns);
         let start = variant.add_source(Cow::Owned(rows), JoinKind::Inner).start;
-        let stored = |expr: &Expr| {
-            let place = match expr.as_column() {
-                Some(column) => {
-                    block.equals(column).find_map(|same| self.place_in(join, &Expr::Column(same)))
-                }
-                None => self.place_in(join, expr),
-            };
-            place.map(|place| Expr::Column(start + place))
+        variant.ranked |= 1 << self.root | 1 << block.sources.len();
+        let copy = |expr: &Expr| self.place_in(join, expr).map(|place| Expr::Column(start + place));
+        let stored = |expr: &Expr| match expr.as_column() {
+            Some(column) => block.equals(column).find_map(|same| copy(&Expr::Column(same))),
+            None => copy(expr),
         };
-        let mut tests = Vec::new();
+
+        // Once the two are joined by the key, what is true of a copy is true of the original.
+        let (mut tests, mut copies) = (Vec::new(), Vec::new());
         for (at, kept) in join.parts[0].columns.iter().enumerate() {
-            let Some(column) = kept.as_column().filter(|&c| c < root.len()).map(|c| root.start + c)
-            else {
-                continue;
-            };
-            if at < self.key_columns {
-                tests.push(equality(Expr::Column(start + at), Expr::Column(column), true));
-                continue;
+            match kept.as_column().filter(|&c| c < root.len()).map(|c| root.start + c) {
+                Some(column) if at < self.key_columns => {
+                    tests.push(equality(Expr::Column(start + at), Expr::Column(column), true));
+                }
+                column => copies.extend(column.map(|column| (column, start + at))),
             }
-            // Once the two are joined by the key, what is true of the copy is true of the root's own.
+        }
+        for &column in &self.partner_keys {
+            copies
+                .extend(self.place_in(join, &Expr::Column(column)).map(|at| (column, start + at)));
+        }
+        for (column, copy) in copies {
             let classes = variant.classes.iter_mut().flat_map(|class| &mut class.columns);
-            classes.filter(|member| **member == column).for_each(|member| *member = start + at);
+            classes.filter(|member| **member == column).for_each(|member| *member = copy);
+        }
+
+        // The tests that the stored join has applied go, and those that its rows can answer move to it.
+        let applied = join.parts[0].filter.iter().flat_map(Expr::conjuncts);
+        let applied = applied.map(|test| test.map_columns(|c| c + root.start)).collect_vec();
+        variant.tests.retain(|test| {
+            if !is_plain(test) {
+                return true;
+            }
+            let is_applied = applied.contains(&test.expr) || self.verdict.contains(&test.expr);
+            let moved = moved(&test.expr, &copy).filter(|_| !is_applied);
+            let stays = !is_applied && moved.is_none();
+            tests.extend(moved);
+            stays
+        });
+        if !self.verdict.is_empty() {
+            tests.push(copy(&passes(&self.verdict)).expect("the join serves this"));
         }
         for (at, &nth) in self.partners.iter().enumerate() {
-            let marker = Expr::Column(start + join.start_of(at + 1));
-            tests.extend((block.sources[nth].kind == JoinKind::Inner).then_some(marker));
+            let (marker, kind) =
+                (Expr::Column(start + join.start_of(at + 1)), block.sources[nth].kind);
+            match kind {
+                JoinKind::Inner | JoinKind::Semi => tests.push(marker),
+                JoinKind::Anti => tests.push(marker.is_null()),
+                JoinKind::Left => {}
+            }
+            if !kind.keeps_right() {
+                variant.leave_out(nth);
+            }
         }
         for (expr, value, null_safe) in computed_pins(block) {
             tests.extend(stored(expr).map(|column| equality(column, value.clone(), null_safe)));

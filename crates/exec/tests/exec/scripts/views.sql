@@ -104,3 +104,44 @@ CREATE MATERIALIZED VIEW doubled WITH (key = 'twice') AS SELECT 2 * score AS twi
 CREATE MATERIALIZED VIEW bands WITH (key = 'band') AS
 SELECT score / 2 AS band, min(id) AS first, max(author) AS last, count(*) AS n FROM stories WHERE id <> 1 GROUP BY 1;
 CREATE INDEX ON bands (first);
+
+CREATE MATERIALIZED VIEW voted_by_score WITH (key = 'user_id') AS
+SELECT v.user_id, s.id, s.score, u.karma
+FROM votes v JOIN stories s ON s.id = v.story_id LEFT JOIN users u ON u.id = s.author
+WHERE s.score <> 1 AND v.weight <> 2 ORDER BY u.karma DESC, s.score;
+
+CREATE MATERIALIZED VIEW voted_by_votes WITH (key = 'user_id') AS
+SELECT v.user_id, v.story_id, coalesce(c.n, 0) AS n FROM votes v LEFT JOIN counts c USING (story_id)
+WHERE NOT EXISTS (SELECT FROM comments WHERE parent = v.story_id) ORDER BY n DESC;
+
+CREATE MATERIALIZED VIEW remarks WITH (key = 'author') AS
+SELECT s.author, c.id FROM comments c JOIN stories s ON s.id = c.story_id
+WHERE EXISTS (SELECT FROM votes WHERE story_id = s.id AND weight > 0) ORDER BY c.id DESC;
+
+CREATE MATERIALIZED VIEW spreads WITH (key = 'author') AS
+SELECT author, max(id - score), min(id) FILTER (WHERE score > 1), sum(DISTINCT score), avg(DISTINCT id / 2),
+       array_agg(DISTINCT score) AS scores
+FROM stories GROUP BY 1;
+
+CREATE MATERIALIZED VIEW unread WITH (key = 'user_id') AS
+SELECT v.user_id, v.story_id, count(*) FILTER (WHERE c.id > v.weight) AS n, max(c.id) AS last,
+       EXISTS (SELECT FROM comments WHERE story_id = v.story_id AND id > v.weight) AS has_any
+FROM votes v LEFT JOIN comments c USING (story_id) GROUP BY v.user_id, v.story_id;
+
+CREATE MATERIALIZED VIEW latest_of_each WITH (key = 'follower') AS
+SELECT DISTINCT ON (follower, followee) follower, followee, s.id FROM follows JOIN stories s ON s.author = followee
+ORDER BY follower, followee, s.id DESC;
+
+CREATE MATERIALIZED VIEW last_words WITH (key = 'author') AS
+SELECT * FROM (SELECT DISTINCT ON (author, story_id) author, story_id, id FROM comments ORDER BY author, story_id, id DESC) c
+ORDER BY id DESC;
+
+CREATE MATERIALIZED VIEW top_scores WITH (key = 'author') AS
+SELECT * FROM (SELECT author, id, dense_rank() OVER (PARTITION BY author ORDER BY score) AS place FROM stories) s WHERE place <= 2;
+
+CREATE MATERIALIZED VIEW mine_and_theirs WITH (key = 'reader') AS
+SELECT u.id AS reader, s.id FROM users u
+JOIN stories s ON s.author = u.id OR s.author IN (SELECT followee FROM follows WHERE follower = u.id) ORDER BY s.id DESC;
+
+CREATE MATERIALIZED VIEW speakers WITH (key = 'story_id') AS
+SELECT DISTINCT c.story_id, u.karma FROM comments c JOIN users u ON u.id = c.author UNION SELECT story_id, weight FROM votes;

@@ -1,0 +1,142 @@
+//! Takes apart an aggregate that cannot be stored as it stands, so that most of it can.
+
+use itertools::Itertools;
+use weir_expr::{Aggregate, AggregateFunction, Expr};
+use weir_plan::{Groups, JoinKey, JoinKind, Plan};
+
+use super::groups::{through, without_padding};
+use super::{columns, place};
+use crate::planner::Planner;
+use crate::planner::facts::{as_pin, has_params, is_unique};
+
+impl Planner<'_> {
+    /// A plan for this aggregate that reads stored groups for as much of it as can be stored.
+    pub(in crate::planner) fn mostly_stored(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let whole = self.stored_aggregate(input, group, aggregates);
+        if whole.as_ref().is_some_and(is_all_stored) || is_unique(input, group, &self.catalog) {
+            return whole;
+        }
+        // These two kinds need not read all of a group's rows, even if they are not stored.
+        let is_filtered = |aggregate: &Aggregate| aggregate.filter.is_some() && !aggregate.distinct;
+        let is_either =
+            |aggregate: &Aggregate| is_filtered(aggregate) || Groups::is_extreme(aggregate);
+        let kinds: [&dyn Fn(&Aggregate) -> bool; 3] =
+            [&Groups::is_extreme, &is_filtered, &is_either];
+        let choices = kinds.into_iter().map(|kind| aggregates.iter().map(kind).collect_vec());
+        let mut choices = choices.filter(|apart| apart.contains(&true)).unique();
+        choices.find_map(|apart| self.set_apart(input, group, aggregates, &apart)).or(whole)
+    }
+
+    /// The stored groups with the aggregates that are not set `apart`, joined to each of those that are.
+    fn set_apart(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+        apart: &[bool],
+    ) -> Option<Plan> {
+        let kept = aggregates.iter().zip(apart).filter(|(_, is_apart)| !**is_apart);
+        let kept = kept.map(|(aggregate, _)| aggregate.clone()).collect_vec();
+        let mut joined = match (group, &kept[..]) {
+            ([], []) => Plan::unit(),
+            _ => self.stored_aggregate(input, group, &kept).filter(is_all_stored)?,
+        };
+        let (mut outputs, mut next_kept) = (columns(0..group.len()), group.len()..);
+        for (aggregate, is_apart) in aggregates.iter().zip(apart) {
+            if !is_apart {
+                outputs.extend(next_kept.next().map(Expr::Column));
+                continue;
+            }
+            outputs.push(or_of_no_rows(joined.width() + group.len(), aggregate));
+            let on = (0..group.len()).map(|c| JoinKey { left: c, right: c, null_safe: true });
+            let own = self.on_its_own(input, group, aggregate);
+            joined = joined.join(JoinKind::Left, own, on.collect(), None);
+        }
+        Some(joined.project(outputs))
+    }
+
+    /// One aggregate, stored if it can be. Otherwise it is in a form that reads few rows for one group.
+    fn on_its_own(&mut self, input: &Plan, group: &[usize], aggregate: &Aggregate) -> Plan {
+        let read = group.iter().copied().chain(aggregate.columns()).collect_vec();
+        let is_extreme = Groups::is_extreme(aggregate);
+        let input = without_padding(input, &read, &|right, key| {
+            is_extreme || is_unique(right, key, &self.catalog)
+        });
+        let stored = self.stored_aggregate(&input, group, std::slice::from_ref(aggregate));
+        if let Some(stored) = stored.filter(is_all_stored) {
+            return stored;
+        }
+        // As a test of the rows, its filter can choose an index.
+        let rows = aggregate.filter.iter().cloned().fold(input, Plan::filter);
+        if !is_extreme {
+            return rows
+                .aggregate(group.to_vec(), vec![Aggregate { filter: None, ..aggregate.clone() }]);
+        }
+        // The `min` of a column is the first row in its order, which an index or a ranking can give.
+        let values =
+            rows.project([columns(group.iter().copied()), aggregate.args.clone()].concat());
+        let first = Aggregate::new(aggregate.function.clone(), columns([group.len()]));
+        values.aggregate((0..group.len()).collect(), vec![first])
+    }
+
+    /// A read's own aggregate of the rows that have its parameters in some columns, such as the count of
+    /// a key's rows. It is stored for all values, with those columns in its groups.
+    pub(in crate::planner) fn stored_for_any_key(
+        &mut self,
+        input: &Plan,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        if let Plan::Project { input, exprs } = input {
+            let (group, aggregates) = through(exprs, group, aggregates)?;
+            return self.stored_for_any_key(input, &group, &aggregates);
+        }
+        let (mut rows, tests) = match input {
+            Plan::Filter { input, predicate } => (Plan::clone(input), predicate.conjuncts()),
+            _ => (input.clone(), Vec::new()),
+        };
+        let (mut by, mut pins) = (Vec::new(), Vec::new());
+        for test in tests {
+            match as_pin(test).filter(|pin| has_params(&pin.value)) {
+                Some(pin) => {
+                    let at = place(&mut by, pin.column);
+                    pins.push(test.map_columns(|_| at));
+                }
+                // One that can fail must not be tried on the rows of other keys, or on hidden ones.
+                None if has_params(test) || test.can_fail() => return None,
+                None => rows = rows.filter(test.clone()),
+            }
+        }
+        let places = group.iter().map(|&column| place(&mut by, column)).collect_vec();
+        let read = by.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+        let rows = without_padding(&rows, &read.collect_vec(), &|right, key| {
+            is_unique(right, key, &self.catalog)
+        });
+        let stored = self.mostly_stored(&rows, &by, aggregates)?.filter(Expr::and(pins));
+        if !group.is_empty() {
+            let values = by.len()..stored.width();
+            return Some(stored.select(places.into_iter().chain(values)));
+        }
+        let values = aggregates.iter().zip(by.len()..).map(|(of, at)| or_of_no_rows(at, of));
+        Some(Plan::unit().join(JoinKind::Left, stored, Vec::new(), None).project(values.collect()))
+    }
+}
+
+fn is_all_stored(plan: &Plan) -> bool {
+    !plan.operators().any(|operator| matches!(operator, Plan::Aggregate { .. }))
+}
+
+/// The value of `aggregate`, which is in `column` unless its group has no rows.
+pub(super) fn or_of_no_rows(column: usize, aggregate: &Aggregate) -> Expr {
+    match aggregate.function {
+        AggregateFunction::Count => {
+            Expr::Coalesce(vec![Expr::Column(column), Expr::literal(0_i64)])
+        }
+        _ => Expr::Column(column),
+    }
+}
