@@ -41,11 +41,27 @@ its rows survived. That is plain write skew, with a definition as one of the two
 - *Fail only when both hold,* chosen. The binder lists the views and defaults that a statement uses (`plan/premise`). The entry that publishes a
   migration records which of those it changed and which tables its transaction read (`cluster/rivals`). A migration that read nothing records nothing.
 
-The gateway alone could not make that check. Replacing a view changes no table, so the log saw no conflict and the writer was never carried
-anywhere. The leader therefore checks too, and the submission brings the list. The record has tables and not keys, so that it stays small enough for every node to keep.
+That first version knew only views and defaults, and only whole tables. Longer runs found the rest, so three things changed.
 
-This does not make carrying serializable in general. A transaction that relied on an old name is still carried over a migration that read its
-table. So is one whose view was replaced by one transaction and whose table was then read by another: to see that would take a record of every read.
+**Premises became complete, and fine.** A writer that uses an old column name is in the same position as one that uses an old default. So names, `*`, keys that
+`ON CONFLICT` used, foreign keys that acted and grants are premises too. Nearly every write now has some, and "the migration read the table" would have
+failed too many. So a rival keeps up to 64 keys that it read, by columns and not by index, since the index may be gone when they are needed.
+
+**The leader no longer sees premises.** We had wanted them to become ordinary reads in its conflict check. They cannot: a read conflicts with any later write of it, and
+a premise only if the same transaction also read the writer's rows. But the leader need not decide. It treats a rival as a change to the tables that it read,
+the writer is sent back as for any altered table, and the gateway decides. A submission is no larger than before there were premises.
+
+**A transaction with DDL is never carried over.** To count as earlier than a migration, a transaction must change nothing that the migration relied on. Rows are covered by the
+rival's reads, but two transactions could each change a definition that the other had used, and both commit. Keeping every migration's premises would have found just those
+pairs. We chose the plainer rule: such a transaction takes its place at its commit, so the definitions that it used must still hold there. Schema changes seldom race, and a
+batch is run again anyway. The publication of a held migration had not been tied to a version of the catalog, and now is.
+
+**What cannot be closed.** Suppose that one transaction changes a default, and a second then reads the table, before an older writer commits with the old default. The writer is
+before the first, the first is before the second in real time, and the second is before the writer. The second may be a read from a cache, which leaves no trace. So the choices are:
+
+- Fail every writer whose premise has changed, though nothing but a migration may have touched it.
+- Have the migration wait for the open transactions. New ones must then wait too, or it may never end.
+- Say what does hold, chosen: statements are bound to the schema of their snapshot, and the bound statements are serializable, in the order of the log.
 
 Two details were not foreseen. A read through an index that is then dropped could not be confirmed, because writes no longer recorded that
 index's keys; now they go on doing so for the minute that the log remembers keys at all. And the reads made by the check itself must be kept apart from the

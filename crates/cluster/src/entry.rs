@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
-use weir_plan::{Amendment, Changes, Derived, Edit, Premises, Read, Upkeep};
+use weir_plan::{Amendment, Changes, Derived, Edit, Read, Upkeep};
 use weir_types::{Change, Error, IndexId, Position, SequenceId, TableId};
 
 use crate::{Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting};
@@ -49,8 +49,6 @@ pub struct Submission {
     /// Whether the definitions of the tables that it reads may have changed. Otherwise they must be as
     /// they were at the snapshot, like those of the tables that it writes.
     pub reads_any_schema: bool,
-    /// The views and defaults that it used. They may have changed, unless by one of its [`Rivals`](crate::Rivals).
-    pub premises: Premises,
     /// Changes to the cluster's state.
     pub commands: Vec<Command>,
     /// Changes to rows, in order.
@@ -86,7 +84,6 @@ impl Submission {
             snapshot,
             reads: vec![],
             reads_any_schema: false,
-            premises: Premises::default(),
             commands: vec![],
             changes: vec![],
             amendments: vec![],
@@ -167,6 +164,6 @@ pub enum Command {
     Absorb(Absorption),
     /// Changes whether a stored table can be read.
     KeepUp(TableId, Upkeep),
-    /// Follows the `Declare` or `Publish` of a transaction that changed views or defaults, and read rows.
+    /// Follows the `Declare` or `Publish` of a transaction that changed the schema, and read rows.
     Rival(Rival),
 }

@@ -1,25 +1,41 @@
 //! The recent migrations that an open transaction cannot always be carried over.
 //!
-//! A transaction that used a view or a default must come before the migration that changed it. A
-//! migration whose own transaction read a table must come before whoever writes to that later. When
+//! A transaction that relied on a part of the schema must come before the migration that changed it. A
+//! migration whose own transaction read a row must come before whoever writes that row later. When
 //! both hold, no order is left, and the writer fails as it would against any other transaction.
+//!
+//! The leader knows no premises. It refuses any write to a table that a rival has read since the
+//! writer's snapshot, as it does for an altered table. The gateway then decides here, and tries again.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Premise, Premises};
-use weir_types::TableId;
+use weir_plan::{Premise, Premises, RowsRead};
 
 /// How many rivals are kept.
 const REMEMBERED: usize = 256;
+/// Every node keeps the rivals. So one that read more keys than this, or a key of more bytes, is
+/// taken to have read their whole tables.
+const MAX_KEYS: usize = 64;
+const MAX_KEY_BYTES: usize = 64;
 
-/// A transaction that both read rows and changed views or defaults.
+/// A transaction that both read rows and changed the schema.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rival {
-    /// The definitions that it changed.
+    /// The premises that it changed.
     pub altered: BTreeSet<Premise>,
-    /// The tables of which it read any rows.
-    pub read: BTreeSet<TableId>,
+    /// The rows that it read.
+    pub read: BTreeSet<RowsRead>,
+}
+
+impl Rival {
+    /// The record of a transaction, unless it altered nothing or read nothing.
+    pub fn new(altered: BTreeSet<Premise>, mut read: BTreeSet<RowsRead>) -> Option<Rival> {
+        if read.len() > MAX_KEYS || read.iter().any(|it| it.key.as_bytes().len() > MAX_KEY_BYTES) {
+            read = read.into_iter().map(|rows| RowsRead::all(rows.table)).collect();
+        }
+        (!altered.is_empty() && !read.is_empty()).then_some(Rival { altered, read })
+    }
 }
 
 /// The latest of those transactions.
@@ -39,34 +55,31 @@ impl Rivals {
         }
     }
 
-    /// Whether a transaction with these `premises` must not write to `tables`. One that is older than
-    /// a forgotten rival is taken to have met it.
-    pub fn forbid(&self, premises: &Premises, mut tables: impl Iterator<Item = TableId>) -> bool {
+    /// Whether a writer with these `premises` must not commit. `changes` says whether it changes any
+    /// of some rows. One that is older than a forgotten rival is taken to have met it.
+    pub fn forbid(&self, premises: &Premises, changes: impl Fn(&RowsRead) -> bool) -> bool {
         let Premises { version, used } = premises;
-        if used.is_empty() {
-            return false;
-        } else if *version < self.forgotten {
-            return tables.next().is_some();
-        }
         let later = self.recent.iter().take_while(|(made, _)| made > version);
-        let met = Vec::from_iter(later.filter(|(_, rival)| !rival.altered.is_disjoint(used)));
-        !met.is_empty() && tables.any(|table| met.iter().any(|(_, it)| it.read.contains(&table)))
+        let met = later.filter(|(_, rival)| !rival.altered.is_disjoint(used));
+        *version < self.forgotten || met.flat_map(|(_, rival)| &rival.read).any(changes)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_types::ViewId;
+    use weir_types::{TableId, ViewId};
 
     use super::*;
 
     #[test]
     fn a_rival_that_is_forgotten_still_forbids_what_it_did() {
-        let rival =
-            |id| Rival { altered: [Premise::View(ViewId(id))].into(), read: [TableId(id)].into() };
+        let rival = |id| Rival {
+            altered: [Premise::View(ViewId(id))].into(),
+            read: [RowsRead::all(TableId(id))].into(),
+        };
         let forbids = |rivals: &Rivals, version, table| {
             let premises = Premises { version, used: rival(1).altered };
-            rivals.forbid(&premises, [TableId(table)].into_iter())
+            rivals.forbid(&premises, |rows| rows.table == TableId(table))
         };
         let mut rivals = Rivals::default();
         rivals.add(5, rival(1));

@@ -22,7 +22,7 @@ pub(crate) struct Reads {
     /// The statements that each account for one read of a row by its primary key.
     revisions: BTreeMap<(TableId, Key), Vec<Revision>>,
     revision_count: usize,
-    /// The views and defaults that were used.
+    /// The parts of the schema that were relied on.
     pub premises: BTreeSet<Premise>,
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Amendment, Catalog, Premise, Query, Read};
+use weir_plan::{Amendment, Catalog, Premise, Query, Read, RowsRead};
 use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
 
 use crate::deferral::{Modes, Suspects};
@@ -180,9 +180,37 @@ impl Transaction {
         self.user_tables(self.tables_read().chain(self.tables_written()))
     }
 
-    /// Those of them that it has read.
-    pub fn sources(&self) -> BTreeSet<TableId> {
-        self.user_tables(self.tables_read())
+    /// The rows of those that it has read. A read of a stored table counts as one of all that is beneath it.
+    pub fn rows_read(&self) -> BTreeSet<RowsRead> {
+        let (catalog, mut rows) = (&self.scope.shared.stored, BTreeSet::new());
+        let whole = |table| self.user_tables([table].into_iter()).into_iter().map(RowsRead::all);
+        for read in self.reads() {
+            let is_presence = matches!(read, Read::Presence(..));
+            match read {
+                Read::Table(table) | Read::Schema(table) => rows.extend(whole(table)),
+                Read::Key(index, key) | Read::Presence(index, key) => {
+                    let Some(index) = catalog.index(index) else { continue };
+                    let (table, columns) = (index.table, &index.columns[..key.columns().count()]);
+                    if catalog.table(table).is_some_and(|table| table.derivation.is_some()) {
+                        rows.extend(whole(table));
+                    } else {
+                        rows.insert(RowsRead {
+                            table,
+                            columns: columns.to_vec(),
+                            key,
+                            is_presence,
+                        });
+                    }
+                }
+            }
+        }
+        rows
+    }
+
+    /// Whether it has changed any of the rows that another transaction read.
+    pub fn changes(&self, rows: &RowsRead) -> bool {
+        let mut versions = self.scope.overlay.versions(rows.table);
+        versions.any(|version| rows.meets(version.before.as_ref(), version.after.as_ref()))
     }
 
     /// The tables that it has written.
@@ -198,12 +226,12 @@ impl Transaction {
             .collect()
     }
 
-    /// Notes that it has used these views and defaults. As with reads, no rollback undoes that.
+    /// Notes that it has relied on these parts of the schema. As with reads, no rollback undoes that.
     pub fn rely_on(&self, premises: impl IntoIterator<Item = Premise>) {
         self.scope.shared.reads.lock().premises.extend(premises);
     }
 
-    /// The views and defaults that it has used.
+    /// The parts of the schema that it has relied on.
     pub fn premises(&self) -> BTreeSet<Premise> {
         self.scope.shared.reads.lock().premises.clone()
     }

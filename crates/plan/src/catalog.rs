@@ -81,6 +81,17 @@ impl Object {
         }
     }
 
+    /// Whether the two are clones of one value, which is more than being equal.
+    pub fn is_shared_with(&self, other: &Object) -> bool {
+        match (self, other) {
+            (Object::Table(a), Object::Table(b)) => Arc::ptr_eq(a, b),
+            (Object::Index(a), Object::Index(b)) => Arc::ptr_eq(a, b),
+            (Object::View(a), Object::View(b)) => Arc::ptr_eq(a, b),
+            (Object::Sequence(a), Object::Sequence(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        }
+    }
+
     /// Whether SQL knows it by its name.
     fn is_visible(&self) -> bool {
         match self {

@@ -30,7 +30,7 @@ pub use object::{
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
-pub use premise::{Premise, Premises};
+pub use premise::{Premise, Premises, RowsRead, is_redefined};
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use stored::{

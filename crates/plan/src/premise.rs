@@ -1,34 +1,92 @@
 //! The parts of the schema that give a transaction's statements their meaning.
 //!
-//! A transaction that is open during a migration keeps the views and the defaults of its snapshot. If
-//! the migration changes one that it has used, the transaction must count as the earlier of the two.
+//! A transaction's statements are bound to the schema of its snapshot. If a migration changes a part
+//! that they relied on, they would not have done the same after it, so the transaction must count as
+//! the earlier of the two.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use weir_types::{TableId, ViewId};
+use weir_expr::Expr;
+use weir_types::{Digest, IndexId, Key, Row, TableId, Type, ViewId};
 
-use crate::{Catalog, Column, ObjectId, Table, View};
+use crate::{
+    Catalog, Column, Index, Object, ObjectId, Privilege, ReferentialAction, RoleId, Table, Timing,
+    View,
+};
 
-/// A definition that a statement has used.
+/// Something about the schema that a statement has relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Premise {
+    /// The name of a relation or a sequence that it named.
+    Name(ObjectId),
     /// The query of a view that it read, directly or through another view.
     View(ViewId),
+    /// Which column of a table has some name, or that none has. Made by [`Premise::column_name`].
+    ColumnName(TableId, u16),
+    /// The whole list of a table's columns, as for `*`.
+    Columns(TableId),
+    /// That a column to which it gave a value exists, and how it rounds that value.
+    Assigned(TableId, usize),
     /// The default of a column to which it gave no value. Having no default counts as one.
     Default(TableId, usize),
+    /// A unique index that its `ON CONFLICT` asked for, or found a row in.
+    Arbiter(IndexId),
+    /// The foreign keys that refer to a table, if one of them acted or the table was truncated.
+    Referrers(TableId),
+    /// What its role may do to an object.
+    Grants(RoleId, ObjectId),
+    /// That no constraint is dropped. A statement broke one, and its transaction went on.
+    Constraints,
+    /// All that SQL can see of the schema, for a statement that left no record of what it looked at.
+    Everything,
 }
 
-/// The definitions that a transaction has used.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The premises of a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Premises {
     /// The version of the catalog that they were taken from.
     pub version: u64,
-    /// The definitions.
+    /// What it relied on.
     pub used: BTreeSet<Premise>,
 }
 
+/// The rows of a table that were read. Unlike a [`Read`](crate::Read), it outlives any index.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowsRead {
+    /// The table.
+    pub table: TableId,
+    /// The columns that the rows were found by. With none, it is every row.
+    pub columns: Vec<usize>,
+    /// Their values.
+    pub key: Key,
+    /// Whether all that was learnt is that there is such a row.
+    pub is_presence: bool,
+}
+
+impl RowsRead {
+    /// Every row of `table`.
+    pub fn all(table: TableId) -> RowsRead {
+        RowsRead { table, columns: Vec::new(), key: Key::default(), is_presence: false }
+    }
+
+    /// Whether the reader would have noticed this change to a row of the table.
+    pub fn meets(&self, before: Option<&Row>, after: Option<&Row>) -> bool {
+        let has = |row: Option<&Row>| row.is_some_and(|row| row.key(&self.columns) == self.key);
+        match self.is_presence {
+            true => has(before) && !has(after),
+            false => before != after && (has(before) || has(after)),
+        }
+    }
+}
+
 impl Premise {
+    /// What `name` means in `table`. A short hash stands for the name, so that a transaction can
+    /// have only so many of these.
+    pub fn column_name(table: TableId, name: &str) -> Premise {
+        Premise::ColumnName(table, Digest::of(name.as_bytes()).0 as u16)
+    }
+
     /// The views among `objects`, and all the views beneath those.
     pub fn of_views(objects: &BTreeSet<ObjectId>, catalog: &Catalog) -> BTreeSet<Premise> {
         let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(objects));
@@ -51,36 +109,142 @@ impl Premise {
         later.map(|(number, _)| Premise::Default(old.id, number))
     }
 
-    /// The definitions that mean something else in `new` than in `old`.
-    pub fn altered(old: &Catalog, new: &Catalog) -> BTreeSet<Premise> {
-        let views = old.views().filter(|view| is_replaced(view, new));
-        let mut altered = BTreeSet::from_iter(views.map(|view| Premise::View(view.id)));
-        for (before, after) in old.tables().filter_map(|old| Some((old, new.table(old.id)?))) {
-            let columns = after.visible_columns();
-            let changed =
-                columns.filter(|(n, after)| has_other_default(before.columns.get(*n), after));
-            altered.extend(changed.map(|(number, _)| Premise::Default(after.id, number)));
+    /// The object whose name this is about.
+    pub fn named(self) -> Option<ObjectId> {
+        if let Premise::Name(object) = self { Some(object) } else { None }
+    }
+
+    /// The names that mean something else once `old` has become `new`.
+    pub fn renamed(old: &Object, new: &Object) -> BTreeSet<Premise> {
+        let mut renamed = BTreeSet::new();
+        renamed.extend((old.name() != new.name()).then_some(Premise::Name(old.id())));
+        if let (Object::Table(old), Object::Table(new)) = (old, new) {
+            for (_, Column { name, .. }) in old.visible_columns().chain(new.visible_columns()) {
+                if old.column_named(name) != new.column_named(name) {
+                    renamed.extend([Premise::column_name(old.id, name), Premise::Columns(old.id)]);
+                }
+            }
         }
+        renamed
+    }
+
+    /// The premises that hold in `old` and not in `new`.
+    pub fn altered(old: &Catalog, new: &Catalog) -> BTreeSet<Premise> {
+        let mut altered = BTreeSet::new();
+        for before in old.objects().filter(|object| is_users(object)) {
+            let after = new.object(before.id()).filter(|object| is_users(object));
+            match after {
+                Some(after) if after == before => continue,
+                Some(after) => altered.append(&mut Premise::renamed(before, after)),
+                None => _ = altered.insert(Premise::Name(before.id())),
+            }
+            match before {
+                Object::View(view) if is_replaced(view, new) => {
+                    altered.insert(Premise::View(view.id));
+                }
+                Object::Table(table) if let Some(Object::Table(after)) = after => {
+                    altered.extend(altered_columns(table, after));
+                }
+                Object::Index(index) if index.is_exclusive() => {
+                    let is_kept = new.index(index.id).is_some_and(|after| after.is_exclusive());
+                    altered.extend((!is_kept).then_some(Premise::Arbiter(index.id)));
+                }
+                _ => {}
+            }
+        }
+        let (before, after) = (references(old), references(new));
+        for (these, those) in [(&before, &after), (&after, &before)] {
+            let unmatched = these.iter().filter(|reference| !those.contains(reference));
+            altered.extend(unmatched.map(|reference| Premise::Referrers(reference.parent)));
+        }
+        let loses_a_rule = |table: &Table| {
+            let kept = new.table(table.id).map_or_else(Vec::new, |table| rules(table, new));
+            rules(table, old).iter().any(|rule| !kept.contains(rule))
+        };
+        altered.extend(old.tables().any(|t| loses_a_rule(t)).then_some(Premise::Constraints));
+        altered.extend(revoked(old, new));
+        let differs = old.roles() != new.roles()
+            || names(old) != names(new)
+            || old.objects().any(|object| is_redefined(object.id(), old, new));
+        altered.extend(differs.then_some(Premise::Everything));
         altered
     }
 }
 
-/// Whether `catalog` lacks the view, gives it another query, or gives its name to something else.
+/// Whether a table or a view of `old` has another name, other columns, defaults or constraints, or
+/// another query in `new`. Its other indexes do not count, and nor do its stored tables.
+pub fn is_redefined(id: ObjectId, old: &Catalog, new: &Catalog) -> bool {
+    let columns = |table: &Table| {
+        let plain = |(n, column): (usize, &Column)| (n, Column { comment: None, ..column.clone() });
+        Vec::from_iter(table.visible_columns().map(plain))
+    };
+    match (old.object(id).filter(|object| is_users(object)), new.object(id)) {
+        (Some(Object::Table(before)), Some(Object::Table(after))) => {
+            before.name != after.name
+                || (before != after && columns(before) != columns(after))
+                || rules(before, old) != rules(after, new)
+        }
+        (Some(Object::View(before)), Some(after)) => {
+            before.name != after.name() || is_replaced(before, new)
+        }
+        (Some(Object::Table(_) | Object::View(_)), None) => true,
+        _ => false,
+    }
+}
+
+/// Whether `object` is published, and is not one that Weir has made for itself.
+fn is_users(object: &Object) -> bool {
+    match object {
+        Object::Table(table) => table.derivation.is_none(),
+        Object::Index(index) => index.ready && !index.implicit,
+        Object::View(_) | Object::Sequence(_) => true,
+    }
+}
+
+fn names(catalog: &Catalog) -> BTreeSet<&str> {
+    catalog.objects().filter(|object| is_users(object)).map(Object::name).collect()
+}
+
+/// Whether `catalog` lacks the view, or gives it another query.
 fn is_replaced(old: &View, catalog: &Catalog) -> bool {
     let Some(new) = catalog.view(old.id) else { return true };
     // Its plan is no guide, since that changes with the tables beneath it.
     let (was, is) = (&old.definition, &new.definition);
     (&was.sql, &was.vocabulary, &was.zone) != (&is.sql, &is.vocabulary, &is.zone)
-        || catalog.named(&old.name).is_some_and(|named| named.id() != ObjectId::View(old.id))
+}
+
+/// What a row that is written to `new` gets otherwise than one that was written to `old`.
+fn altered_columns(old: &Table, new: &Table) -> Vec<Premise> {
+    let mut altered = Vec::new();
+    for (number, after) in new.columns.iter().enumerate() {
+        // One that was still being added is like one that was not there.
+        let before = old.columns.get(number).filter(|column| !column.dropped);
+        if before.is_some_and(|before| after.dropped || rounds_otherwise(before, after)) {
+            altered.push(Premise::Assigned(old.id, number));
+        }
+        if !after.dropped && has_other_default(before, after) {
+            altered.push(Premise::Default(old.id, number));
+        }
+    }
+    altered
+}
+
+/// Whether a value that fitted `old` is stored with other digits in the wider `new`.
+fn rounds_otherwise(old: &Column, new: &Column) -> bool {
+    matches!(
+        (&old.ty, &new.ty),
+        (Type::Float4, Type::Float8) | (Type::Numeric(Some(_)), Type::Numeric(None))
+    )
 }
 
 /// Whether a row that is inserted now gets another default than one from when the column was `old`.
 fn has_other_default(old: Option<&Column>, new: &Column) -> bool {
     match (old, &new.default) {
         // The expression is no guide, since widening the column changes it.
-        (Some(old), _) => {
+        (Some(old), default) => {
             old.default_definition != new.default_definition
-                || old.default.is_some() != new.default.is_some()
+                || old.default.is_some() != default.is_some()
+                || (default.is_some() && rounds_otherwise(old, new))
         }
         // Older rows get the default that the column was added with, which may have been changed at once.
         (None, None) => !new.missing.is_null(),
@@ -88,4 +252,72 @@ fn has_other_default(old: Option<&Column>, new: &Column) -> bool {
             default.as_literal().map_or(new.missing.is_null(), |value| *value != new.missing)
         }
     }
+}
+
+/// A constraint, without the ids of indexes, which `TRUNCATE` and large loads change.
+#[derive(PartialEq)]
+enum Rule<'a> {
+    NotNull(usize),
+    Check(&'a str, &'a Expr),
+    Unique(&'a str, &'a [usize], Option<&'a Expr>),
+    ForeignKey(&'a str, Reference<'a>),
+}
+
+/// A foreign key, likewise, and without its name.
+#[derive(PartialEq)]
+struct Reference<'a> {
+    child: TableId,
+    parent: TableId,
+    columns: (&'a [usize], &'a [usize]),
+    behavior: (ReferentialAction, ReferentialAction, Timing),
+}
+
+fn rules<'a>(table: &'a Table, catalog: &'a Catalog) -> Vec<Rule<'a>> {
+    let required = table.visible_columns().filter(|(_, column)| column.not_null);
+    let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
+    let mut unique = Vec::from_iter(unique);
+    unique.sort_by_key(|index| &index.name);
+    let keys = table.foreign_keys.iter().zip(references_from(table, catalog));
+    (required.map(|(number, _)| Rule::NotNull(number)))
+        .chain(table.checks.iter().map(|check| Rule::Check(&check.name, &check.expr)))
+        .chain(unique.into_iter().map(|i| Rule::Unique(&i.name, &i.columns, i.predicate())))
+        .chain(keys.map(|(key, reference)| Rule::ForeignKey(&key.name, reference)))
+        .collect()
+}
+
+fn references(catalog: &Catalog) -> Vec<Reference<'_>> {
+    catalog.tables().flat_map(|table| references_from(table, catalog)).collect()
+}
+
+fn references_from<'a>(
+    table: &'a Table,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = Reference<'a>> {
+    table.foreign_keys.iter().map(|key| {
+        let index: &Index = catalog.index(key.references).expect("a foreign key has a referent");
+        Reference {
+            child: table.id,
+            parent: index.table,
+            columns: (&key.columns, &index.columns),
+            behavior: (key.on_delete, key.on_update, key.timing),
+        }
+    })
+}
+
+/// The objects on which some role has lost a privilege, each with that role.
+fn revoked(old: &Catalog, new: &Catalog) -> Vec<Premise> {
+    use Privilege::*;
+    let (before, after) = (old.roles(), new.roles());
+    let mut revoked = Vec::new();
+    for role in before.iter().filter(|_| before != after) {
+        let is_lost = |object, privilege| {
+            before.allow(role, object, privilege)
+                && after.get(role.id).is_none_or(|role| !after.allow(role, object, privilege))
+        };
+        let privileges = [Select, Insert, Update, Delete, Truncate, Usage];
+        let objects = old.objects().filter(|object| is_users(object)).map(Object::id);
+        let lost = objects.filter(|&object| privileges.iter().any(|&p| is_lost(object, p)));
+        revoked.extend(lost.map(|object| Premise::Grants(role.id, object)));
+    }
+    revoked
 }

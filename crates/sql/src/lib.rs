@@ -20,7 +20,7 @@ mod statement;
 mod symbol;
 mod system;
 
-pub use bind::{Arguments, Environment, bind, renew_defaults, unknown_setting};
+pub use bind::{Arguments, Environment, bind, unknown_setting};
 pub use depth::STACK_BYTES;
 pub use footprint::footprint;
 pub use needs::Needs;

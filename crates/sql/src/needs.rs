@@ -34,6 +34,11 @@ impl Needs {
         needs
     }
 
+    /// These privileges, and nothing else.
+    pub(crate) fn only(privileges: Vec<(ObjectId, Privilege)>) -> Needs {
+        Needs { is_free: privileges.is_empty(), privileges, ..Needs::default() }
+    }
+
     fn add(&mut self, statement: &Statement) {
         use Statement::*;
         let mut on = |table: TableId, privileges: &[Privilege]| {

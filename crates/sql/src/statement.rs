@@ -22,7 +22,7 @@ pub struct Bound {
     pub reads_settings: bool,
     /// What a role must have been granted to run it.
     pub needs: Needs,
-    /// The views and the defaults that it uses.
+    /// The parts of the schema that it relies on.
     pub premises: BTreeSet<Premise>,
 }
 

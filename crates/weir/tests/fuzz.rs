@@ -122,3 +122,26 @@ fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_i
         assert_eq!(tally.errors.get("40001"), Some(&1), "{change}");
     }
 }
+
+#[test]
+fn only_a_read_by_another_transaction_than_the_migration_leaves_a_history_undecided() {
+    let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    for (between, refusals, undecided) in [("", 1, 0), ("b: COMMIT\nb: BEGIN\n", 0, 1)] {
+        let script = format!(
+            "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int)\n\
+             a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int)\n\
+             a: BEGIN\n\
+             a: INSERT INTO t0 (id, i1) VALUES (1, 1)\n\
+             b: BEGIN\n\
+             b: ALTER TABLE t0 RENAME i1 TO i2\n\
+             {between}\
+             b: INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0\n\
+             b: COMMIT\n\
+             a: COMMIT"
+        );
+        let tally = tester.replay(&script.parse().unwrap()).unwrap();
+        assert!(tally.failures.is_empty(), "{tally}");
+        assert_eq!(tally.errors.get("40001").copied().unwrap_or(0), refusals, "{tally}");
+        assert_eq!(tally.undecided.values().sum::<usize>(), undecided, "{tally}");
+    }
+}

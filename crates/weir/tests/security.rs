@@ -451,3 +451,32 @@ fn connections_and_idle_transactions_are_limited() {
     wait_for("the idle session to give up its place", || cluster.workers[0].connect()).unwrap();
     assert!(only.batch_execute("SELECT 1").is_err());
 }
+
+#[tokio::test]
+async fn a_missing_privilege_is_reported_before_what_postgres_checks_later() {
+    let cluster = Cluster::start(small()).unwrap();
+    let admin = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    admin.batch_execute(SITE).await.unwrap();
+    admin
+        .batch_execute("CREATE TABLE posts (id int PRIMARY KEY, author int REFERENCES users)")
+        .await
+        .unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "correct horse").await.unwrap();
+    for (sql, as_admin, as_web) in [
+        ("TRUNCATE users", "0A000", DENIED),
+        ("TRUNCATE posts, missing", "42P01", DENIED),
+        ("TRUNCATE missing, posts", "42P01", "42P01"),
+        ("TRUNCATE names", "42809", "42809"),
+        ("DELETE FROM names", "42809", DENIED),
+        ("COPY names FROM STDIN", "42809", DENIED),
+        ("COPY users FROM STDIN (FORMAT nonsense)", "22023", DENIED),
+        ("COPY users TO STDOUT (FORMAT nonsense)", "22023", DENIED),
+        ("COPY users (missing) FROM STDIN", "42703", "42703"),
+        ("SELECT missing FROM users", "42703", "42703"),
+    ] {
+        for (client, expected) in [(&admin, as_admin), (&web, as_web)] {
+            let error = client.batch_execute(sql).await.unwrap_err();
+            assert_eq!(error.code().unwrap().code(), expected, "{sql}");
+        }
+    }
+}

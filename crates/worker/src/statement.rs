@@ -106,7 +106,7 @@ pub(crate) struct Binding {
     pub statement: Statement,
     pub params: Vec<Type>,
     pub needs: Needs,
-    /// The views and the defaults that it uses.
+    /// The parts of the schema that it relies on.
     pub premises: BTreeSet<Premise>,
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.

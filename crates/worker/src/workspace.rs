@@ -172,7 +172,7 @@ pub(crate) struct Observed {
     pub reads: Vec<Read>,
     /// The tables that the reads are of.
     pub tables: Vec<Arc<Table>>,
-    /// The views that they went through.
+    /// The parts of the schema that its statements relied on.
     pub premises: BTreeSet<Premise>,
     pub snapshot: Position,
 }

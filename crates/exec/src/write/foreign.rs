@@ -54,6 +54,9 @@ impl Writer<'_> {
                 return self.check_unreferenced(unresolved).await;
             };
             let (edits, left) = self.actions(&reference, &lost).await?;
+            if !edits.is_empty() {
+                self.transaction.rely_on([Premise::Referrers(reference.parent.id)]);
+            }
             let edits = self.store(&reference.child, edits).await?;
             self.check_referents(&reference.child, &edits)?;
             broken.extend(self.broken_by(&reference.child, &edits));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Returning, Table, Update,
+    ConflictAction, CopyIn, Delete, Insert, OnConflict, Plan, Premise, Returning, Table, Update,
 };
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
@@ -226,7 +226,9 @@ impl Writer<'_> {
             shared.yield_if_due().await;
             shared.metered(|| fuel::for_row(|| self.check_row(table, row)))?;
             let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
-            let existing = covering.find_map(|i| self.holder(i, &row.key(&i.columns)));
+            let found = covering.find_map(|i| Some((i.id, self.holder(i, &row.key(&i.columns))?)));
+            let (arbiter, existing) = found.unzip();
+            self.transaction.rely_on(arbiter.map(Premise::Arbiter));
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
                 (Some(_), ConflictAction::Nothing) => continue,

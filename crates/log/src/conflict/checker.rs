@@ -156,11 +156,6 @@ impl Batch<'_> {
             // Should it be deferred, what it reserves is still what it read.
             (submission.changes, conflict, is_amended) = (amended.changes, None, true);
         }
-        // Replacing a view changes no table, so its reader's gateway may not have noticed.
-        let written = submission.changes.iter().map(|change| change.table);
-        if conflict.is_none() && self.checker.state.rivals.forbid(&submission.premises, written) {
-            conflict = Some(Position(self.span.last.0 - 1));
-        }
         if conflict.is_none() {
             conflict = self.rederive(&mut submission, is_amended).err();
         }

@@ -162,7 +162,7 @@ impl Span {
     ///
     /// A writer must have met the constraints that are being added. Old rows are checked once the
     /// migration's indexes are complete, and a writer that looked in one before then may have missed a
-    /// row, so it must look again.
+    /// row, so it must look again. A writer must also have met each rival that read its table.
     pub fn migrate(&mut self, commands: &[Command], state: &ClusterState) {
         for command in commands {
             let running = match command {
@@ -171,6 +171,10 @@ impl Span {
                 }
                 Command::Backfill(index, Backfill { done: true, .. }) => {
                     state.migrations.values().find(|m| m.backfills.contains_key(index))
+                }
+                Command::Rival(rival) => {
+                    self.schemas.extend(rival.read.iter().map(|rows| (rows.table, self.last)));
+                    None
                 }
                 _ => None,
             };

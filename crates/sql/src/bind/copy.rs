@@ -5,12 +5,12 @@ use std::sync::Arc;
 use pg_query::protobuf::{CopyStmt, DefElem};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, CopyEncoding, CopyFormat, CopyIn, OutputColumn, Sequence, Table};
-use weir_types::datetime::Zone;
+use weir_plan::{
+    CopyEncoding, CopyFormat, CopyIn, ObjectId, OutputColumn, Premise, Privilege, Sequence,
+};
 use weir_types::{Error, Result};
 
 use super::Binder;
-use super::insert::listed_columns;
 use super::query::Rows;
 use crate::Statement;
 use crate::ast::{self, bail, cast, refuse};
@@ -24,9 +24,8 @@ impl Binder<'_> {
                 .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
         }
         refuse(copy.where_clause.is_some(), "COPY ... WHERE")?;
-        let format = format(&copy.options)?;
         if copy.is_from {
-            return self.copy_in(copy, format).map(Statement::CopyIn);
+            return self.copy_in(copy).map(Statement::CopyIn);
         }
         let rows = match (&copy.relation, copy.query.as_deref().map(ast::node).transpose()?) {
             (_, Some(NodeEnum::SelectStmt(select))) => self.query(select)?,
@@ -37,20 +36,24 @@ impl Binder<'_> {
                     true => binder.star(&[]),
                     false => names.iter().map(|&n| Ok((n.into(), binder.column(&[n])?))).collect(),
                 })?;
+                self.uses.iter().for_each(|&object| self.need_first(object, Privilege::Select));
                 let exprs = columns.iter().map(|(_, (expr, _))| expr.clone()).collect();
                 let columns = columns.iter().map(|(name, (_, ty))| (&**name, ty.clone()));
                 Rows::new(source.plan.project(exprs), columns)
             }
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
         };
-        let rows = self.with_names_for_oids(rows)?;
+        let (format, rows) = (format(&copy.options)?, self.with_names_for_oids(rows)?);
         Ok(Statement::CopyOut { query: self.finish(rows)?, format })
     }
 
-    fn copy_in(&mut self, copy: &CopyStmt, format: CopyFormat) -> Result<CopyIn> {
-        let table = self.target(copy.relation.as_ref())?;
+    fn copy_in(&mut self, copy: &CopyStmt) -> Result<CopyIn> {
+        let table = self.target(copy.relation.as_ref(), Some(Privilege::Insert))?;
         let (mut row, mut fields) = (self.defaults(table)?, Vec::new());
-        let listed = listed_columns(table, &ast::names(&copy.attlist)?)?;
+        let listed = self.listed_columns(table, &ast::names(&copy.attlist)?)?;
+        self.need_first(ObjectId::Table(table.id), Privilege::Insert);
+        let format = format(&copy.options)?;
+        self.rely_on(copy.attlist.is_empty().then_some(Premise::Columns(table.id)));
         self.take_defaults(table, |column| listed.contains(&column));
         for number in listed {
             let column = &table.columns[number];
@@ -73,24 +76,6 @@ impl Binder<'_> {
         }
         sequences
     }
-}
-
-/// `copy` with the defaults that its table has in a later `catalog`, where it is `table`. The
-/// columns that the client fills stay as they were bound, since its lines were decoded for those.
-pub fn renew_defaults(
-    copy: &CopyIn,
-    table: &Table,
-    catalog: &Catalog,
-    zone: &Zone,
-) -> Result<CopyIn> {
-    let mut binder = Binder::new(catalog, None);
-    binder.resolver.zone = zone.clone();
-    let (mut row, mut bound) = (binder.defaults(table)?, table.clone());
-    for (number, given) in copy.row.iter().enumerate().filter(|(_, e)| !e.columns().is_empty()) {
-        (row[number], bound.columns[number]) = (given.clone(), copy.bound.columns[number].clone());
-    }
-    let sequences = binder.sequences_of(&row);
-    Ok(CopyIn { bound: Arc::new(bound), row, sequences, ..copy.clone() })
 }
 
 fn format(nodes: &[Node]) -> Result<CopyFormat> {

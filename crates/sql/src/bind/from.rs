@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pg_query::protobuf::{RangeFunction, RangeSubselect, RangeVar};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Object, Plan, Table, TableFunction, TableFunctionKind};
+use weir_plan::{Object, Plan, Premise, Privilege, Table, TableFunction, TableFunctionKind};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -96,7 +96,10 @@ impl<'a> Binder<'a> {
             name => self.named(name?),
         };
         match found {
-            Some(object) => Ok(object),
+            Some(object) => {
+                self.rely_on([Premise::Name(object.id())]);
+                Ok(object)
+            }
             None if name.starts_with("pg_") => {
                 Err(Error::unsupported(format!("the relation pg_catalog.{name}")))
             }
@@ -107,9 +110,18 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The table that a statement writes to.
-    pub(super) fn target(&self, relation: Option<&RangeVar>) -> Result<&'a Arc<Table>> {
-        match self.object(relation.ok_or_else(ast::malformed)?)? {
+    /// The table that a statement writes to. If it names a view, a role that lacks `privilege` on
+    /// that is told so first.
+    pub(super) fn target(
+        &self,
+        relation: Option<&RangeVar>,
+        privilege: Option<Privilege>,
+    ) -> Result<&'a Arc<Table>> {
+        let object = self.object(relation.ok_or_else(ast::malformed)?)?;
+        if let (Object::View(_), Some(privilege)) = (object, privilege) {
+            self.need_first(object.id(), privilege);
+        }
+        match object {
             Object::Table(table) => Ok(table),
             Object::View(view) if view.materialized => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", view.name)
@@ -140,6 +152,9 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
+        if relation.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
+            self.rely_on([Premise::Columns(table.id)]);
+        }
         let key = self.catalog.primary_key(table).columns.clone();
         let order = Order::arbitrary(key.iter().copied());
         let named =

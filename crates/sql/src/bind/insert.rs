@@ -7,7 +7,9 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Column, ConflictAction, Identity, Insert, OnConflict, Plan, Premise, Table};
+use weir_plan::{
+    Column, ConflictAction, Identity, Insert, ObjectId, OnConflict, Plan, Premise, Privilege, Table,
+};
 use weir_types::{Error, IndexId, Result, SqlState};
 
 use super::scope::{Relation, Scope};
@@ -63,7 +65,7 @@ impl Binder<'_> {
         insert: &InsertStmt,
         later_rows: &[Arc<str>],
     ) -> Result<Insert> {
-        let table = self.target(insert.relation.as_ref())?;
+        let table = self.target(insert.relation.as_ref(), Some(Privilege::Insert))?;
         let mut names = Vec::new();
         for column in &insert.cols {
             let column = cast!(column, ResTarget);
@@ -72,7 +74,7 @@ impl Binder<'_> {
         }
         let destination = Destination {
             table,
-            columns: listed_columns(table, &names)?,
+            columns: self.listed_columns(table, &names)?,
             listed: !names.is_empty(),
             overriding: insert.r#override(),
         };
@@ -119,7 +121,7 @@ impl Binder<'_> {
                 let value = self.assign(value, &table.columns[column])?;
                 destination.set(&mut row, column, value)?;
             } else {
-                self.defaults_taken.insert(Premise::Default(table.id, column));
+                self.rely_on([Premise::Default(table.id, column)]);
             }
         }
         Ok(row)
@@ -168,6 +170,9 @@ impl Binder<'_> {
         clause: &OnConflictClause,
     ) -> Result<OnConflict> {
         let arbiters = self.arbiters(table, clause.infer.as_deref())?;
+        if clause.infer.is_some() {
+            self.rely_on(arbiters.iter().copied().map(Premise::Arbiter));
+        }
         if clause.action() == OnConflictAction::OnconflictNothing {
             return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
         }
@@ -203,6 +208,7 @@ impl Binder<'_> {
                     "constraint \"{name}\" for table \"{table}\" does not exist"
                 );
             };
+            self.rely_on([Premise::Name(ObjectId::Index(index.id))]);
             return Ok(vec![index.id]);
         }
         let given = infer.where_clause.as_deref();
@@ -210,6 +216,8 @@ impl Binder<'_> {
         let given = given.map(|node| Text::New(node, &self.resolver.zone));
         let given = given.map(|text| super::predicate(text, table, self.catalog)).transpose()?;
         let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
+        let tested = given.iter().flat_map(|test| test.columns());
+        self.rely_on(tested.map(|c| Premise::column_name(table.id, &table.columns[c].name)));
         let is_implied =
             |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
         let mut wanted = std::collections::BTreeSet::new();
@@ -220,6 +228,7 @@ impl Binder<'_> {
             let Some(column) = table.column_named(&element.name) else {
                 bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
             };
+            self.rely_on([Premise::column_name(table.id, &element.name)]);
             wanted.insert(column);
         }
         let matching = unique.filter(|index| {
@@ -239,9 +248,36 @@ impl Binder<'_> {
 
 impl Binder<'_> {
     /// Notes that the statement's rows take the default of each column that is not given.
-    pub(super) fn take_defaults(&mut self, table: &Table, is_given: impl Fn(usize) -> bool) {
-        let omitted = table.visible_columns().filter(|(number, _)| !is_given(*number));
-        self.defaults_taken.extend(omitted.map(|(number, _)| Premise::Default(table.id, number)));
+    pub(super) fn take_defaults(&self, table: &Table, is_given: impl Fn(usize) -> bool) {
+        self.rely_on(table.visible_columns().map(|(number, _)| match is_given(number) {
+            true => Premise::Assigned(table.id, number),
+            false => Premise::Default(table.id, number),
+        }));
+    }
+
+    /// The numbers of the columns in a list, or of all if it is empty.
+    pub(super) fn listed_columns(&self, table: &Table, names: &[&str]) -> Result<Vec<usize>> {
+        if names.is_empty() {
+            return Ok(table.visible_columns().map(|(column, _)| column).collect());
+        }
+        let mut columns = Vec::new();
+        for name in names {
+            let column = self.column_of(table, name)?;
+            if columns.contains(&column) {
+                bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
+            }
+            columns.push(column);
+        }
+        Ok(columns)
+    }
+
+    pub(super) fn column_of(&self, table: &Table, name: &str) -> Result<usize> {
+        let Some(column) = table.column_named(name) else {
+            let table = &table.name;
+            bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist");
+        };
+        self.rely_on([Premise::column_name(table.id, name)]);
+        Ok(column)
     }
 
     /// The row that `DEFAULT VALUES` would add.
@@ -252,29 +288,6 @@ impl Binder<'_> {
 
 pub(super) fn is_default(node: &Node) -> bool {
     matches!(node.node, Some(NodeEnum::SetToDefault(_)))
-}
-
-/// The numbers of the columns in a list, or of all if it is empty.
-pub(super) fn listed_columns(table: &Table, names: &[&str]) -> Result<Vec<usize>> {
-    if names.is_empty() {
-        return Ok(table.visible_columns().map(|(column, _)| column).collect());
-    }
-    let mut columns = Vec::new();
-    for name in names {
-        let column = column_of(table, name)?;
-        if columns.contains(&column) {
-            bail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
-        }
-        columns.push(column);
-    }
-    Ok(columns)
-}
-
-pub(super) fn column_of(table: &Table, name: &str) -> Result<usize> {
-    let Some(column) = table.column_named(name) else {
-        bail!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{}\" does not exist", table.name);
-    };
-    Ok(column)
 }
 
 /// Only a bare `VALUES` may say `DEFAULT`, and takes its types from the table.

@@ -3,7 +3,7 @@
 use pg_query::Node;
 use pg_query::protobuf::{JoinExpr, JoinType};
 use weir_expr::{Expr, Typed};
-use weir_plan::{JoinKind, Plan};
+use weir_plan::{JoinKind, Plan, Premise};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
@@ -43,6 +43,10 @@ impl Binder<'_> {
         let order = self.order_of_join(join.jointype(), &left, &right);
         let spellings =
             self.spellings(left.scope.types().into_iter().chain(right.scope.types()))?;
+        let tables = Vec::from_iter(left.scope.tables().chain(right.scope.tables()));
+        if join.is_natural || join.alias.as_ref().is_some_and(|alias| !alias.colnames.is_empty()) {
+            self.rely_on(tables.iter().copied().map(Premise::Columns));
+        }
         let names: Vec<String> = if join.is_natural {
             let in_both = |name: &String| right.scope.fields.iter().any(|f| f.name == *name);
             left.scope.fields.iter().map(|field| field.name.clone()).filter(in_both).collect()
@@ -57,6 +61,7 @@ impl Binder<'_> {
                     "column name \"{name}\" appears more than once in USING clause"
                 );
             }
+            self.rely_on(tables.iter().map(|&table| Premise::column_name(table, &name)));
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
@@ -96,7 +101,7 @@ impl Binder<'_> {
             scope = scope.merged(Scope { relations, ..Scope::default() })?;
         }
         if let Some(alias) = &join.alias {
-            let whole = Relation { fields: scope.fields, ..Relation::default() };
+            let whole = Relation { fields: scope.fields, tables, ..Relation::default() };
             scope = Scope::of(whole.aliased(Some(alias))?);
         }
         Ok(Source { plan, scope, order })

@@ -28,17 +28,17 @@ mod update;
 mod window;
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::WindowDef;
 use weir_expr::{Expr, Resolver};
-use weir_plan::{Catalog, Column, Names, ObjectId, Premise, Query};
+use weir_plan::{Catalog, Column, Names, ObjectId, Premise, Privilege, Query, RoleId};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, ViewId};
 
 pub use self::control::Arguments;
-pub use self::copy::renew_defaults;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
 pub(crate) use self::from::relation_name;
@@ -57,6 +57,11 @@ use crate::{Bound, Needs, Parsed, Statement};
 pub trait Environment {
     /// The value of a setting, as `SHOW` gives it. `session_authorization` is the user's name.
     fn setting(&self, name: &str) -> Option<String>;
+
+    /// The session's role.
+    fn role(&self) -> RoleId {
+        RoleId::ROOT
+    }
 
     /// The number that the client was told on connecting.
     fn process_id(&self) -> i32 {
@@ -91,9 +96,13 @@ pub fn bind(
     (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
     let statement = match parsed.node.as_deref() {
         // Folding its constants cannot pause, so all of them share the fuel of one row.
-        Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed))?,
-        None => Statement::Empty,
+        Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),
+        None => Ok(Statement::Empty),
     };
+    let statement = statement.or_else(|error| {
+        Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
+        Err(error)
+    })?;
     let params = binder.resolver.params;
     if let Some(open) = params.iter().position(|ty| *ty == Type::Unknown) {
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
@@ -101,7 +110,7 @@ pub fn bind(
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &binder.uses);
     let mut premises = Premise::of_views(&binder.uses, catalog);
-    premises.append(&mut binder.defaults_taken);
+    premises.append(&mut binder.premises.take());
     Ok(Bound { statement, params, zone, reads_settings: binder.reads_settings, needs, premises })
 }
 
@@ -134,8 +143,11 @@ struct Binder<'a> {
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
     local_defaults: Vec<(Column, Expr)>,
-    /// The defaults that its rows take.
-    defaults_taken: BTreeSet<Premise>,
+    /// The names, columns and defaults that it relies on.
+    premises: RefCell<BTreeSet<Premise>>,
+    /// The privileges that PostgreSQL would have checked by now. If binding fails from here on, a role
+    /// that lacks one is told that instead. Most statements have theirs checked only once they are bound.
+    needed_first: RefCell<Vec<(ObjectId, Privilege)>>,
     locking: bool,
     reads_settings: bool,
 }
@@ -159,10 +171,19 @@ impl<'a> Binder<'a> {
             vocabulary: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
-            defaults_taken: BTreeSet::new(),
+            premises: RefCell::default(),
+            needed_first: RefCell::default(),
             locking: false,
             reads_settings: false,
         }
+    }
+
+    fn rely_on(&self, premises: impl IntoIterator<Item = Premise>) {
+        self.premises.borrow_mut().extend(premises);
+    }
+
+    fn need_first(&self, object: ObjectId, privilege: Privilege) {
+        self.needed_first.borrow_mut().push((object, privilege));
     }
 
     fn statement(&mut self, node: &NodeEnum, parsed: &Parsed) -> Result<Statement> {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use pg_query::protobuf::Alias;
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
-use weir_plan::Table;
-use weir_types::{Error, Result, SqlState, Type};
+use weir_plan::{Premise, Table};
+use weir_types::{Error, Result, SqlState, TableId, Type};
 
 use super::Binder;
 use crate::ast::{self, bail};
@@ -35,6 +35,8 @@ pub(super) struct Relation {
     pub scalar: bool,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
+    /// The tables that its fields have their names from.
+    pub tables: Vec<TableId>,
 }
 
 impl Relation {
@@ -51,7 +53,8 @@ impl Relation {
             ty: definition.ty.clone(),
             column,
         });
-        Relation { name: table.name.clone(), fields: fields.collect(), ..Relation::default() }
+        let (name, tables) = (table.name.clone(), vec![table.id]);
+        Relation { name, fields: fields.collect(), tables, ..Relation::default() }
     }
 
     pub fn aliased(mut self, alias: Option<&Alias>) -> Result<Relation> {
@@ -122,6 +125,11 @@ impl Scope {
         Ok(self)
     }
 
+    /// The tables that its fields have their names from.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.relations.iter().flat_map(|relation| relation.tables.iter().copied())
+    }
+
     fn relation(&self, name: &str) -> Option<&Relation> {
         self.relations.iter().find(|relation| !name.is_empty() && relation.name == name)
     }
@@ -171,12 +179,15 @@ impl Binder<'_> {
         let (name, qualifier) = parts.split_last().ok_or_else(ast::malformed)?;
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;
+            self.rely_on(relation.tables.iter().map(|&table| Premise::column_name(table, name)));
             let Some(field) = find(&relation.fields, name)? else {
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
             };
             return Ok(self.reference(level, field));
         }
         for (level, scope) in self.visible_scopes() {
+            // That includes the tables that lack it. A new column would capture the name, or make it ambiguous.
+            self.rely_on(scope.tables().map(|table| Premise::column_name(table, name)));
             if let Some(field) = find(&scope.fields, name)? {
                 return Ok(self.reference(level, field));
             }
@@ -223,9 +234,12 @@ impl Binder<'_> {
             if self.scope().relations.is_empty() {
                 bail!(SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
             }
+            self.rely_on(self.scope().tables().map(Premise::Columns));
             (self.level(), &self.scope().fields)
         } else {
-            self.qualifier(qualifier).map(|(level, relation)| (level, &relation.fields))?
+            let (level, relation) = self.qualifier(qualifier)?;
+            self.rely_on(relation.tables.iter().copied().map(Premise::Columns));
+            (level, &relation.fields)
         };
         Ok(fields.iter().map(|field| (field.name.clone(), self.reference(level, field))).collect())
     }

@@ -5,19 +5,21 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
-use weir_plan::{Delete, Identity, OutputColumn, Plan, Returning, Table, Update};
+use weir_plan::{
+    Delete, Identity, ObjectId, OutputColumn, Plan, Premise, Privilege, Returning, Table, Update,
+};
 use weir_types::{Error, Result, SqlState, TableId};
 
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
-use super::insert::{column_of, is_default};
+use super::insert::is_default;
 use crate::algebra::columns;
 use crate::ast::{self, bail, cast, refuse};
 
 impl Binder<'_> {
     pub(super) fn update(&mut self, update: &UpdateStmt) -> Result<Update> {
-        let table = self.target(update.relation.as_ref())?;
+        let table = self.target(update.relation.as_ref(), Some(Privilege::Update))?;
         let source = self.written_rows(table, update.relation.as_ref(), &update.from_clause)?;
         self.within(source.scope, |binder| {
             let mut stage = Stage::ordered(source.plan, source.order);
@@ -34,7 +36,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn delete(&mut self, delete: &DeleteStmt) -> Result<Delete> {
-        let table = self.target(delete.relation.as_ref())?;
+        let table = self.target(delete.relation.as_ref(), Some(Privilege::Delete))?;
         let source = self.written_rows(table, delete.relation.as_ref(), &delete.using_clause)?;
         self.within(source.scope, |binder| {
             let mut stage = Stage::ordered(source.plan, source.order);
@@ -65,7 +67,7 @@ impl Binder<'_> {
             let assignment = cast!(assignment, ResTarget);
             refuse(!assignment.indirection.is_empty(), "assigning to part of a column")?;
             let (name, node) = (&assignment.name, ast::required(&assignment.val)?);
-            let number = column_of(table, name)?;
+            let number = self.column_of(table, name)?;
             let column = &table.columns[number];
             let value = match ast::node(node)? {
                 NodeEnum::MultiAssignRef(part) => {
@@ -81,13 +83,16 @@ impl Binder<'_> {
             };
             let value = match value {
                 None => {
-                    self.take_defaults(table, |other| other != number);
+                    self.rely_on([Premise::Default(table.id, number)]);
                     self.default_of(column)?
                 }
                 Some(_) if column.identity == Some(Identity::Always) => {
                     bail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")
                 }
-                Some(value) => self.assign(value, column)?,
+                Some(value) => {
+                    self.rely_on([Premise::Assigned(table.id, number)]);
+                    self.assign(value, column)?
+                }
             };
             // PostgreSQL converts a constant when it plans, and so fails even if no row is updated.
             if let Expr::Cast(_, operand) = &value
@@ -135,14 +140,15 @@ impl Binder<'_> {
     }
 
     pub(super) fn truncate(&self, truncate: &TruncateStmt) -> Result<Vec<TableId>> {
-        refuse(truncate.restart_seqs, "RESTART IDENTITY")?;
         let mut tables = Vec::new();
         for relation in &truncate.relations {
-            let table = self.target(Some(cast!(relation, RangeVar)))?.id;
+            let table = self.target(Some(cast!(relation, RangeVar)), None)?.id;
+            self.need_first(ObjectId::Table(table), Privilege::Truncate);
             if !tables.contains(&table) {
                 tables.push(table);
             }
         }
+        refuse(truncate.restart_seqs, "RESTART IDENTITY")?;
         while let Some(referrer) = self.referrer(&tables) {
             if truncate.behavior() != DropBehavior::DropCascade {
                 let message = "cannot truncate a table referenced in a foreign key constraint";
@@ -154,6 +160,7 @@ impl Binder<'_> {
             }
             tables.push(referrer.id);
         }
+        self.rely_on(tables.iter().copied().map(Premise::Referrers));
         Ok(tables)
     }
 

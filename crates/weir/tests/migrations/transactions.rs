@@ -177,27 +177,163 @@ fn a_transaction_fails_only_if_neither_it_nor_a_migration_can_come_first() -> Re
     Ok(())
 }
 
+const PREMISES_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o, c CASCADE;
+    CREATE TABLE t (id int PRIMARY KEY, x int CONSTRAINT one UNIQUE, y int, n numeric(5, 1));
+    CREATE TABLE u (id int PRIMARY KEY, w int); CREATE TABLE o (id int PRIMARY KEY);
+    CREATE TABLE c (id int PRIMARY KEY, t int CONSTRAINT up REFERENCES t ON DELETE CASCADE);
+    INSERT INTO t VALUES (1, 1, 1), (5, 5, 5); INSERT INTO c VALUES (1, 1);
+    CREATE INDEX by_id ON o (id); CREATE VIEW v AS SELECT id FROM u; GRANT ALL ON t, u TO web";
+
+#[test]
+fn a_writer_relies_on_the_names_that_it_used_and_meets_a_migration_row_by_row() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute("CREATE ROLE web LOGIN")?;
+    let mut web =
+        Client::connect(&format!("postgresql://web@{}/weir", cluster.workers[2].sql()), NoTls)?;
+    let (insert, counts) = ("INSERT INTO t (id, y) VALUES (2, 2)", "SELECT count(*) FROM t");
+    let after = |read: &str| format!("{read}; {insert}");
+    let failing = |sql: &str| after(&format!("SAVEPOINT s; {sql}; ROLLBACK TO s"));
+    let (rename, add) = ("ALTER TABLE t RENAME y TO z", "ALTER TABLE u ADD y int");
+    let (rename_w, unkey) = ("ALTER TABLE u RENAME w TO z", "ALTER TABLE t DROP CONSTRAINT one");
+    let (unlink, widen) =
+        ("ALTER TABLE c DROP CONSTRAINT up", "ALTER TABLE t ALTER n TYPE numeric");
+    let skips = |x| {
+        format!(
+            "INSERT INTO t VALUES (2), (3), (4) ON CONFLICT DO NOTHING; INSERT INTO t VALUES (6, {x}) ON CONFLICT DO NOTHING"
+        )
+    };
+    for (work, read, change, expected) in [
+        (insert, counts, rename, "40001"),
+        (insert, "SELECT FROM t WHERE id = 2", rename, "40001"),
+        (
+            "UPDATE t SET x = 7 WHERE id = 1",
+            "SELECT FROM t WHERE x = 7",
+            "ALTER TABLE t RENAME x TO z",
+            "40001",
+        ),
+        (
+            &after("SELECT FROM u"),
+            counts,
+            "ALTER TABLE u RENAME TO gone; DROP TABLE o; ALTER TABLE gone RENAME TO o",
+            "40001",
+        ),
+        (&after("SELECT w FROM u"), counts, rename_w, "40001"),
+        (&after("SELECT u.w FROM u"), counts, "ALTER TABLE u DROP w", "40001"),
+        (&after("SELECT * FROM u"), counts, add, "40001"),
+        (&after("SELECT FROM u a JOIN u b USING (w)"), counts, rename_w, "40001"),
+        (&after("SELECT FROM t WHERE EXISTS (SELECT FROM u WHERE y = 1)"), counts, add, "40001"),
+        ("UPDATE t SET n = 1.25 WHERE id = 1", counts, widen, "40001"),
+        (&skips(1), counts, unkey, "40001"),
+        ("DELETE FROM t WHERE id = 1", counts, unlink, "40001"),
+        (&failing("SELECT y FROM u"), counts, add, "40001"),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, unkey, "40001"),
+        (&failing("ALTER TABLE u ADD y int"), counts, add, "40001"),
+        // The migration read other rows, and so can come second.
+        (insert, "SELECT FROM t WHERE id = 3", rename, "ok"),
+        (insert, "INSERT INTO t VALUES (3, 3)", rename, "ok"),
+        ("UPDATE t SET y = 7 WHERE id = 1", "INSERT INTO c VALUES (2, 1)", rename, "ok"),
+        // The writer would have done the same after it.
+        ("INSERT INTO t VALUES (2, 2, 2)", counts, rename, "ok"),
+        (insert, counts, "ALTER TABLE t RENAME x TO z; ALTER TABLE t DROP n, ADD m int", "ok"),
+        (&after("SELECT id FROM u"), counts, &format!("{rename_w}; {add}"), "ok"),
+        (&after("SELECT t.y FROM t, u"), counts, add, "ok"),
+        (&after("SELECT FROM v"), counts, rename_w, "ok"),
+        (&after("SELECT n FROM t"), counts, widen, "ok"),
+        (&skips(6), counts, unkey, "ok"),
+        ("DELETE FROM t WHERE id = 5", counts, unlink, "ok"),
+        (&failing("INSERT INTO t VALUES (3, 1)"), counts, add, "ok"),
+        (insert, counts, "REVOKE ALL ON t FROM web", "ok"),
+    ] {
+        admin.batch_execute(PREMISES_SCHEMA)?;
+        codes(&mut writer, &format!("BEGIN; {work}"));
+        admin.batch_execute(&format!("BEGIN; {read}; {change}; COMMIT"))?;
+        let outcome = codes(&mut writer, "SELECT 1; COMMIT");
+        assert_eq!(outcome, format!("ok {expected}"), "{work}, then {read}; {change}");
+    }
+    for (table, expected) in [("t", "40001"), ("u", "ok")] {
+        admin.batch_execute(PREMISES_SCHEMA)?;
+        web.batch_execute("SET weir.consistency = 'strict'")?;
+        web.batch_execute(&format!("BEGIN; {insert}"))?;
+        admin.batch_execute(&format!("{counts}; REVOKE ALL ON {table} FROM web"))?;
+        assert_eq!(codes(&mut web, "COMMIT"), expected, "{table}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    first.batch_execute("CREATE ROLE web")?;
+    let with = |sql: &str| format!("{sql}; ALTER TABLE o ADD z int");
+    let (insert, rename) = (with("INSERT INTO t (id) VALUES (2)"), "ALTER TABLE u RENAME w TO z");
+    let view =
+        "CREATE MATERIALIZED VIEW m WITH (key = 'y') AS SELECT y, count(*) FROM t GROUP BY y";
+    for (work, change, expected) in [
+        (&*insert, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
+        (&insert, "ALTER TABLE t DROP CONSTRAINT one", "40001"),
+        (&insert, "ALTER TABLE t ADD z int", "40001"),
+        (&with("SELECT FROM v"), "CREATE OR REPLACE VIEW v AS SELECT w AS id FROM u", "40001"),
+        (&with("SELECT FROM u"), rename, "40001"),
+        ("CREATE INDEX ON u (w)", rename, "40001"),
+        ("CREATE VIEW every AS SELECT * FROM u", "ALTER TABLE u ADD z int", "40001"),
+        (&with("DROP INDEX IF EXISTS later"), "CREATE INDEX later ON u (w)", "40001"),
+        // Putting something back as it was is a change too.
+        ("ALTER TABLE u ALTER w DROP DEFAULT", "ALTER TABLE u ALTER w SET DEFAULT 1", "40001"),
+        ("DROP INDEX by_id; CREATE INDEX by_id ON o (id)", "DROP INDEX by_id", "40001"),
+        (
+            "ALTER TABLE u ALTER w SET DEFAULT 1; ALTER TABLE u ALTER w DROP DEFAULT",
+            rename,
+            "40001",
+        ),
+        // Indexes, stored tables and comments are no part of a definition.
+        (&insert, "CREATE INDEX ON t (y)", "ok"),
+        (&insert, view, "ok"),
+        (&insert, "COMMENT ON TABLE t IS 'new'", "ok"),
+        (&insert, rename, "ok"),
+        (&insert, "TRUNCATE u", "ok"),
+        ("CREATE INDEX ON u (id)", rename, "ok"),
+        (rename, "CREATE INDEX ON u (w)", "ok"),
+    ] {
+        second.batch_execute(PREMISES_SCHEMA)?;
+        first.batch_execute(&format!("BEGIN; {work}"))?;
+        second.batch_execute(change)?;
+        assert_eq!(codes(&mut first, "COMMIT"), expected, "{work}, then {change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_definitions_that_a_transaction_used_are_checked_where_it_is_published() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    client.batch_execute("CREATE VIEW v AS SELECT 1 AS n")?;
+    let (_, _, held) = stalled(&cluster, "BEGIN; SELECT FROM v; CREATE INDEX ON t (a); COMMIT")?;
+    client.batch_execute("CREATE OR REPLACE VIEW v AS SELECT 2 AS n")?;
+    client.batch_execute(RESUME)?;
+    assert_eq!(held.join().unwrap(), "40001");
+    Ok(())
+}
+
 #[test]
 fn a_copy_fails_or_takes_the_new_default_if_a_migration_has_read_its_table() -> Result<()> {
     let cluster = cluster()?;
     let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
-    let set = "ALTER TABLE t ALTER x SET DEFAULT 2";
+    let (set, rename) = ("ALTER TABLE t ALTER x SET DEFAULT 2", "ALTER TABLE t RENAME id TO k");
     let replace = "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM u";
     for mode in ["auto", "staged"] {
         loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
         for (begin, read, change, outcome, expected) in [
-            ("", "t", set, "ok", "2"),
-            (
-                "",
-                "t",
-                &format!("{set}; ALTER TABLE t RENAME id TO k; ALTER TABLE t ALTER k TYPE bigint"),
-                "ok",
-                "2",
-            ),
-            ("", "o", set, "ok", "1"),
-            ("BEGIN; SELECT FROM m", "t", set, "40001", ""),
-            ("BEGIN; SELECT FROM m", "t", replace, "40001", ""),
-            ("BEGIN; SELECT FROM m", "o", replace, "ok", "1"),
+            ("", "t", set, "ok ok", "2"),
+            ("", "t", &format!("{set}; ALTER TABLE t ALTER id TYPE bigint"), "ok ok", "2"),
+            ("", "t", rename, "42703 ok", ""),
+            ("", "o", rename, "ok ok", "1"),
+            ("", "o", set, "ok ok", "1"),
+            ("BEGIN; SELECT FROM m", "t", set, "ok 40001", ""),
+            ("BEGIN; SELECT FROM m", "t", replace, "ok 40001", ""),
+            ("BEGIN; SELECT FROM m", "o", replace, "ok ok", "1"),
         ] {
             let case = format!("{mode}: {begin}, then {read}; {change}");
             admin.batch_execute(RIVALS_SCHEMA)?;
@@ -205,8 +341,8 @@ fn a_copy_fails_or_takes_the_new_default_if_a_migration_has_read_its_table() -> 
             let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
             admin.batch_execute(&format!("SELECT count(*) FROM {read}; {change}"))?;
             writeln!(copy, "2")?;
-            copy.finish()?;
-            assert_eq!(codes(&mut loader, "COMMIT"), outcome, "{case}");
+            let copied = code(copy.finish());
+            assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), outcome, "{case}");
             assert_eq!(rows(&mut admin, "SELECT x FROM t WHERE y IS NULL")?, expected, "{case}");
         }
     }
@@ -441,7 +577,9 @@ fn no_write_gets_past_a_constraint_that_is_then_published() -> Result<()> {
     (0..50).try_for_each(|_| client.batch_execute("UPDATE t SET id = id WHERE id = 0"))?;
     client.batch_execute(RESUME)?;
     assert_eq!([migration, skipped].map(|done| done.join().unwrap()), ["ok", "ok"]);
-    assert_eq!(Vec::from_iter(commits.into_iter().map(|c| c.join().unwrap())), ["23503"; 3]);
+    // The one with DDL is not carried over.
+    let outcomes = Vec::from_iter(commits.into_iter().map(|c| c.join().unwrap()));
+    assert_eq!(outcomes, ["23503", "40001", "23503"]);
     assert_eq!(rows(&mut client, "SELECT id FROM t WHERE id < 0")?, "-4");
     Ok(())
 }

@@ -9,8 +9,12 @@
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through.
 //!
-//! The exception is a migration that changed a view or a default which the transaction used, and whose
-//! own transaction read a table that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
+//! There are two exceptions:
+//!
+//! - A migration changed something that the transaction relied on, and its own transaction read a row
+//!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
+//! - The transaction changes the schema too. It could not count as earlier than the migration, which
+//!   may have relied on what it changes. So the relations that its statements used must be as they were.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +23,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{Command, MigrationId, Rival, Submission};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Constraint, Premise, Premises};
+use weir_plan::{Amendment, Catalog, Constraint, ObjectId, Premise, Premises, is_redefined};
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
@@ -40,7 +44,8 @@ pub(crate) struct Committing {
     /// The value of `now()`.
     now: i64,
     retry: Retry,
-    /// For a transaction that changes the schema, what others must know of it.
+    changes_schema: bool,
+    /// If so, and it has read rows, what other writers must know of it.
     rival: Option<Rival>,
     /// If it has looked at stored tables, besides what its statements read: the memory for their rows.
     consequences: Option<Lease>,
@@ -63,6 +68,7 @@ impl Committing {
             workspace,
             now,
             retry,
+            changes_schema: false,
             rival: None,
             consequences: None,
         }
@@ -75,8 +81,23 @@ impl Committing {
     /// Notes that the transaction commits `draft`. It must not have been carried over anything yet.
     pub fn will_publish(&mut self, draft: &Draft) {
         let altered = Premise::altered(draft.base(), draft.catalog());
-        let read = self.transaction().sources();
-        self.rival = (!altered.is_empty() && !read.is_empty()).then_some(Rival { altered, read });
+        self.rival = Rival::new(altered, self.transaction().rows_read());
+        self.changes_schema = true;
+    }
+
+    /// Whether a query or a write of the transaction has named a relation.
+    pub fn has_used_relations(&self) -> bool {
+        self.transaction().premises().into_iter().any(|premise| premise.named().is_some())
+    }
+
+    /// Whether its statements would mean the same if they were bound to `catalog`.
+    fn is_current_in(&self, catalog: &Catalog) -> bool {
+        let (used, known) = (self.transaction().premises(), &self.known);
+        let named = used.iter().filter_map(|premise| premise.named());
+        let mut relations = named.chain(self.transaction().tables_written().map(ObjectId::Table));
+        known.version() == catalog.version()
+            || (!relations.any(|id| is_redefined(id, known, catalog))
+                && Premise::altered(known, catalog).is_disjoint(&used))
     }
 
     /// Commits a transaction that has not changed the schema, and took `run` to make.
@@ -127,7 +148,7 @@ impl Committing {
     }
 
     /// Carries the transaction over to `step`, where it will leave `catalog`. Fails if a row that it
-    /// read has changed.
+    /// read has changed, or if it changes the schema and a definition that it used has.
     pub async fn move_to(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
         let worker = self.workspace.worker();
         // The verdict is from after `step`, which is committed.
@@ -152,6 +173,9 @@ impl Committing {
         }
         self.workspace.check_tables_remain(&self.known)?;
         refusal.map_or(Ok(()), Err)?;
+        if self.changes_schema && !self.is_current_in(&step.state.catalog) {
+            return Err(concurrent_change());
+        }
         self.workspace.move_to(step.clone(), catalog);
         Ok(())
     }
@@ -160,13 +184,16 @@ impl Committing {
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
-        let premises =
-            Premises { version: self.known.version(), used: self.transaction().premises() };
         if !Arc::ptr_eq(&self.known, &state.catalog) {
-            if state.rivals.forbid(&premises, self.transaction().tables_written()) {
+            let transaction = self.transaction();
+            transaction.check_dropped_columns(&self.known)?;
+            let premises = Premises { version: self.known.version(), used: transaction.premises() };
+            if !self.changes_schema
+                && transaction.has_writes()
+                && state.rivals.forbid(&premises, |rows| transaction.changes(rows))
+            {
                 return Err(concurrent_change());
             }
-            self.transaction().check_dropped_columns(&self.known)?;
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
                     Recheck::Holds(more) => reads.extend(more),
@@ -186,7 +213,7 @@ impl Committing {
                 Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
             }
         }
-        let mut submission = Submission { premises, ..self.workspace.submission() };
+        let mut submission = self.workspace.submission();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
         // The leader would redo an update without regard to a constraint that is not published.

@@ -2,7 +2,8 @@
 //!
 //! A lone statement is bound to the latest catalog, and bound again if another change gets there
 //! first. A transaction's statements were bound when they ran: what they made of the catalog is merged
-//! with what others have made of it since, and the transaction fails if the two meet.
+//! with what others have made of it since, and the transaction fails if the two meet, or if a
+//! definition that its queries and writes used has changed.
 //!
 //! A change takes effect where it is published, so that is where its transaction's reads must hold
 //! and its rows are written. The gateway *holds* such a migration, and publishes it itself.
@@ -110,11 +111,12 @@ impl Migrations {
         transaction: Option<&mut Committing>,
     ) -> Result<Attempt> {
         let mut phases = Phases::of(draft)?;
-        if let Some(id) = Footprint::blocker(draft, &phases) {
+        if let Some(id) = Footprint::blocker(draft, &phases, transaction.is_some()) {
             return Ok(Attempt::Blocked(id));
         }
         let origin = draft.origin().position;
         let mut submission = self.empty_submission(origin);
+        let has_used_relations = transaction.as_ref().is_some_and(|it| it.has_used_relations());
         if let Some(transaction) = transaction {
             submission = match submission_of(transaction, None).await? {
                 Readiness::Ready(submission) => submission,
@@ -124,7 +126,9 @@ impl Migrations {
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
-            Some(migration) if has_effects || !submission.reads.is_empty() => {
+            Some(migration)
+                if has_effects || has_used_relations || !submission.reads.is_empty() =>
+            {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
                 let declared = self.race(phases.declaration(draft), self.empty_submission(origin));
@@ -176,14 +180,19 @@ impl Migrations {
             return Err(error);
         }
         for _ in 0..MAX_ATTEMPTS {
-            hold.carry(&mut transaction, &self.latest().await?).await?;
+            let step = self.latest().await?;
+            hold.carry(&mut transaction, &step).await?;
             // Waiting for another migration while holding one could deadlock.
-            let Readiness::Ready(submission) =
+            let Readiness::Ready(mut submission) =
                 submission_of(&mut transaction, Some(hold.id)).await?
             else {
                 break;
             };
-            if let Some(position) = self.race(Command::Publish(hold.id), submission).await? {
+            // An empty declaration has it refused unless the catalog is still the one that was checked.
+            let base = step.state.catalog.version();
+            submission.commands.insert(0, Command::Publish(hold.id));
+            let unchanged = Command::Declare { base, edits: Vec::new(), migration: None };
+            if let Some(position) = self.race(unchanged, submission).await? {
                 return Ok(position);
             }
         }

@@ -13,7 +13,7 @@ use weir_types::{Notice, ReaderId, Result, TableId};
 
 use super::concurrent_change;
 use super::footprint::Footprint;
-use super::phases::difference;
+use super::phases::{difference, written};
 
 /// A DDL statement, and who asks for it.
 #[derive(Clone)]
@@ -99,8 +99,9 @@ impl Draft {
         assert!(self.has_reserved_its_ids());
         self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
         let mut merged = Draft { settled: self.settled.clone(), ..Draft::new(step) };
-        let [ours, theirs] = [&self.catalog, &merged.base].map(|to| difference(&self.base, to));
-        if !Footprint::commute(&ours, &theirs, &self.base) {
+        let ours = written(&self.base, &self.catalog);
+        let theirs = difference(&self.base, &merged.base);
+        if !Footprint::can_follow(&ours, &theirs, &self.base) {
             return Err(concurrent_change());
         }
         Arc::make_mut(&mut merged.catalog).apply(&ours);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Edit, Object, ObjectId, Plan, RoleId, Table, View};
+use weir_plan::{Catalog, Edit, Index, Object, ObjectId, Plan, Premise, RoleId, Table, View};
 use weir_sql::ddl::unused;
 use weir_types::TableId;
 
@@ -20,6 +20,10 @@ pub(super) struct Footprint {
     breaks: BTreeSet<ObjectId>,
     /// The objects that it uses.
     needs: BTreeSet<ObjectId>,
+    /// The names that its statements were resolved by.
+    names: BTreeSet<Premise>,
+    /// The names to which it gives another meaning.
+    renames: BTreeSet<Premise>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -36,22 +40,27 @@ enum Claim {
 
 impl Footprint {
     /// A running migration that must end before the draft can be declared.
-    pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
+    pub fn blocker(draft: &Draft, phases: &Phases, is_transaction: bool) -> Option<MigrationId> {
         let mut loads = draft.origin().state.loads();
         let load = loads.find(|&(_, table)| reshapes(phases.result(), draft.base(), table));
-        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result()))
+        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result(), is_transaction))
     }
 
     /// A running migration that cannot be ordered freely with `edits`. Loads are not considered.
-    pub fn rival(draft: &Draft, edits: &[Edit]) -> Option<MigrationId> {
+    pub fn rival(draft: &Draft, edits: &[Edit], is_transaction: bool) -> Option<MigrationId> {
         let ours = Footprint::of(edits, draft.base());
         let mut running = draft.origin().state.migrations.iter();
-        let meets = |edits: &[Edit]| ours.meets(&Footprint::of(edits, draft.base()));
+        let meets = |edits: &[Edit]| {
+            let theirs = Footprint::of(edits, draft.base());
+            // Renaming what a running migration has named counts as coming after it. A lone statement
+            // can, but a transaction may have relied on what that migration is about to change.
+            ours.meets(&theirs) || (is_transaction && !ours.renames.is_disjoint(&theirs.names))
+        };
         running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
     }
 
-    /// Whether two sets of edits to `base` come out the same in either order.
-    pub fn commute(ours: &[Edit], theirs: &[Edit], base: &Catalog) -> bool {
+    /// Whether `ours` come out the same after `theirs` as before, both being edits to `base`.
+    pub fn can_follow(ours: &[Edit], theirs: &[Edit], base: &Catalog) -> bool {
         !Footprint::of(ours, base).meets(&Footprint::of(theirs, base))
     }
 
@@ -59,6 +68,7 @@ impl Footprint {
         !self.claims.is_disjoint(&other.claims)
             || !self.breaks.is_disjoint(&other.needs)
             || !self.needs.is_disjoint(&other.breaks)
+            || !self.names.is_disjoint(&other.renames)
     }
 
     fn of(edits: &[Edit], base: &Catalog) -> Footprint {
@@ -69,10 +79,18 @@ impl Footprint {
                 Edit::Remove(id) if base.object(*id).is_some() => {
                     footprint.claims.insert(Claim::Object(*id));
                     footprint.breaks.insert(*id);
+                    footprint.renames.insert(Premise::Name(*id));
+                    if let Some(Object::Index(index)) = base.object(*id) {
+                        footprint.name_columns_of(index, base);
+                    }
                 }
                 Edit::PutRole(role) => {
                     let claims = [Claim::Role(role.id), Claim::RoleName(role.name.clone())];
                     footprint.claims.extend(claims);
+                    let none = BTreeSet::new();
+                    let before = base.roles().get(role.id).map_or(&none, |old| &old.grants);
+                    let changed = role.grants.symmetric_difference(before);
+                    footprint.names.extend(changed.map(|&(object, _)| Premise::Name(object)));
                 }
                 Edit::RemoveRole(id) => drop(footprint.claims.insert(Claim::Role(*id))),
                 Edit::Remove(_) | Edit::Take(_) => {}
@@ -87,6 +105,7 @@ impl Footprint {
             Some(old) => {
                 self.claims.insert(Claim::Object(object.id()));
                 self.breaks.extend((!extends(object, old)).then(|| object.id()));
+                self.renames.append(&mut Premise::renamed(old, object));
             }
             None if let Object::Index(index) = object => {
                 self.claims.insert(Claim::Columns(index.table, index.columns.clone()));
@@ -98,6 +117,7 @@ impl Footprint {
             Object::View(view) => self.view(view, base),
             Object::Index(index) => {
                 self.needs.insert(ObjectId::Table(index.table));
+                self.name_columns_of(index, base);
                 self.claims.extend(
                     index
                         .constraint
@@ -108,16 +128,35 @@ impl Footprint {
         }
     }
 
+    /// Notes the names of the table and the columns of `index`, unless Weir made that for itself.
+    fn name_columns_of(&mut self, index: &Index, base: &Catalog) {
+        let Some(table) = base.table(index.table).filter(|_| !index.implicit) else { return };
+        let columns = table.visible_columns().filter(|(number, _)| index.reads(*number));
+        self.names.extend(columns.map(|(_, column)| Premise::column_name(table.id, &column.name)));
+        self.names.insert(Premise::Name(ObjectId::Table(table.id)));
+    }
+
     fn table(&mut self, table: &Table, base: &Catalog) {
         self.needs.extend(table.derivation.iter().flat_map(|d| d.sources()).map(ObjectId::Table));
         let checks = table.checks.iter().map(|check| &check.name);
         let names = checks.chain(table.foreign_keys.iter().map(|key| &key.name));
         self.claims.extend(names.map(|name| Claim::ConstraintName(table.id, name.clone())));
         for key in &table.foreign_keys {
+            let is_new = base.table(table.id).is_none_or(|old| !old.foreign_keys.contains(key));
+            if let Some(referent) = base.index(key.references).filter(|_| is_new) {
+                self.name_columns_of(referent, base);
+            }
             let own =
                 base.indexes_of(table.id).iter().filter(|index| index.leads_with(&key.columns));
             self.needs
                 .extend(own.map(|index| index.id).chain([key.references]).map(ObjectId::Index));
+        }
+        for (number, column) in table.columns.iter().enumerate() {
+            let old = base.table(table.id).and_then(|old| old.columns.get(number));
+            if old.is_none_or(|old| old.default_definition != column.default_definition) {
+                let named = column.default_definition.iter().flat_map(|it| &it.vocabulary);
+                self.names.extend(named.map(|names| Premise::Name(names.of)));
+            }
         }
         for default in table.columns.iter().filter_map(|column| column.default.as_ref()) {
             default.visit(&mut |expr| {
@@ -130,6 +169,14 @@ impl Footprint {
 
     fn view(&mut self, view: &View, base: &Catalog) {
         self.needs.extend(&view.uses);
+        if base.view(view.id).is_none_or(|old| old.definition != view.definition) {
+            for named in view.definition.vocabulary.iter().map(|names| names.of) {
+                self.names.insert(Premise::Name(named));
+                if let ObjectId::Table(table) = named {
+                    self.names.insert(Premise::Columns(table));
+                }
+            }
+        }
         // Every view beneath it too, or two changes could each close one half of a circle of views.
         let (mut beneath, mut unvisited) = (BTreeSet::new(), view.uses.clone());
         while let Some(id) = unvisited.pop() {

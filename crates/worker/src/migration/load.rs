@@ -42,7 +42,7 @@ pub struct Load {
     hold: Hold,
     observed: Observed,
     copy: CopyIn,
-    /// The defaults that `copy` uses, and by the commit the views that its transaction has read.
+    /// What `copy` relies on, and by the commit what the rest of its transaction does.
     premises: Premises,
     shipment: Shipment,
     _flights: Lease,
@@ -155,6 +155,11 @@ impl Load {
     pub(crate) fn rebind(&mut self, copy: &CopyIn, premises: Premises) {
         assert_eq!(copy.table, self.copy.table);
         (self.copy, self.premises) = (copy.clone(), premises);
+    }
+
+    /// The parts of the schema that its statement relies on.
+    pub(crate) fn premises(&self) -> impl Iterator<Item = Premise> {
+        self.premises.used.iter().copied()
     }
 
     /// Stages some lines of the `COPY`.
@@ -272,7 +277,7 @@ impl Load {
             self.observed.advance(&self.worker, at.position).await?;
             // The renewal is refused unless the catalog is still the one at the draft's origin.
             self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
-            if draft.origin().state.rivals.forbid(&self.premises, tables.into_iter()) {
+            if draft.origin().state.rivals.forbid(&self.premises, |rows| rows.table == tables[0]) {
                 return Err(concurrent_change());
             }
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);

@@ -4,7 +4,7 @@
 //! ready, stored tables have no name, and new constraints are not in the catalog at all. So a draft of any number of
 //! statements appears at one position, or not at all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_cluster::{Command, Migration};
@@ -23,7 +23,7 @@ impl Phases {
     pub fn of(draft: &Draft) -> Result<Phases> {
         let (base, mut target) = (draft.base(), Catalog::clone(draft.catalog()));
         target.apply(&footprint::sweep(&target, &draft.origin().state));
-        let publish = difference(base, &target);
+        let publish = written(base, &target);
         let mut declared = Declared::new(base, &target);
         declared.indexes();
         declared.stored_tables();
@@ -131,12 +131,31 @@ impl<'a> Declared<'a> {
 
 /// The edits that turn one catalog into another.
 pub(super) fn difference(from: &Catalog, to: &Catalog) -> Vec<Edit> {
-    let kept: BTreeSet<ObjectId> = to.objects().map(|object| object.id()).collect();
-    let gone = from.objects().map(|object| object.id()).filter(|id| !kept.contains(id));
-    let changed = to.objects().filter(|object| from.object(object.id()) != Some(object));
-    let objects = gone.map(Edit::Remove).chain(changed.cloned().map(Edit::Put));
+    edits(from, to, |old, new| old == new)
+}
+
+/// The same, for a catalog that statements have made of `from`. It also has what they put back as it
+/// was, as by dropping an index and making it again, since no other change may come between.
+pub(super) fn written(from: &Catalog, to: &Catalog) -> Vec<Edit> {
+    edits(from, to, |old, new| match (old, new) {
+        (Edit::Put(old), Edit::Put(new)) => old.is_shared_with(new),
+        (Edit::PutRole(old), Edit::PutRole(new)) => Arc::ptr_eq(old, new),
+        _ => false,
+    })
+}
+
+fn edits(from: &Catalog, to: &Catalog, is_same: impl Fn(&Edit, &Edit) -> bool) -> Vec<Edit> {
+    let unless_same =
+        |old: Option<Edit>, new| old.is_none_or(|old| !is_same(&old, &new)).then_some(new);
+    let gone = from.objects().map(Object::id).filter(|&id| to.object(id).is_none());
+    let changed = to.objects().filter_map(|object| {
+        unless_same(from.object(object.id()).cloned().map(Edit::Put), Edit::Put(object.clone()))
+    });
+    let objects = gone.map(Edit::Remove).chain(changed);
     let (from, to) = (from.roles(), to.roles());
     let gone = from.iter().map(|role| role.id).filter(|&id| to.get(id).is_none());
-    let changed = to.iter().filter(|role| from.get(role.id) != Some(role));
-    objects.chain(gone.map(Edit::RemoveRole)).chain(changed.cloned().map(Edit::PutRole)).collect()
+    let changed = to.iter().filter_map(|role| {
+        unless_same(from.get(role.id).cloned().map(Edit::PutRole), Edit::PutRole(role.clone()))
+    });
+    objects.chain(gone.map(Edit::RemoveRole)).chain(changed).collect()
 }

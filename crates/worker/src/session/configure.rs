@@ -27,6 +27,7 @@ pub(super) struct VisibleSettings {
     max_staleness: Duration,
     give_up_after: Duration,
     max_backfill_rate: u32,
+    role: weir_plan::RoleId,
     process_id: i32,
     statement_time: Option<i64>,
 }
@@ -41,6 +42,10 @@ impl Environment for VisibleSettings {
             MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
             name => self.values.get(name)?.to_owned(),
         })
+    }
+
+    fn role(&self) -> weir_plan::RoleId {
+        self.role
     }
 
     fn process_id(&self) -> i32 {
@@ -112,6 +117,7 @@ impl Session {
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
+            role: self.role,
             process_id: self.process_id,
             statement_time: transaction.map(|_| self.worker.now()),
             values,

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, CopyIn, OutputColumn};
+use weir_sql::Statement;
 use weir_sql::ddl::widens;
-use weir_sql::{Statement, renew_defaults};
-use weir_types::Result;
+use weir_types::{Error, Result, SqlState};
 
 use super::{Input, Session};
 use crate::migration::Load;
@@ -47,6 +47,15 @@ impl Copying {
         let Statement::CopyIn(copy) = &self.0.statement else { unreachable!("it is a COPY") };
         copy
     }
+
+    /// Whether it can take the values that have been decoded for `older`.
+    fn can_replace(&self, older: &Copying) -> bool {
+        let (old, new) = (older.plan(), self.plan());
+        let fits =
+            |(a, b): (&OutputColumn, &OutputColumn)| a.name == b.name && widens(&a.ty, &b.ty);
+        (old.table, old.fields.len()) == (new.table, new.fields.len())
+            && old.fields.iter().zip(&new.fields).all(fits)
+    }
 }
 
 impl Session {
@@ -66,37 +75,32 @@ impl Session {
         Ok(Copying(self.bind_source(source, catalog).await?, source.clone()))
     }
 
-    /// Carries the `COPY` over to `catalog`. It keeps its defaults, unless a migration has changed one
-    /// after reading the table. No row has been made yet, so it can then still come second.
-    fn carry_copy(&self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
+    /// Carries the `COPY` over to `catalog`. No row has been made yet, so it can still be bound again,
+    /// as if it had begun after the migrations in between.
+    async fn carry_copy(&mut self, begun: &Copying, catalog: Arc<Catalog>) -> Result<Copying> {
         let (copy, premises) = (begun.plan(), begun.0.premises_under(&catalog));
-        let rivals = &self.worker.stream().head().state.rivals;
-        let mut carried = begun.0.carried_over(catalog.clone(), self.worker.catalog_since());
-        if catalog.version() > premises.version
-            && rivals.forbid(&premises, [copy.table].into_iter())
-            && let Some(table) = catalog.table(copy.table)
-        {
-            carried.statement =
-                Statement::CopyIn(renew_defaults(copy, table, &catalog, self.zone())?);
-        }
-        Ok(Copying(Arc::new(carried), begun.1.clone()))
-    }
-
-    /// The `COPY` as if it had begun under `catalog`, if a column that it fills has been dropped, and
-    /// another of that name can take the values that have been decoded for it.
-    async fn refit(&mut self, begun: &Copying, catalog: &Arc<Catalog>) -> Option<Copying> {
-        let old = begun.plan();
+        // One of them changed what it relied on and read its table, so it cannot come first.
+        let rivals = self.worker.stream().head().state.rivals.clone();
+        let is_second = catalog.version() > premises.version
+            && rivals.forbid(&premises, |rows| rows.table == copy.table);
+        // A column that it fills is gone, but there may be another of that name.
         let is_lost =
             |(expr, column): (&Expr, &Column)| column.dropped && !expr.columns().is_empty();
-        if !old.row.iter().zip(&catalog.table(old.table)?.columns).any(is_lost) {
-            return None;
+        let columns = catalog.table(copy.table).into_iter().flat_map(|table| &table.columns);
+        if is_second || copy.row.iter().zip(columns).any(is_lost) {
+            match self.bind_copy(&begun.1, &catalog).await {
+                Ok(anew) if anew.can_replace(begun) => return Ok(anew),
+                Ok(_) if is_second => {
+                    let message = "the table's columns changed while the rows were being sent";
+                    return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message));
+                }
+                Err(error) if is_second => return Err(error),
+                // It fails later, if it gave the lost column any value.
+                _ => {}
+            }
         }
-        let anew = self.bind_copy(&begun.1, catalog).await.ok()?;
-        let new = anew.plan();
-        let fits =
-            |(a, b): (&OutputColumn, &OutputColumn)| a.name == b.name && widens(&a.ty, &b.ty);
-        let is_alike = (old.table, old.fields.len()) == (new.table, new.fields.len());
-        (is_alike && old.fields.iter().zip(&new.fields).all(fits)).then_some(anew)
+        let carried = begun.0.carried_over(catalog, self.worker.catalog_since());
+        Ok(Copying(Arc::new(carried), begun.1.clone()))
     }
 
     /// The binding by which a write is to run now.
@@ -109,10 +113,7 @@ impl Session {
         let catalog = self.catalog();
         self.check_still_allowed(&begun.0)?;
         if !self.has_changed_catalog() {
-            if let Some(anew) = Box::pin(self.refit(begun, &catalog)).await {
-                return Ok(anew.0);
-            }
-            return Ok(self.carry_copy(begun, catalog)?.0);
+            return Ok(Box::pin(self.carry_copy(begun, catalog)).await?.0);
         }
         // A batch that is run again makes its tables and columns anew, under other ids.
         let anew = self.bind_copy(&statement.source, &catalog).await?;
@@ -151,8 +152,7 @@ impl Session {
         // It may have waited for a migration. From here on, changes to the table wait for it.
         let catalog = self.worker.stream().head().state.catalog.clone();
         if !has_snapshot {
-            let refitted = self.refit(copying, &catalog).await;
-            let anew = refitted.map_or_else(|| self.carry_copy(copying, catalog.clone()), Ok)?;
+            let anew = self.carry_copy(copying, catalog.clone()).await?;
             load.rebind(anew.plan(), anew.0.premises_under(&catalog));
         }
         Ok(load)

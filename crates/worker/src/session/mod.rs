@@ -300,7 +300,7 @@ impl Session {
         self.worker.metrics().count_error(&error);
         self.ahead.after_error();
         match &mut self.transaction {
-            Some(transaction) if transaction.explicit => transaction.failed = true,
+            Some(transaction) if transaction.explicit => transaction.fail(&error),
             _ => self.roll_back(),
         }
         // A batch is not run again after this, so its rivals need wait no longer.

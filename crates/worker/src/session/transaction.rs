@@ -8,6 +8,7 @@
 //! does not say which rows it rests on, so the first write [finds out](super::view_reads).
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tokio::time::Instant;
 use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, Read};
+use weir_plan::{Catalog, Premise, Read};
 use weir_sql::Isolation;
 use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
@@ -42,6 +43,8 @@ pub(super) struct Transaction {
     /// Whether the client said BEGIN.
     pub explicit: bool,
     pub failed: bool,
+    /// What its failed statements relied on. They may have failed before it had a snapshot.
+    premises_of_errors: BTreeSet<Premise>,
     pub isolation: Isolation,
     pub read_only: bool,
     /// The value of `now()`.
@@ -172,6 +175,7 @@ impl Session {
             Box::new(Transaction {
                 explicit: false,
                 failed: false,
+                premises_of_errors: BTreeSet::new(),
                 isolation: self.settings.current.default_isolation(),
                 read_only: self.settings.current.default_read_only(),
                 began: self.worker.now(),
@@ -431,7 +435,11 @@ impl Session {
                 .await
                 .inspect_err(|_| self.roll_back())?;
         }
-        let data = self.transaction.as_mut().and_then(|open| open.data.take());
+        let data = self.transaction.as_mut().and_then(|open| {
+            let data = open.data.take()?;
+            data.workspace.transaction.rely_on(open.premises_of_errors.iter().copied());
+            Some(data)
+        });
         if let Some(Data { provisional, draft, workspace, .. }) = &data {
             provisional
                 .account(draft.as_ref(), &workspace.transaction)
@@ -456,6 +464,15 @@ impl Session {
     async fn commit_data(&mut self, data: Data) -> Result<Position> {
         let guard = self.guard.clone();
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
+        // It relies on its role's grants, unless it is a lone load, which cannot be told to try again.
+        let is_superuser = data.catalog().roles().get(self.role).is_some_and(|role| role.superuser);
+        if !is_superuser && (data.load.is_none() || self.in_block()) {
+            let transaction = &data.workspace.transaction;
+            let premises = transaction.premises().into_iter();
+            let premises = premises.chain(data.load.iter().flat_map(|load| load.premises()));
+            let named = Vec::from_iter(premises.filter_map(Premise::named));
+            transaction.rely_on(named.into_iter().map(|object| Premise::Grants(self.role, object)));
+        }
         let position = if let Some(load) = data.load {
             load.commit(guard, data.workspace.observed()).await?
         } else {
@@ -524,7 +541,12 @@ impl Session {
         open.cursors.retain(|cursor| cursor.depth <= index);
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
+            let catalog = data.catalog().clone();
             data.draft = savepoint.draft.as_ref().map(Draft::without_spare_ids);
+            // DDL that is undone leaves no edits to show what it relied on.
+            if !Arc::ptr_eq(&catalog, data.catalog()) {
+                data.workspace.transaction.rely_on([Premise::Everything]);
+            }
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
         }
@@ -535,6 +557,17 @@ impl Session {
 }
 
 impl Transaction {
+    /// Notes that a statement has failed. After a `ROLLBACK TO` the transaction may yet commit, and
+    /// the error has then told the client something about the schema.
+    pub(super) fn fail(&mut self, error: &Error) {
+        if !self.failed && depends_on_rows(error) {
+            let is_violation = error.code.as_str().starts_with("23");
+            let premise = if is_violation { Premise::Constraints } else { Premise::Everything };
+            self.premises_of_errors.insert(premise);
+        }
+        self.failed = true;
+    }
+
     /// How many savepoints there are.
     pub(super) fn depth(&self) -> usize {
         self.savepoints.len()

@@ -33,7 +33,7 @@ pub(super) struct ViewReads {
     plan_bytes: usize,
     /// The tables under the reads that there was no room to list. They count as read in full.
     tables: BTreeSet<TableId>,
-    /// The views that those reads used.
+    /// The parts of the schema that those reads relied on.
     premises: BTreeSet<Premise>,
 }
 

@@ -12,10 +12,10 @@
 //!
 //! - A refusal: `0A000`, `57P03`, or `2BP01` for a change beneath a view that PostgreSQL could not make.
 //! - `40001` in a block, if another transaction wrote rows near its own, or both changed the schema.
-//!   Or if another changed a view or a default that it may have used, and read a table that it writes.
+//!   Or if another changed a part of the schema that it may have relied on, and read a table that it writes.
 //! - `57014`, if something was cancelled or dropped while the statement ran.
-//! - A transaction that was open during a migration may come before it in the order, though it
-//!   committed later. It may also fail with the error that the two together give in PostgreSQL.
+//! - A transaction without DDL that was open during a migration may come before it in the order, though
+//!   it committed later. Any transaction may also fail with the error that the two together give in PostgreSQL.
 //!   So may a lone `COPY`, if the error is a constraint's.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
 //!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
@@ -24,9 +24,13 @@
 //!   So will either error of a few statements with two faults: see `oracle::same_error`.
 //!
 //! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
-//! statements, or if a transaction needed old names or columns and a migration since had read its
-//! table. Weir commits both of those, though no serial order has them. If what the transaction
-//! needed was a view or a default which that migration changed, committing both is a failure.
+//! statements. That includes two cases in which a writer is carried over a migration, and only its
+//! statements as they were bound have a place in the order:
+//!
+//! - It relied on what the migration changed, and *another* transaction then read rows that it writes.
+//! - The migration read those rows, and added a constraint that only earlier versions of them break.
+//!
+//! It is a failure if one migration changed what a writer relied on and read its rows, and both committed.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

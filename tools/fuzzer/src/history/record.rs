@@ -130,26 +130,89 @@ impl Transaction<'_> {
         })
     }
 
-    /// Whether its only changes to the schema replace or drop views.
-    pub fn only_replaces_views(&self) -> bool {
-        let changes = self.lasting_texts().filter(|sql| Kind::of(sql) == Kind::Ddl);
-        changes.count() == self.replaced_views().count()
+    /// Whether it commits a change of the schema that it has not rolled back.
+    pub fn keeps_ddl(&self) -> bool {
+        self.is_committed && self.lasting_texts().any(|sql| Kind::of(sql) == Kind::Ddl)
     }
 
-    /// Whether it may have used a view or a default that `migration` changed, and written to a table
-    /// that `migration` read. Without `are_linked`, a statement touches only the relations that it names.
-    fn may_skew_with(&self, migration: &Transaction, are_linked: bool) -> bool {
+    /// Whether it may have added a constraint.
+    pub fn adds_a_constraint(&self) -> bool {
+        self.lasting_texts().any(adds_a_constraint)
+    }
+
+    /// Whether the statement `at` is a `COPY` that is staged. `all` are the transactions of its history.
+    pub fn is_staged(&self, at: usize, all: &[Transaction]) -> bool {
+        let asks = |other: &Transaction| {
+            other.session == self.session && other.last().sql == "SET weir.copy = 'staged'"
+        };
+        let has_changed = |(earlier, s): (usize, &Exchange)| {
+            matches!(s.reply, Reply::Done { count, .. }
+                if s.kind() == Kind::Ddl || (s.kind() == Kind::Write && count > 0))
+                && self.undoing(earlier).is_none_or(|undone| undone > at)
+        };
+        self.statements[at].sql.starts_with("COPY")
+            && all.iter().any(asks)
+            && !self.statements[..at].iter().enumerate().any(has_changed)
+    }
+
+    /// Whether a statement before the one `at` has certainly taken its snapshot.
+    pub fn has_snapshot(&self, at: usize) -> bool {
+        let uses_data = |s: &Exchange| matches!(s.kind(), Kind::Read | Kind::Write | Kind::Ddl);
+        self.statements[..at].iter().any(|s| uses_data(s) && s.reply.code().is_none())
+    }
+
+    /// Whether its statements may have relied on something that `migration` changed. Without
+    /// `are_linked`, a statement touches only the relations that it names.
+    pub fn may_rely_on(&self, migration: &Transaction, are_linked: bool) -> bool {
+        let says = |text: &str| self.texts().any(|sql| sql.contains(text));
+        let (ours, names) = (BTreeSet::from_iter(self.texts().flat_map(words)), self.relations());
+        let has_star = says("SELECT *") || says("RETURNING *") || says(".*");
+        let has_view = names.iter().any(|name| is_view(name));
+        let has_keys = says("ON CONFLICT") || says("TRUNCATE");
+        let has_actions = are_linked && (says("DELETE") || says("UPDATE"));
+        // An error that it got over may have been about any part of the schema.
+        let (_, before_end) = self.statements.split_last().expect("it has a statement");
+        let has_failed = before_end.iter().any(|s| s.reply.code().is_some());
+        let changes = |sql: &str| {
+            let subject = relations_in(sql).next().unwrap_or_default();
+            let is_used = are_linked || names.contains(subject);
+            let is_column = |word: &str| word.starts_with(char::is_lowercase);
+            let action = |(verb, name, next, last): (&str, &str, &str, &str)| match verb {
+                "RENAME" if name == "TO" => names.contains(subject) || says(next),
+                "RENAME" if is_column(name) => {
+                    is_used && (has_star || ours.contains(name) || ours.contains(last))
+                }
+                "ADD" | "DROP" if is_column(name) => is_used && (has_star || ours.contains(name)),
+                "ALTER" if last == "DEFAULT" || (next, last) == ("TYPE", "numeric") => is_used,
+                _ => false,
+            };
+            let drops = words(sql).contains(&"DROP");
+            // The padding lets the last words of the statement begin a window too.
+            words(sql).chain(["", ""]).tuple_windows().any(action)
+                || (has_view && sql.starts_with("CREATE OR REPLACE"))
+                || (has_view && drops && (is_view(subject) || sql.ends_with(" CASCADE")))
+                // That may take a key, or the default of a column.
+                || (drops && (has_keys || has_actions || sql.starts_with("DROP SEQUENCE")))
+                || (sql.contains(" REFERENCES ") && (says("TRUNCATE") || has_actions))
+                || (self.is_guest() && sql.starts_with("REVOKE"))
+        };
+        let mut ddl = migration.lasting_texts().filter(|sql| Kind::of(sql) == Kind::Ddl);
+        ddl.any(|sql| has_failed || self.has(Kind::Ddl) || changes(sql))
+    }
+
+    /// Whether it may have written to a table that `other` read.
+    pub fn may_write_under(&self, other: &Transaction, are_linked: bool) -> bool {
         let writes = self.texts().filter(|sql| Kind::of(sql) == Kind::Write);
         let written = BTreeSet::from_iter(writes.flat_map(relations_in));
         let may_be_written = |name: &str| {
             !written.is_empty() && (are_linked || is_view(name) || written.contains(name))
         };
-        let texts = migration.texts().collect_vec();
+        let texts = other.texts().collect_vec();
         let reads = |(at, sql): &(usize, &&str)| match Kind::of(sql) {
             Kind::Read | Kind::Write => true,
             // Adding a constraint counts as a read if the constraint does not last.
             Kind::Ddl => {
-                words(sql).any(|word| matches!(word, "CHECK" | "UNIQUE" | "REFERENCES" | "NULL"))
+                adds_a_constraint(sql)
                     && texts[at + 1..]
                         .iter()
                         .flat_map(|sql| words(sql))
@@ -157,17 +220,8 @@ impl Transaction<'_> {
             }
             _ => false,
         };
-        let mut read =
-            texts.iter().enumerate().filter(reads).flat_map(|(_, sql)| relations_in(sql));
-        // A view may be lost to a `CASCADE`, or lose its name to another.
-        let alters_views = migration.replaced_views().next().is_some()
-            || migration.lasting_texts().any(|sql| {
-                (sql.contains("DROP ") && sql.ends_with(" CASCADE"))
-                    || sql.contains(" VIEW ") && sql.contains(" RENAME TO ")
-            });
-        let used_a_view = alters_views && self.relations().into_iter().any(is_view);
-        let used_a_default = migration.changed_defaults().any(|(table, _)| may_be_written(table));
-        (used_a_view || used_a_default) && read.any(may_be_written)
+        let read = texts.iter().enumerate().filter(reads).flat_map(|(_, sql)| relations_in(sql));
+        read.into_iter().any(may_be_written)
     }
 
     /// The `ROLLBACK TO` that undoes the statement `at`. A block has one savepoint at a time.
@@ -207,6 +261,17 @@ fn words(sql: &str) -> impl Iterator<Item = &str> {
 /// The tables and views that a statement names, in order.
 fn relations_in(sql: &str) -> impl Iterator<Item = &str> {
     words(sql).filter(|word| word.len() == 2 && word.starts_with(['t', 'v', 'm']))
+}
+
+fn adds_a_constraint(sql: &str) -> bool {
+    Kind::of(sql) == Kind::Ddl
+        && words(sql).any(|word| matches!(word, "CHECK" | "UNIQUE" | "REFERENCES" | "NULL"))
+}
+
+/// Whether a foreign key or a new name could link two tables in the history of `all`.
+pub fn are_linked(all: &[Transaction]) -> bool {
+    let links = |sql: &str| sql.contains(" REFERENCES ") || sql.contains(" RENAME TO t");
+    all.iter().flat_map(Transaction::texts).any(links)
 }
 
 fn is_view(name: &str) -> bool {
@@ -270,7 +335,9 @@ impl Record {
                 let has_cause = match code.as_str() {
                     "40001" => {
                         transaction.is_block()
-                            && others.iter().any(|other| self.may_conflict(transaction, other))
+                            && others
+                                .iter()
+                                .any(|it| may_conflict(transaction, it, are_linked(all)))
                     }
                     "57014" => {
                         let drops = |t: &&Transaction| t.texts().any(|sql| sql.starts_with("DROP"));
@@ -286,20 +353,18 @@ impl Record {
             }
         }
     }
+}
 
-    /// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by
-    /// their tables, and not at all where a view, a foreign key or a new name could link two tables.
-    fn may_conflict(&self, transaction: &Transaction, other: &Transaction) -> bool {
-        if transaction.has(Kind::Ddl) && other.has(Kind::Ddl) {
-            return true;
-        }
-        let links = |s: &Exchange| s.sql.contains(" REFERENCES ") || s.sql.contains(" RENAME TO t");
-        let (ours, are_linked) =
-            (transaction.relations(), self.sessions.iter().flatten().any(links));
-        let wrote_nearby = other.has(Kind::Write)
-            && (!ours.is_disjoint(&other.relations())
-                || ours.into_iter().any(is_view)
-                || are_linked);
-        other.is_committed && (wrote_nearby || transaction.may_skew_with(other, are_linked))
+/// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by
+/// their tables, and not at all where a view, a foreign key or a new name could link two tables.
+fn may_conflict(transaction: &Transaction, other: &Transaction, are_linked: bool) -> bool {
+    if transaction.has(Kind::Ddl) && other.has(Kind::Ddl) {
+        return true;
     }
+    let ours = transaction.relations();
+    let wrote_nearby = other.has(Kind::Write)
+        && (!ours.is_disjoint(&other.relations()) || ours.into_iter().any(is_view) || are_linked);
+    let is_rival = transaction.may_rely_on(other, are_linked)
+        && transaction.may_write_under(other, are_linked);
+    other.is_committed && (wrote_nearby || is_rival)
 }

@@ -6,7 +6,7 @@
 //! in the order of their replies, and that is nearly always right. Going back means emptying
 //! PostgreSQL and running the earlier writers again, so it is rationed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -16,8 +16,8 @@ use itertools::Itertools;
 use super::catalog;
 use super::connection::Reply;
 use super::oracle::{Mismatch, Oracle, agree, extra_rows, is_left_to_commit, same_error};
-use super::record::{Transaction, is_refused};
-use super::script::Kind;
+use super::record::{Transaction, are_linked, is_refused};
+use super::script::{Kind, SESSIONS};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
@@ -55,9 +55,17 @@ struct Search<'a> {
     mismatches: BTreeMap<usize, Mismatch>,
     /// The latest item that was ever the first without a place.
     furthest: usize,
-    /// The writers that used an old schema, and whose rows the migration to the new one had missed.
-    /// Those that Weir promises to refuse are left out.
-    cyclic: BTreeSet<usize>,
+    /// The items that PostgreSQL may be unable to run in their place, each with the reason. Mostly that
+    /// is because it cannot bind a statement to one schema and run it under another.
+    excused: BTreeMap<usize, &'static str>,
+}
+
+/// What came of running some writers in order.
+enum Outcome {
+    Fits,
+    /// This transaction got another reply.
+    Differs(usize, Mismatch),
+    OutOfRestarts,
 }
 
 /// Adds a failure to `tally` if there is no such order. It goes on past a read whose failure is `ignored`.
@@ -84,7 +92,7 @@ pub fn explain(
         restarts: 0,
         mismatches,
         furthest: 0,
-        cyclic: BTreeSet::new(),
+        excused: BTreeMap::new(),
     };
     if search.extend(&[], placed)? {
         let ends = search.applied.iter().map(|&writer| transactions[writer].life().end);
@@ -106,7 +114,7 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
             add(Role::Observer, life.clone());
         }
         for (at, statement) in transaction.statements.iter().enumerate() {
-            if is_late_error(transactions, transaction, statement) {
+            if is_late_error(transactions, transaction, at) {
                 add(Role::LateError(at), life.start..statement.answered);
             }
         }
@@ -115,13 +123,19 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
     items
 }
 
-fn is_late_error(all: &[Transaction], transaction: &Transaction, statement: &Exchange) -> bool {
+fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> bool {
+    let statement = &transaction.statements[at];
     let Some(code) = statement.reply.code() else { return false };
     let is_commit = statement.kind() == Kind::Commit;
     let is_copy = |other: &Exchange| other.sql.starts_with("COPY");
     // A lone `COPY` keeps the names that it began with, and meets the constraints added since.
     let is_carried = transaction.is_block() || (is_copy(statement) && code.starts_with("23"));
-    if !is_carried || is_refused(statement) || code == "25P02" {
+    // Only a staged `COPY` finds out before the commit that a column of its snapshot is gone.
+    let is_too_early = code == "42703"
+        && !is_commit
+        && transaction.has_snapshot(at)
+        && !transaction.is_staged(at, all);
+    if !is_carried || is_too_early || is_refused(statement) || code == "25P02" {
         return false;
     } else if is_commit
         && (transaction.has(Kind::Ddl) || transaction.statements.iter().any(is_copy))
@@ -180,33 +194,92 @@ impl Search<'_> {
     fn place_writer(&mut self, item: usize, order: &[usize], placed: &[bool]) -> Result<bool> {
         let (writer, transactions) = (self.items[item].transaction, self.transactions);
         let life = transactions[writer].life();
-        // At the end, or else before a migration that it was carried over.
-        let carried = order.iter().positions(|&other| transactions[other].migrates_during(&life));
+        // At the end, or else before a migration that it was carried over. One with DDL never is.
+        let carried = order.iter().positions(|&other| {
+            transactions[other].migrates_during(&life) && !transactions[writer].keeps_ddl()
+        });
         let mut fits = false;
+        // How the writer itself differed in the place after the one being tried.
+        let mut later: Option<Mismatch> = None;
+        let mut is_excusable = true;
         for at in [order.len()].into_iter().chain(carried.rev()) {
             let longer = [&order[..at], &[writer], &order[at..]].concat();
-            if self.apply(&longer, item)? {
-                fits = true;
-                if self.extend(&longer, placed.to_vec())? {
-                    return Ok(true);
+            let needed = later.take();
+            match self.apply(&longer, item)? {
+                Outcome::Fits => {
+                    fits = true;
+                    if self.extend(&longer, placed.to_vec())? {
+                        return Ok(true);
+                    }
+                    // What a later write read need not show in its reply, but only in its rows.
+                    for &reader in order[at..].iter().skip(1).filter(|_| is_excusable) {
+                        if transactions[reader].has(Kind::Write) {
+                            self.excuse_by_reader(item, order[at], reader);
+                        }
+                    }
                 }
+                Outcome::Differs(who, mismatch) if who == writer => later = Some(mismatch),
+                // It changes what the migration itself read. If it also cannot follow that, Weir must
+                // refuse it, whatever else was committed.
+                Outcome::Differs(who, _) if order.get(at) == Some(&who) => {
+                    if let Some(mismatch) = needed {
+                        if self.broke_only_for_a_while(writer, who, &mismatch) {
+                            self.excused
+                                .insert(item, "a new constraint was checked only at COMMIT");
+                        }
+                        is_excusable = false;
+                    }
+                }
+                // It fits before the migration, but changes what a later transaction read.
+                Outcome::Differs(reader, _) if is_excusable && order[at..].contains(&reader) => {
+                    self.excuse_by_reader(item, order[at], reader);
+                }
+                Outcome::Differs(..) | Outcome::OutOfRestarts => {}
             }
         }
         // If it changed nothing after all, it is as free as a reader.
         let since = order.iter().position(|&other| transactions[other].life().end > life.start);
         for at in since.filter(|_| !fits).map_or(0..0, |since| since..order.len()) {
-            if self.apply(&order[..at], item)? && self.changes_nothing(writer)? {
-                return Ok(self.apply(order, item)? && self.extend(order, placed.to_vec())?);
+            if self.fits(&order[..at], item)? && self.changes_nothing(writer)? {
+                return Ok(self.fits(order, item)? && self.extend(order, placed.to_vec())?);
             }
         }
         Ok(false)
     }
 
+    /// Excuses a writer that may have relied on what `migration` changed, if a later `reader` may have
+    /// read its rows. There is no excuse if the reader changed what it relied on as well.
+    fn excuse_by_reader(&mut self, item: usize, migration: usize, reader: usize) {
+        let all = self.transactions;
+        let (writer, are_linked) = (&all[self.items[item].transaction], are_linked(all));
+        if writer.may_rely_on(&all[migration], are_linked)
+            && writer.may_write_under(&all[reader], are_linked)
+            && !writer.used_what_changed_in(&all[reader])
+        {
+            let why = "one transaction changed a writer's schema, and another read its rows";
+            self.excused.insert(item, why);
+        }
+    }
+
+    /// Whether the `mismatch` of a writer is a constraint of `migration`, broken by a statement whose
+    /// rows the writer went on to change or to roll back.
+    fn broke_only_for_a_while(&self, writer: usize, migration: usize, mismatch: &Mismatch) -> bool {
+        let (writer, at) = (&self.transactions[writer], mismatch.at);
+        let writes_again = writer.statements[at + 1..].iter().any(|s| s.kind() == Kind::Write);
+        mismatch.theirs.code().is_some_and(|code| same_error("", "23000", code))
+            && self.transactions[migration].adds_a_constraint()
+            && (writes_again || writer.undoing(at).is_some())
+    }
+
+    fn fits(&mut self, order: &[usize], item: usize) -> Result<bool> {
+        Ok(matches!(self.apply(order, item)?, Outcome::Fits))
+    }
+
     /// Makes PostgreSQL hold the writers in `order` and no others, for the sake of `item`.
-    fn apply(&mut self, order: &[usize], item: usize) -> Result<bool> {
+    fn apply(&mut self, order: &[usize], item: usize) -> Result<Outcome> {
         if !order.starts_with(&self.applied) {
             if self.restarts == MAX_RESTARTS {
-                return Ok(false);
+                return Ok(Outcome::OutOfRestarts);
             }
             self.restarts += 1;
             self.oracle.reset()?;
@@ -218,55 +291,36 @@ impl Search<'_> {
             self.oracle.end(mismatch.is_none())?;
             if let Some(mismatch) = mismatch {
                 if writer == self.items[item].transaction {
-                    self.remember(item, mismatch);
-                } else {
-                    let kind = self.transactions[writer].statements[mismatch.at].kind();
-                    let has_rows = self.transactions[writer].has(Kind::Write);
-                    // DDL is bound by ids, so it also outlasts a new name for what it altered.
-                    let is_renamed = matches!(mismatch.theirs.code(), Some("42P01" | "42703"));
-                    if (kind == Kind::Read || has_rows || is_renamed)
-                        && self.needs_old_schema(item)
-                        && (is_renamed || !self.are_rivals(item, writer))
-                    {
-                        self.cyclic.insert(item);
-                    }
+                    self.remember(item, mismatch.clone());
                 }
-                return Ok(false);
+                return Ok(Outcome::Differs(writer, mismatch));
             }
             self.applied.push(writer);
         }
-        Ok(true)
+        Ok(Outcome::Fits)
     }
 
-    /// Whether a writer may have failed to fit at the end of the order only because of a migration.
-    fn needs_old_schema(&self, item: usize) -> bool {
-        let Some(Mismatch { at, theirs }) = self.mismatches.get(&item) else { return true };
-        let ours = &self.transactions[self.items[item].transaction].statements[*at];
-        let names_a_view =
-            ours.sql.split(' ').any(|word| word.len() == 2 && catalog::is_of(word, "vm"));
-        match (&ours.reply, theirs) {
-            (Reply::Done { columns, .. }, Reply::Done { columns: new, .. }) => {
-                // A name that a subquery's table has lost may be found in the outer one.
-                columns != new || names_a_view || ours.sql.contains("(SELECT ")
-            }
-            _ => true,
-        }
-    }
-
-    /// Whether Weir should have refused a writer whose rows change what `migration` read. That is
-    /// so if the writer used a view or a default which the migration changed.
-    fn are_rivals(&self, item: usize, migration: usize) -> bool {
-        let all = self.transactions;
-        let (writer, migration) = (&all[self.items[item].transaction], &all[migration]);
-        // With nothing else to blame, a view that it read must be above one that was replaced.
-        let is_sole_cause = migration.only_replaces_views()
-            && migration.migrates_during(&writer.life())
-            && all.iter().filter(|other| other.migrates_during(&writer.life())).count() == 1;
-        // If it has changed the schema itself, that and not its rows may be what the migration missed.
-        !writer.has(Kind::Ddl) && (is_sole_cause || writer.used_what_changed_in(migration))
+    /// Why an excused item may be what the search could not get past. Once an audit has found the
+    /// tables right after an item, it excuses nothing more.
+    fn excuse(&self) -> Option<&'static str> {
+        let is_audit = |item: &&Item| {
+            let transaction = &self.transactions[item.transaction];
+            transaction.session == SESSIONS.len() && transaction.is_block()
+        };
+        let audited = self.items[..self.furthest].iter().rfind(is_audit).map(|it| it.window.start);
+        let is_recent = |window: &Range<Instant>| {
+            audited.is_none_or(|audited| audited < window.end)
+                && window.start <= self.items[self.furthest].window.end
+        };
+        self.excused.iter().find(|(item, _)| is_recent(&self.items[**item].window)).map(|it| *it.1)
     }
 
     fn remember(&mut self, item: usize, mismatch: Mismatch) {
+        // The item may fit later by chance, and then the search fails at some other item.
+        if mismatch.theirs.code() == Some("55006") {
+            self.excused
+                .insert(item, "PostgreSQL cannot alter a table with pending trigger events");
+        }
         if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
             self.mismatches.insert(item, mismatch);
         }
@@ -297,8 +351,7 @@ impl Search<'_> {
     fn compare(&mut self, index: usize) -> Result<Option<Mismatch>> {
         let (all, transaction) = (self.transactions, &self.transactions[index]);
         let statements = transaction.statements;
-        let is_skipped =
-            |at| is_refused(&statements[at]) || is_late_error(all, transaction, &statements[at]);
+        let is_skipped = |at| is_refused(&statements[at]) || is_late_error(all, transaction, at);
         let accepts = |ours: &Exchange, theirs: &Reply| {
             agree(ours, theirs)
                 || (ours.kind() == Kind::Read && is_ignored(self.ignored, &kind_of(ours, theirs)))
@@ -322,8 +375,10 @@ impl Search<'_> {
         }
         let is_dropper =
             |it: &Transaction| it.migrates_during(&time) && it.drops_column_missed_by(ours);
-        // Its snapshot was taken by a statement after `BEGIN`.
-        if at > 1 && all.iter().any(is_dropper) {
+        if transaction.has_snapshot(at)
+            && transaction.is_staged(at, all)
+            && all.iter().any(is_dropper)
+        {
             // A staged `COPY` gets that error at once. Its block's earlier statements may not be
             // possible after the migration, so PostgreSQL cannot be asked.
             return Ok(None);
@@ -361,10 +416,7 @@ impl Search<'_> {
             *tally.undecided.entry("the search gave up".into()).or_default() += 1;
             return;
         };
-        let last_writer =
-            self.items[..=self.furthest].iter().rposition(|it| it.role == Role::Writer);
-        if last_writer.is_some_and(|item| self.cyclic.contains(&item)) {
-            let why = "a transaction was carried over a migration that had read its rows";
+        if let Some(why) = self.excuse() {
             *tally.undecided.entry(why.into()).or_default() += 1;
             return;
         }
