@@ -142,6 +142,14 @@ impl Writer<'_> {
                 }
                 (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
                 (ReferentialAction::SetDefault, _) => {
+                    // PostgreSQL would compute it in the writer's zone, which is not known here.
+                    let mut written =
+                        key.columns.iter().flat_map(|&c| &child.columns[c].default_definition);
+                    if written.any(|definition| definition.uses_zone) {
+                        return Err(Error::unsupported(
+                            "SET DEFAULT to a value that depends on the time zone",
+                        ));
+                    }
                     left = true;
                     self.transaction
                         .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
