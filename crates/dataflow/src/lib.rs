@@ -14,7 +14,7 @@ mod join;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table};
-use weir_types::{Change, Key, PackedRow, Row, TableId};
+use weir_types::{Change, Key, PackedRow, Row, TableId, fuel};
 
 pub use crate::groups::{accumulated, group_row, is_same_group};
 pub use crate::join::{MAX_REFERRERS, join_row};
@@ -88,10 +88,11 @@ pub fn derive(
         let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
         let mut operator =
             Operator { catalog, table, deltas: &deltas, facts, size: &mut size, is_waiting: false };
-        let outcome = match derivation {
+        // An operator cannot pause, so all of its rows together get the fuel of one.
+        let outcome = fuel::for_row(|| match derivation {
             Derivation::Groups(groups) => operator.groups(groups, corrections),
             Derivation::Join(join) => operator.join(join, corrections),
-        };
+        });
         if operator.is_waiting {
             unanswered.insert(id);
             continue;
