@@ -57,6 +57,12 @@ bench-shapes: build
 	@scripts/prerequisites postgres
 	target/release/lanternpost shapes --json target/shapes.json $(ARGS)
 
+# One group of the goals for serving views: make reach STEP=site. The script lists the steps.
+.PHONY: reach
+reach: build
+	@scripts/prerequisites postgres redis
+	@scripts/reach $(STEP) $(ARGS)
+
 # Ten minutes of random histories, and then 100,000 random views, compared with PostgreSQL.
 # For an hour of histories alone: make fuzz ARGS="histories --minutes 60 --clusters 16"
 .PHONY: fuzz

@@ -26,6 +26,11 @@ impl Redis {
         Ok(redis)
     }
 
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.server.id()
+    }
+
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.ports.address(0)

@@ -90,6 +90,13 @@ impl Load {
         })
     }
 
+    /// Speeds up the hard site's slow queries in PostgreSQL, by `sql/tuned.sql`.
+    pub fn tune(&self) -> Result<()> {
+        ensure!(self.site.is_hard, "only the hard site has been tuned");
+        self.target.connect()?.batch_execute(include_str!("../sql/tuned.sql"))?;
+        self.target.execute_all(&["VACUUM FULL", "VACUUM ANALYZE", "CHECKPOINT"].map(str::to_owned))
+    }
+
     /// The system under load.
     pub fn target(&self) -> &Target {
         &self.target

@@ -6,6 +6,7 @@
 
 use std::io::Write;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -73,17 +74,33 @@ impl Target {
             return Ok(());
         }
         self.await_parts(part.count)?;
-        let views = View::of(site);
-        for (created, view) in (0..).zip(&views) {
-            progress(Created::Views(created, views.len() as u64));
-            self.create_view(view)?;
-        }
+        self.create_views(&View::of(site), &progress)?;
         if self.system == System::Postgres {
             let indexes = site.large_tables().iter().flat_map(Table::indexes);
             self.execute_all(&indexes.collect::<Vec<_>>())?;
             self.execute_all(&["VACUUM ANALYZE".to_owned(), "CHECKPOINT".to_owned()])?;
         }
         Ok(())
+    }
+
+    /// Starts the views in order, each once those that it uses are there.
+    fn create_views(&self, views: &[View], progress: &(impl Fn(Created) + Sync)) -> Result<()> {
+        let ended: Vec<OnceLock<()>> = views.iter().map(|_| OnceLock::new()).collect();
+        let queue = Mutex::new(views.iter().enumerate());
+        let create = || {
+            std::iter::from_fn(|| queue.lock().next()).try_for_each(|(nth, view)| {
+                let used = (0..nth).filter(|&earlier| view.uses(&views[earlier]));
+                used.for_each(|earlier| *ended[earlier].wait());
+                progress(Created::Views(nth as u64, views.len() as u64));
+                let outcome = self.create_view(view);
+                ended[nth].get_or_init(|| ());
+                outcome.inspect_err(|_| queue.lock().by_ref().for_each(drop))
+            })
+        };
+        std::thread::scope(|scope| {
+            let creators: Vec<_> = (0..self.creators.max(1)).map(|_| scope.spawn(create)).collect();
+            creators.into_iter().try_for_each(join)
+        })
     }
 
     fn load_rows(
@@ -130,7 +147,11 @@ impl Target {
         for attempt in 0..ATTEMPTS {
             let mut client = self.connect_from(server + attempt)?;
             if self.system == System::Weir && rows >= SMALL_ROWS {
-                client.batch_execute("SET weir.copy = 'staged'")?;
+                match client.batch_execute("SET weir.copy = 'staged'") {
+                    // The baseline version has only one way to copy.
+                    Err(error) if error.code() == Some(&SqlState::UNDEFINED_OBJECT) => {}
+                    set => set?,
+                }
             }
             outcome = copy(&mut client);
             match &outcome {

@@ -23,6 +23,8 @@ pub struct Target {
     pub http: Vec<SocketAddr>,
     /// Where reads look first, if anywhere.
     pub cache: Option<Cache>,
+    /// How many of a site's views are created at once.
+    pub creators: usize,
 }
 
 /// Redis servers that hold answers. A read that finds none asks the database, and leaves one.
@@ -43,6 +45,7 @@ impl Target {
             sql: cluster.workers.iter().map(Node::sql).collect(),
             http: cluster.workers.iter().map(Node::http).collect(),
             cache: None,
+            creators: 1,
         }
     }
 
@@ -55,6 +58,7 @@ impl Target {
             sql: vec![postgres.sql()],
             http: Vec::new(),
             cache: None,
+            creators: 1,
         }
     }
 

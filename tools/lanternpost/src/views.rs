@@ -136,6 +136,11 @@ impl View {
         }
     }
 
+    /// Whether its query has the name of `other` in it.
+    pub(crate) fn uses(&self, other: &View) -> bool {
+        self.query.split(|c: char| c != '_' && !c.is_alphanumeric()).any(|word| word == other.name)
+    }
+
     /// Whether it is read by a key, rather than whole.
     pub fn is_keyed(&self) -> bool {
         self.key.is_some()

@@ -44,10 +44,20 @@ fn right_answers_pass_and_a_site_serves_one_run() {
 
 #[test]
 fn right_answers_of_the_hard_site_pass() {
+    hard_site_passes(|_| Ok(()));
+}
+
+#[test]
+fn tuning_changes_no_answer_of_the_hard_site() {
+    hard_site_passes(Load::tune);
+}
+
+fn hard_site_passes(prepare: fn(&Load) -> anyhow::Result<()>) {
     let postgres = Postgres::start().unwrap();
     let (site, target) = (Site::new(7, 0.02).unwrap().hard(), Target::postgres(&postgres));
     target.create_site(&site, Part::WHOLE, drop).unwrap();
     let mut load = Load::new(site, Part::WHOLE, target).unwrap();
+    prepare(&load).unwrap();
     let trial = Trial { rate: Some(500.0), migrate: false, ..TRIAL };
     let report = load.run(&trial, Hooks::default()).unwrap();
     assert_eq!(report.record.flaws, Flaws::default());

@@ -12,6 +12,7 @@ const ROUND: Round = Round {
     reads_per_write: 4.0,
     warm_up: Duration::ZERO,
     measured: Duration::from_millis(500),
+    drain: Duration::from_secs(30),
     threads: 2,
     readers: 4,
     depth: 4,

@@ -14,13 +14,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use weir_harness::text_rows;
+use weir_harness::{Metrics, text_rows};
 
 pub use self::data::Videos;
 use self::model::Model;
 pub use self::queries::Shape;
 use self::traffic::{Answer, Written};
-pub use self::traffic::{Outcome, Round};
+pub use self::traffic::{Outcome, Round, cpu_time};
 use crate::ledger::MAX_STALENESS;
 use crate::record::Flaws;
 use crate::target::Target;
@@ -34,6 +34,8 @@ pub struct Session {
     processes: Vec<u32>,
     next_id: AtomicU64,
     rounds: u64,
+    /// The names of the shapes' views that exist, in the order of their creation.
+    views: Vec<String>,
     writes: Vec<Written>,
     /// The sample of answers that has not been checked yet.
     answers: Vec<Answer>,
@@ -64,32 +66,59 @@ impl Session {
             processes,
             next_id,
             rounds: 0,
+            views: vec![],
             writes: vec![],
             answers: vec![],
         })
     }
 
-    /// Creates a shape's views, one after another, and says how long that took.
-    pub fn create(&self, shape: Shape) -> Result<Duration> {
+    /// Creates those of a shape's views that do not exist yet, and says how long that took.
+    pub fn create(&mut self, shape: Shape) -> Result<Duration> {
         let (mut client, began) = (self.target.connect()?, Instant::now());
         for view in shape.views(self.target.system) {
-            client.batch_execute(&view.create())?;
+            if !self.views.contains(&view.name) {
+                client.batch_execute(&view.create())?;
+                self.views.push(view.name);
+            }
         }
         Ok(began.elapsed())
     }
 
-    /// Drops those of a shape's views that exist.
-    pub fn remove(&mut self, shape: Shape) -> Result<()> {
+    /// Drops the views of earlier shapes, but for those that `shape` has too.
+    pub fn clear_for(&mut self, shape: Shape) -> Result<()> {
         self.answers.clear();
-        let views = shape.views(self.target.system).into_iter().rev();
-        let drop = views.map(|view| format!("DROP MATERIALIZED VIEW IF EXISTS {}", view.name));
-        self.target.execute_all(&drop.collect::<Vec<_>>())
+        let needed = shape.views(self.target.system);
+        let unneeded = self.views.extract_if(.., |name| needed.iter().all(|v| v.name != *name));
+        let mut drops: Vec<_> =
+            unneeded.map(|name| format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).collect();
+        drops.reverse();
+        self.target.execute_all(&drops)
     }
 
-    /// The memory that the views take, if the system says.
-    pub fn view_bytes(&self) -> Option<u64> {
-        let mut client = self.target.connect().ok()?;
-        let rows = text_rows(&mut client, "SELECT sum(bytes) FROM weir_views").ok()?;
+    /// The memory that the cached answers and the cells take, if the system says.
+    pub fn view_bytes(&self) -> Option<f64> {
+        // Earlier versions of Weir have no cells.
+        let cells = self.metric("weir_view_cell_bytes").unwrap_or(0.0);
+        Some(self.number("SELECT sum(bytes) FROM weir_views")? + cells)
+    }
+
+    /// How many bytes one copy of the log has had so far, if the system says.
+    pub fn log_bytes(&self) -> Option<f64> {
+        match self.target.system {
+            // Every worker receives all of it.
+            System::Weir => {
+                Some(self.metric("weir_stream_bytes_total")? / self.target.http.len() as f64)
+            }
+            System::Postgres => self.number("SELECT pg_current_wal_lsn() - '0/0'"),
+        }
+    }
+
+    fn metric(&self, name: &str) -> Option<f64> {
+        Metrics::scrape(self.target.http.iter().copied()).ok()?.get(name).ok()
+    }
+
+    fn number(&self, query: &str) -> Option<f64> {
+        let rows = text_rows(&mut self.target.connect().ok()?, query).ok()?;
         rows.first()?.first()?.as_ref()?.parse().ok()
     }
 

@@ -25,8 +25,6 @@ use crate::target::is_retryable;
 use crate::trial::join;
 use crate::wire::{Protocol, Statement, refusal};
 
-/// How long after the end of a round its requests are waited for.
-const DRAIN_LIMIT: Duration = Duration::from_secs(30);
 const CONNECT_LIMIT: Duration = Duration::from_secs(60);
 /// A thread keeps at most one answer in this time.
 const SAMPLE_GAP: Duration = Duration::from_millis(2);
@@ -46,6 +44,8 @@ pub struct Round {
     pub warm_up: Duration,
     /// The measured time.
     pub measured: Duration,
+    /// How long after that the last requests are waited for.
+    pub drain: Duration,
     /// Threads that make the load.
     pub threads: usize,
     /// Connections that carry reads.
@@ -63,6 +63,7 @@ impl Round {
         reads_per_write: f64::INFINITY,
         warm_up: Duration::ZERO,
         measured: Duration::from_secs(1),
+        drain: Duration::from_secs(10),
         threads: 4,
         readers: 16,
         depth: 1,
@@ -209,6 +210,7 @@ struct Driver<'a> {
     events: Events,
     buffer: Vec<u8>,
     is_bystander: bool,
+    drain: Duration,
     statements: Vec<String>,
     /// For the reads and for the writes: the connections, and what waits to be sent again.
     pools: [Pool<'a, Request>; 2],
@@ -237,7 +239,7 @@ impl<'a> Driver<'a> {
             let mut pool =
                 Pool::new(&session.target.sql, Protocol::Postgres, homes, first_token, depth);
             // A slow answer is what is being measured, so no connection is given up for one.
-            pool.silence_limit = round.warm_up + round.measured + DRAIN_LIMIT;
+            pool.silence_limit = round.warm_up + round.measured + round.drain;
             pool
         };
         let (pools, statements, schedule, writes_per_read) = if is_bystander {
@@ -259,6 +261,7 @@ impl<'a> Driver<'a> {
             events: Events::with_capacity(1024),
             buffer: vec![0; 64 << 10],
             is_bystander,
+            drain: round.drain,
             statements,
             pools,
             retries: Default::default(),
@@ -290,7 +293,7 @@ impl<'a> Driver<'a> {
             let is_idle = self.pools.iter().all(|pool| pool.in_flight() + pool.orphans.len() == 0)
                 && self.retries.iter().all(VecDeque::is_empty);
             let next_due = self.schedule.map(|(_, due)| due).filter(|&due| due < end);
-            if now >= end && (is_idle && next_due.is_none() || now >= end + DRAIN_LIMIT) {
+            if now >= end && (is_idle && next_due.is_none() || now >= end + self.drain) {
                 return Ok(self.give_up(now));
             }
             let mut timeout = TICK;
@@ -488,7 +491,7 @@ impl Log {
 }
 
 /// The processor time that some processes have used, and if asked their children, ended or not.
-fn cpu_time(processes: &[u32], with_children: bool) -> Duration {
+pub fn cpu_time(processes: &[u32], with_children: bool) -> Duration {
     let ticks = |pid: u32| -> Option<u64> {
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         // After the name come the state and the parent, and from the twelfth field the times.

@@ -3,7 +3,9 @@
 mod bench;
 mod demo;
 mod faults;
+mod host;
 mod migrations;
+mod one_offs;
 mod probe;
 mod rig;
 mod rows;
@@ -40,6 +42,10 @@ enum Command {
     Rows(rows::Rows),
     /// Measures backfills and other schema changes, idle and at 70% of the peak.
     Migrations(migrations::Migrations),
+    /// Times queries that are not reads of one view, beside PostgreSQL.
+    OneOffs(one_offs::OneOffs),
+    /// Runs another program's load, on an empty system that has cores of its own.
+    Host(host::Host),
     /// Creates the site in a system that is running.
     Load(run::Create),
     /// Drives a site that was just loaded.
@@ -89,6 +95,8 @@ fn main() -> ExitCode {
         Command::Faults(faults) => faults.run(),
         Command::Storm(storm) => storm.run(),
         Command::Rows(rows) => rows.run(),
+        Command::OneOffs(one_offs) => one_offs.run(),
+        Command::Host(host) => host.run(),
         Command::Load(create) => create.run(),
         Command::Migrations(migrations) => migrations.run(),
         Command::Run(run) => run.run(),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use anyhow::{Result, ensure};
-use lanternpost::{Clients, Hooks, Load, Mix, Part, Report, Target, Trial};
+use lanternpost::{Clients, Hooks, Load, Mix, Part, Report, System, Target, Trial};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use weir_harness::{Cluster, Options, Postgres, Redis};
 
@@ -12,7 +12,8 @@ use crate::{Shape, conclude, create_site, print_report};
 
 const PEAK_S: usize = 10;
 const FIRST_WARM_UP_S: u64 = 20;
-const VERIFIED_KEYS: usize = 20;
+/// A load whose threads are busy for this share of the time may be what limits a rate.
+const LOAD_IS_BUSY: f64 = 0.8;
 /// The share of its peak that a cluster is offered while something is done to it.
 const BUSY: f64 = 0.7;
 /// How long a scene may last.
@@ -44,6 +45,25 @@ pub fn divide_cores(count: usize, for_load: usize) -> Result<String> {
     CORES[count..].iter().take(for_load).for_each(|&core| ours.set(core));
     sched_setaffinity(None, &ours)?;
     Ok(CORES[..count].iter().map(usize::to_string).collect::<Vec<_>>().join(","))
+}
+
+/// A figure in few characters, with at least two digits.
+pub fn brief(number: f64) -> String {
+    match number {
+        ..1.0 => format!("{number:.2}"),
+        ..10.0 => format!("{number:.1}"),
+        _ => format!("{number:.0}"),
+    }
+}
+
+/// The cores that making the load took, with a `!` if its threads were nearly always busy.
+pub fn load_cores(cores: f64, threads: usize) -> String {
+    format!("{cores:.1}{}", if cores >= LOAD_IS_BUSY * threads as f64 { "!" } else { "" })
+}
+
+/// One point of a `curve` line, as `scripts/plot-latency` reads it.
+pub fn curve_point(reads_per_s: f64, p50_ms: f64, p99_ms: f64) -> String {
+    format!(" {reads_per_s:.0}:{}:{}", brief(p50_ms), brief(p99_ms))
 }
 
 #[derive(Clone, clap::Args)]
@@ -78,6 +98,12 @@ pub struct Rig {
     /// Reads per second to offer, in place of a share of the measured peak.
     #[arg(long)]
     pub rate: Option<f64>,
+    /// How many of Weir's views are created at once.
+    #[arg(long, default_value_t = 1)]
+    creators: usize,
+    /// How many keys of each view are compared with its query at the end.
+    #[arg(long, default_value_t = 20)]
+    verified_keys: usize,
     /// Also writes every trial's report, with its timeline, to this file.
     #[arg(long)]
     json: Option<PathBuf>,
@@ -123,6 +149,8 @@ impl Rig {
     /// Creates the site in `target`.
     pub fn load(&self, mut target: Target) -> Result<Load> {
         target.label = format!("{} on {} cores", target.label, self.core_count());
+        // In PostgreSQL two concurrent builds of indexes on one table can deadlock.
+        target.creators = if target.system == System::Weir { self.creators } else { 1 };
         let site = self.shape.site()?;
         create_site(&target, &site, Part::WHOLE)?;
         let mut load = Load::new(site, Part::WHOLE, target)?;
@@ -181,7 +209,7 @@ impl Rig {
 
     /// The last comparison, as a line for the summary. A difference is a failure.
     pub fn verify(&self, load: &Load) -> Result<String> {
-        Ok(format!("{} answers equal their recomputation", load.verify(VERIFIED_KEYS)?))
+        Ok(format!("{} answers equal their recomputation", load.verify(self.verified_keys)?))
     }
 
     /// Prints the summary, and fails if any trial had a flaw.

@@ -9,7 +9,7 @@ use lanternpost::{Surge, Target, Trial, View};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_harness::{Cluster, Node};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, load_cores};
 
 /// Reads of a count view, at keys that are all held, and no writes.
 const HITS: Mix =
@@ -151,7 +151,13 @@ fn hits(rig: &mut Rig) -> Result<String> {
         wide[2],
         wide[2] / one[2]
     );
-    Ok(format!("{}\n{}\n{hot}", line(0, 0.9), line(1, 0.7)))
+    let most = rig.reports.iter().map(|report| report.load_cores).fold(0.0, f64::max);
+    let load = load_cores(most, rig.clients.threads);
+    Ok(format!(
+        "{}\n{}\n{hot}\nhits/s took the load at most {load} cores",
+        line(0, 0.9),
+        line(1, 0.7)
+    ))
 }
 
 fn connections(rig: &mut Rig) -> Result<String> {

@@ -58,6 +58,7 @@ impl Where {
             address.with_context(|| format!("cannot resolve {name}"))
         };
         Ok(Target {
+            creators: 1,
             system: self.system,
             label: self.label.clone().unwrap_or_else(|| format!("{:?}", self.system)),
             sql: self.sql.iter().map(resolve).collect::<Result<_>>()?,

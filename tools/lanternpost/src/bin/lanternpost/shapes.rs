@@ -1,6 +1,7 @@
 //! `shapes`: each hard shape of view alone, on Weir and on PostgreSQL in turn, on the same cores.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -11,18 +12,20 @@ use lanternpost::{Flaws, System, Target};
 use serde::Serialize;
 use weir_harness::{Cluster, Node, Options, Postgres};
 
-use crate::rig::{CORES, POSTGRES_SETTINGS, divide_cores};
+use crate::rig::{CORES, POSTGRES_SETTINGS, brief, curve_point, divide_cores, load_cores};
 
 /// Traffic before each measured round, in which new connections prepare their statements.
 const SETTLING: Duration = Duration::from_millis(500);
-const HEADING: &str =
-    "shape        on    reads/s x pg   p50   p99 write bystd  cold make  cpu   MB gen";
+/// A round of writes has a few reads, because it is reads that call for writes.
+const MOSTLY_WRITES: f64 = 0.01;
+const HEADING: &str = "shape        on    reads/s  xpg   p50   p99 write bystd  cold make  cpu   MB \
+                       disk0 disk1 wcpu  log gen";
 
 #[derive(Clone, clap::Args)]
 pub struct Shapes {
-    /// The shapes, in order.
+    /// The shapes, in order. A view that two in a row have is created only once.
     #[arg(long, value_enum, value_delimiter = ',', action = Set)]
-    #[arg(default_value = "count,hot-partner,first-page,ranked,charts,merge,ranked-merge")]
+    #[arg(default_value = "count,hot-partner,ranked,first-page,charts,merge,ranked-merge")]
     shapes: Vec<Shape>,
     /// The systems, in order. PostgreSQL is denormalized by hand.
     #[arg(long, value_enum, value_delimiter = ',', action = Set, default_value = "postgres,weir")]
@@ -63,8 +66,11 @@ pub struct Shapes {
     /// Reads per second to offer in open loop, a round for each, in place of the search for the peak.
     #[arg(long, value_delimiter = ',', action = Set)]
     rate: Vec<f64>,
+    /// Shares of the peak to offer in open loop once it is found, a round for each.
+    #[arg(long, value_delimiter = ',', action = Set, conflicts_with = "rate")]
+    shares: Vec<f64>,
     /// Connections that carry reads, by default 64,256. The peak is the best of a round in closed
-    /// loop with each. A --rate uses the last.
+    /// loop with each. A --rate uses the last, and --shares the best.
     #[arg(long, value_delimiter = ',', action = Set)]
     readers: Vec<usize>,
     /// The most reads in flight on one connection. 1 is no pipelining.
@@ -76,13 +82,22 @@ pub struct Shapes {
     /// Threads that make the load. By default one fewer than its cores, up to 8.
     #[arg(long)]
     threads: Option<usize>,
+    /// Seconds to wait before each shape, so that the size on disk has settled when it is taken.
+    #[arg(long, default_value_t = 0)]
+    rest: u64,
     /// Seconds of the cold round, which begins as soon as the views are created. By default 10.
     #[arg(long)]
     warm_up: Option<f64>,
     /// Seconds of each measured round. By default 8.
     #[arg(long)]
     seconds: Option<f64>,
-    /// After this many seconds in all, prints what has been measured and fails.
+    /// Seconds of the last round, which measures what a write costs. With 0 there is none.
+    #[arg(long, default_value_t = 2.0)]
+    write_seconds: f64,
+    /// Seconds after the end of a round at which its requests are given up.
+    #[arg(long, default_value_t = 30)]
+    drain: u64,
+    /// After this many seconds a system is stopped, and the run fails with what it has measured.
     #[arg(long, default_value_t = 86_400)]
     time_limit: u64,
     /// Also writes every round's figures to this file.
@@ -105,8 +120,19 @@ struct Row {
     slowest_cold_ms: f64,
     create_s: f64,
     cpu_us_per_read: f64,
-    view_mb: Option<u64>,
+    view_mb: Option<f64>,
+    disk_mb_before_create: Option<f64>,
+    disk_mb_after_create: Option<f64>,
+    cpu_us_per_write: Option<f64>,
+    log_bytes_per_write: Option<f64>,
     load_cores: f64,
+    load_threads: usize,
+}
+
+/// The processes of the system that is being measured, and the folders that hold its tables.
+struct Servers {
+    processes: Vec<u32>,
+    folders: Vec<PathBuf>,
 }
 
 /// What has been found so far.
@@ -123,9 +149,9 @@ struct Findings {
 
 impl Shapes {
     pub fn run(mut self) -> Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(self.time_limit);
         ensure!(self.reads_per_write > 0.0 && self.depth > 0, "there must be reads");
-        ensure!(self.rate.iter().all(|&rate| rate > 0.0), "a rate must be above 0");
+        let mut rates = self.rate.iter().chain(&self.shares);
+        ensure!(rates.all(|&rate| rate > 0.0), "a rate must be above 0");
         if self.readers.is_empty() {
             self.readers = if self.short { vec![64] } else { vec![64, 256] };
         }
@@ -135,7 +161,8 @@ impl Shapes {
             System::Postgres => vec![None],
             System::Weir => (1..).zip(&self.weir).map(Some).collect(),
         });
-        for weir in contenders.take_while(|_| Instant::now() < deadline) {
+        for weir in contenders {
+            let deadline = Instant::now() + Duration::from_secs(self.time_limit);
             let outcome = match weir {
                 None => self.on_postgres(&cores, deadline, &mut found),
                 Some((nth, binary)) => self.on_weir(nth, binary, &cores, deadline, &mut found),
@@ -166,11 +193,21 @@ impl Shapes {
         let connections = self.readers.iter().max().unwrap_or(&0) + self.writers;
         let connections = format!("max_connections={}", 2 * connections + 50);
         let buffers = format!("shared_buffers={}", self.buffers);
-        let more = [&connections, &buffers, "maintenance_work_mem=1GB"];
+        let more = [
+            &connections,
+            &buffers,
+            "maintenance_work_mem=1GB",
+            "max_parallel_maintenance_workers=7",
+        ];
         let postgres =
             Postgres::start_with(&[&POSTGRES_SETTINGS[..], &more].concat(), Some(cores))?;
         let target = Target { label: "pg".to_owned(), ..Target::postgres(&postgres) };
-        self.supervise(target, vec![postgres.pid()], deadline, found)
+        let data: String = postgres.connect()?.query_one("SHOW data_directory", &[])?.get(0);
+        let servers = Servers {
+            processes: vec![postgres.pid()],
+            folders: vec![Path::new(&data).join("base")],
+        };
+        self.supervise(target, servers, deadline, found)
     }
 
     fn on_weir(
@@ -189,9 +226,17 @@ impl Shapes {
             ..Options::new(binary)
         })?;
         let label = if self.weir.len() == 1 { "weir".to_owned() } else { format!("weir{nth}") };
-        let nodes = cluster.voters.iter().chain(&cluster.workers).filter_map(Node::pid).collect();
+        let servers = Servers {
+            processes: cluster
+                .voters
+                .iter()
+                .chain(&cluster.workers)
+                .filter_map(Node::pid)
+                .collect(),
+            folders: cluster.workers.iter().map(|worker| worker.dir().to_owned()).collect(),
+        };
         let outcome =
-            self.supervise(Target { label, ..Target::weir(&cluster) }, nodes, deadline, found);
+            self.supervise(Target { label, ..Target::weir(&cluster) }, servers, deadline, found);
         cluster.check_alive().and(outcome).inspect_err(|_| cluster.print_logs())
     }
 
@@ -199,7 +244,7 @@ impl Shapes {
     fn supervise(
         &self,
         target: Target,
-        processes: Vec<u32>,
+        Servers { processes, folders }: Servers,
         deadline: Instant,
         found: &mut Findings,
     ) -> Result<()> {
@@ -213,7 +258,9 @@ impl Shapes {
             for &shape in &plan.shapes {
                 let mut found = Findings::default();
                 let place = format!("{} on {label}", shape.name());
-                if let Err(error) = plan.measure(&mut session, shape, &label, &mut found) {
+                session.clear_for(shape)?;
+                if let Err(error) = plan.measure(&mut session, shape, &label, &folders, &mut found)
+                {
                     found.failures.push(format!("{place}: {error:#}"));
                 }
                 found.flaws.examples.iter_mut().for_each(|text| *text = format!("{place}: {text}"));
@@ -223,7 +270,6 @@ impl Shapes {
                     .chain(&found.flaws.examples)
                     .for_each(|text| println!("{text}"));
                 sender.send(found)?;
-                session.remove(shape)?;
             }
             Ok(())
         });
@@ -250,6 +296,7 @@ impl Shapes {
             reads_per_write: self.reads_per_write,
             warm_up: SETTLING,
             measured: seconds(self.seconds, 8.0),
+            drain: Duration::from_secs(self.drain),
             threads: threads.min(readers).min(self.writers),
             readers,
             depth: self.depth,
@@ -268,13 +315,16 @@ impl Shapes {
         session: &mut Session,
         shape: Shape,
         system: &str,
+        folders: &[PathBuf],
         found: &mut Findings,
     ) -> Result<()> {
         let (cold, rounds) = self.rounds();
+        std::thread::sleep(Duration::from_secs(self.rest));
+        let disk_mb_before_create = disk_mb(folders);
         let created = session.create(shape)?;
         let cold = session.run(shape, &cold)?;
         found.count(&cold);
-        for round in rounds {
+        let mut measure = |round: Round| {
             let (outcome, seconds) = (session.run(shape, &round)?, round.measured.as_secs_f64());
             found.count(&outcome);
             let row = Row {
@@ -290,11 +340,26 @@ impl Shapes {
                 slowest_cold_ms: cold.slowest_read.as_secs_f64() * 1e3,
                 create_s: created.as_secs_f64(),
                 cpu_us_per_read: outcome.server_cpu.as_secs_f64() * 1e6 / outcome.answers as f64,
-                view_mb: session.view_bytes().map(|bytes| bytes / 1_000_000),
+                view_mb: session.view_bytes().map(|bytes| bytes / 1e6),
+                disk_mb_before_create,
+                // Not at once after `CREATE`, when much of what it wrote has not been flushed.
+                disk_mb_after_create: disk_mb(folders),
+                cpu_us_per_write: None,
+                log_bytes_per_write: None,
+                load_threads: round.threads,
                 load_cores: outcome.load_cpu.as_secs_f64() / seconds,
             };
             println!("{}  {} readers, {} retries", row.line(None), row.readers, outcome.retries);
-            found.rows.push(row);
+            anyhow::Ok((found.rows.push_mut(row).reads_per_s, round))
+        };
+        let rates = rounds.into_iter().map(&mut measure).collect::<Result<Vec<_>>>()?;
+        let (peak, best) =
+            rates.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a round");
+        for share in &self.shares {
+            measure(Round { rate: Some((share * peak).max(1.0)), ..best })?;
+        }
+        if self.write_seconds > 0.0 {
+            self.measure_writes(session, shape, best, found)?;
         }
         let checked = session.check(shape)?;
         (found.under_load, found.at_rest) = (checked.under_load, checked.at_rest);
@@ -302,18 +367,47 @@ impl Shapes {
         Ok(())
     }
 
+    /// Runs a round of little but writes, and adds what each cost to the shape's rows.
+    fn measure_writes(
+        &self,
+        session: &mut Session,
+        shape: Shape,
+        like: Round,
+        found: &mut Findings,
+    ) -> Result<()> {
+        let round = Round {
+            rate: None,
+            reads_per_write: MOSTLY_WRITES,
+            warm_up: Duration::ZERO,
+            measured: Duration::from_secs_f64(self.write_seconds),
+            readers: like.threads,
+            depth: 1,
+            ..like
+        };
+        let before = session.log_bytes();
+        let outcome = session.run(shape, &round)?;
+        found.count(&outcome);
+        let logged = session.log_bytes().zip(before).map(|(after, before)| after - before);
+        let writes = outcome.writes.count() as f64;
+        for row in &mut found.rows {
+            row.cpu_us_per_write = Some(outcome.server_cpu.as_secs_f64() * 1e6 / writes);
+            row.log_bytes_per_write = logged.map(|bytes| bytes / writes);
+        }
+        Ok(())
+    }
+
     /// Prints the summary, which for one Weir and PostgreSQL is well within 2,000 characters.
     fn print(&self, found: &Findings) {
-        // Of a search, only the best round is shown.
-        let series =
-            |a: &Row, b: &Row| (&a.shape, &a.system, a.offered) == (&b.shape, &b.system, b.offered);
-        let best = found.rows.chunk_by(series).filter_map(|rounds| {
-            rounds.iter().max_by(|a, b| a.reads_per_s.total_cmp(&b.reads_per_s))
+        // Of the rounds in closed loop, only the best is shown. Those in open loop make a curve.
+        let series = found.rows.chunk_by(|a, b| (&a.shape, &a.system) == (&b.shape, &b.system));
+        let best = series.clone().filter_map(|rounds| {
+            let closed = rounds.iter().filter(|row| row.offered.is_none());
+            closed.max_by(|a, b| a.reads_per_s.total_cmp(&b.reads_per_s))
         });
         let mut rows: Vec<&Row> = best.collect();
         rows.sort_by_key(|row| self.shapes.iter().position(|shape| shape.name() == row.shape));
         println!(
-            "\nscale {}, {} cores, {} workers of {}, depth {}, {} reads a write; times in ms, make in s, cpu in us\n{HEADING}",
+            "\nscale {}, {} cores, {} workers of {}, depth {}, {} reads a write\n{HEADING}",
             self.scale(),
             self.core_count(),
             self.workers,
@@ -323,9 +417,15 @@ impl Shapes {
         );
         for row in &rows {
             let is_peer = |peer: &&&Row| peer.system == "pg" && peer.shape == row.shape;
-            let peer =
-                rows.iter().find(is_peer).filter(|_| row.system != "pg" && row.offered.is_none());
+            let peer = rows.iter().find(is_peer).filter(|_| row.system != "pg");
             println!("{}", row.line(peer.map(|peer| row.reads_per_s / peer.reads_per_s)));
+        }
+        for rounds in series {
+            let point = |row: &Row| Some(curve_point(row.offered?, row.p50_ms, row.p99_ms));
+            let points: String = rounds.iter().filter_map(point).collect();
+            if !points.is_empty() {
+                println!("curve {} {}{points}", rounds[0].shape, rounds[0].system);
+            }
         }
         let Findings { under_load, at_rest, retries, unanswered, flaws, failures, .. } = found;
         println!(
@@ -356,17 +456,13 @@ impl Findings {
 impl Row {
     /// Its line under [`HEADING`], with how many times PostgreSQL's rate it has.
     fn line(&self, ratio: Option<f64>) -> String {
-        let brief = |number: f64| match number {
-            ..1.0 => format!("{number:.2}"),
-            ..10.0 => format!("{number:.1}"),
-            _ => format!("{number:.0}"),
-        };
+        let known = |number: Option<f64>| number.map_or("-".to_owned(), brief);
         format!(
-            "{:<12} {:<5} {:>7.0} {:>4} {:>5} {:>5} {:>5} {:>5} {:>5} {:>4} {:>4} {:>4} {:>3.1}",
+            "{:<12} {:<5} {:>7.0} {:>4} {:>5} {:>5} {:>5} {:>5} {:>5} {:>4} {:>4} {:>4} {:>5} {:>5} {:>4} {:>4} {}",
             self.shape,
             self.system,
             self.reads_per_s,
-            ratio.map_or("-".to_owned(), brief),
+            known(ratio),
             brief(self.p50_ms),
             brief(self.p99_ms),
             brief(self.write_p99_ms),
@@ -374,8 +470,20 @@ impl Row {
             brief(self.slowest_cold_ms),
             brief(self.create_s),
             brief(self.cpu_us_per_read),
-            self.view_mb.map_or("-".to_owned(), |mb| mb.to_string()),
-            self.load_cores,
+            known(self.view_mb),
+            known(self.disk_mb_before_create),
+            known(self.disk_mb_after_create),
+            known(self.cpu_us_per_write),
+            known(self.log_bytes_per_write),
+            load_cores(self.load_cores, self.load_threads),
         )
     }
+}
+
+/// The size of the files in some folders.
+fn disk_mb(folders: &[PathBuf]) -> Option<f64> {
+    // `du` fails if a file goes while it is counting, but still gives the total last.
+    let output = Command::new("du").arg("-bcs").args(folders).output().ok()?.stdout;
+    let total = str::from_utf8(&output).ok()?.lines().last()?.split('\t').next()?;
+    Some(total.parse::<f64>().ok()? / 1e6)
 }
