@@ -36,10 +36,18 @@ CALL keep('accounts', 'badge_worth', 'awards', 'account_id', '(SELECT worth FROM
 CALL keep('accounts', 'follower_count', 'follows', 'followee_id');
 CALL keep('accounts', 'vote_count', 'votes', '(SELECT author_id FROM stories WHERE id = story_id)');
 CALL keep('comments', 'point_sum', 'ratings', 'comment_id', 'points');
-CALL keep('comments', 'rating_count', 'ratings', 'comment_id');
 CALL keep('tags', 'use_count', 'taggings', 'tag_id');
 CALL keep('topics', 'story_count', 'stories', 'topic_id');
 CALL keep('communities', 'member_count', 'memberships', 'community_id');
+
+-- A rating may be of a comment that is not there, so the scores also have a table of their own.
+CREATE TABLE scores AS SELECT DISTINCT comment_id AS id FROM ratings;
+ALTER TABLE scores ADD PRIMARY KEY (id);
+CREATE FUNCTION add_score() RETURNS trigger LANGUAGE plpgsql AS
+$$ BEGIN INSERT INTO scores VALUES (NEW.comment_id) ON CONFLICT DO NOTHING; RETURN NEW; END $$;
+CREATE TRIGGER add_score BEFORE INSERT ON ratings FOR EACH ROW EXECUTE FUNCTION add_score();
+CALL keep('scores', 'point_sum', 'ratings', 'comment_id', 'points');
+CALL keep('scores', 'rating_count', 'ratings', 'comment_id');
 
 -- Counts are read, not counted. Many other views are built on these.
 CREATE OR REPLACE VIEW story_votes AS
@@ -56,7 +64,7 @@ CREATE OR REPLACE VIEW account_followers AS
 SELECT id AS followee_id, follower_count AS followers FROM accounts WHERE follower_count > 0;
 
 CREATE OR REPLACE VIEW comment_score AS
-SELECT id AS comment_id, point_sum AS score, rating_count AS raters FROM comments WHERE rating_count > 0;
+SELECT id AS comment_id, point_sum AS score, rating_count AS raters FROM scores WHERE rating_count > 0;
 
 CREATE OR REPLACE VIEW thread_best AS
 SELECT story_id, id AS comment_id, body, point_sum AS score FROM comments;
@@ -177,7 +185,7 @@ CREATE INDEX ON stories (tip_sum DESC, id);
 CREATE INDEX ON accounts (badge_worth DESC, id);
 CREATE INDEX ON accounts (follower_count DESC, id);
 CREATE INDEX ON comments (story_id, point_sum DESC, id);
-CREATE INDEX ON comments (point_sum DESC, id) WHERE rating_count >= 2;
+CREATE INDEX ON scores (point_sum DESC, id) WHERE rating_count >= 2;
 CREATE INDEX ON story_stats (clicks DESC, id);
 CREATE INDEX ON story_details (language, posted_at DESC, id);
 CREATE INDEX ON story_details (language, word_count DESC, id);

@@ -168,13 +168,17 @@ impl Videos {
             ("viewers", self.viewers, 1),
             ("channels", self.channels, 1),
         ];
-        let copies = Mutex::new(sizes.into_iter().flat_map(|(table, last, each)| {
+        let copies = sizes.into_iter().flat_map(|(table, last, each)| {
             let step = ROWS_PER_COPY / each;
             let ids = move |first: u64| first..(first + step).min(last + 1);
-            (1..=last).step_by(step as usize).map(move |first| (table, ids(first), each))
-        }));
+            (1..=last).step_by(step as usize).map(move |first| (table, ids(first), each, last))
+        });
+        // Weir checks the loads of one table one at a time, so all the tables advance together.
+        let mut copies: Vec<_> = copies.collect();
+        copies.sort_by_key(|(_, ids, _, last)| 1000 * ids.start / last);
+        let copies = Mutex::new(copies.into_iter());
         let load = |server| {
-            std::iter::from_fn(|| copies.lock().next()).try_for_each(|(table, ids, each)| {
+            std::iter::from_fn(|| copies.lock().next()).try_for_each(|(table, ids, each, _)| {
                 let rows = (ids.end - ids.start) * each;
                 target.insist(server, table, rows, |client| self.copy(client, table, ids.clone()))
             })
