@@ -287,6 +287,25 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
             rename,
             "40001",
         ),
+        ("CREATE VIEW brief AS SELECT FROM v; DROP VIEW brief", "DROP VIEW v", "40001"),
+        (
+            "CREATE TABLE brief (a int PRIMARY KEY); DROP TABLE brief",
+            "CREATE SEQUENCE brief",
+            "40001",
+        ),
+        (
+            "CREATE TABLE new (a int PRIMARY KEY); CREATE INDEX ON new (a); ALTER TABLE new ADD b int",
+            rename,
+            "ok",
+        ),
+        ("GRANT SELECT ON u TO web", "DROP TABLE u CASCADE", "40001"),
+        (&with("DELETE FROM u"), "ALTER TABLE c ADD u int REFERENCES u", "40001"),
+        (
+            "ALTER TABLE t DROP CONSTRAINT one; ALTER TABLE t ADD CONSTRAINT one UNIQUE (x)",
+            "ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES t (x)",
+            "40001",
+        ),
+        ("CREATE VIEW ids AS SELECT count(*), max(id) FROM u", "ALTER TABLE u ADD z int", "ok"),
         // Indexes, stored tables and comments are no part of a definition.
         (&insert, "CREATE INDEX ON t (y)", "ok"),
         (&insert, view, "ok"),
@@ -314,6 +333,20 @@ fn the_definitions_that_a_transaction_used_are_checked_where_it_is_published() -
     client.batch_execute("CREATE OR REPLACE VIEW v AS SELECT 2 AS n")?;
     client.batch_execute(RESUME)?;
     assert_eq!(held.join().unwrap(), "40001");
+    Ok(())
+}
+
+#[test]
+fn a_rename_waits_for_a_running_change_that_used_the_old_name() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    let (_, _, index) = stalled(&cluster, "CREATE INDEX ON t (a)")?;
+    let renames =
+        "ALTER TABLE t RENAME b TO c; SET statement_timeout = 200; ALTER TABLE t RENAME a TO b";
+    assert_eq!(codes(&mut connect(&cluster, 2)?, renames), "ok ok 57014");
+    client.batch_execute(RESUME)?;
+    assert_eq!(index.join().unwrap(), "ok");
     Ok(())
 }
 

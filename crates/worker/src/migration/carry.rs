@@ -83,21 +83,25 @@ impl Committing {
         let altered = Premise::altered(draft.base(), draft.catalog());
         self.rival = Rival::new(altered, self.transaction().rows_read());
         self.changes_schema = true;
-    }
-
-    /// Whether a query or a write of the transaction has named a relation.
-    pub fn has_used_relations(&self) -> bool {
-        self.transaction().premises().into_iter().any(|premise| premise.named().is_some())
+        self.transaction().rely_on((!draft.shows_its_premises()).then_some(Premise::Everything));
     }
 
     /// Whether its statements would mean the same if they were bound to `catalog`.
     fn is_current_in(&self, catalog: &Catalog) -> bool {
-        let (used, known) = (self.transaction().premises(), &self.known);
+        let (mut used, known) = (self.transaction().premises(), &self.known);
+        if known.version() == catalog.version() {
+            return true;
+        }
         let named = used.iter().filter_map(|premise| premise.named());
-        let mut relations = named.chain(self.transaction().tables_written().map(ObjectId::Table));
-        known.version() == catalog.version()
-            || (!relations.any(|id| is_redefined(id, known, catalog))
-                && Premise::altered(known, catalog).is_disjoint(&used))
+        let written = self.transaction().tables_written().map(ObjectId::Table);
+        let relations = Vec::from_iter(named.chain(written));
+        for relation in &relations {
+            if let ObjectId::Table(table) = relation {
+                used.insert(Premise::Referrers(*table));
+            }
+        }
+        !relations.into_iter().any(|id| is_redefined(id, known, catalog))
+            && Premise::altered(known, catalog).is_disjoint(&used)
     }
 
     /// Commits a transaction that has not changed the schema, and took `run` to make.

@@ -111,12 +111,13 @@ impl Migrations {
         transaction: Option<&mut Committing>,
     ) -> Result<Attempt> {
         let mut phases = Phases::of(draft)?;
-        if let Some(id) = Footprint::blocker(draft, &phases, transaction.is_some()) {
+        if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));
         }
         let origin = draft.origin().position;
         let mut submission = self.empty_submission(origin);
-        let has_used_relations = transaction.as_ref().is_some_and(|it| it.has_used_relations());
+        let has_premises =
+            transaction.as_ref().is_some_and(|it| !it.transaction().premises().is_empty());
         if let Some(transaction) = transaction {
             submission = match submission_of(transaction, None).await? {
                 Readiness::Ready(submission) => submission,
@@ -126,9 +127,7 @@ impl Migrations {
         let has_effects = !submission.changes.is_empty() || !submission.commands.is_empty();
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
-            Some(migration)
-                if has_effects || has_used_relations || !submission.reads.is_empty() =>
-            {
+            Some(migration) if has_effects || has_premises || !submission.reads.is_empty() => {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
                 let declared = self.race(phases.declaration(draft), self.empty_submission(origin));

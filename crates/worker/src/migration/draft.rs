@@ -42,6 +42,10 @@ pub(crate) struct Draft {
     settled: Vec<Constraint>,
     /// Its transaction's statements, which must still be allowed at the commit.
     requests: Vec<Request>,
+    /// What those statements have done and relied on, each in its turn.
+    footprint: Footprint,
+    /// Whether one of them was skipped, as by `IF EXISTS`.
+    has_skipped: bool,
 }
 
 /// The catalog without what running migrations have declared.
@@ -59,7 +63,8 @@ impl Draft {
     pub fn new(origin: &Arc<Step>) -> Draft {
         let base = published(&origin.state);
         let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
-        Draft { origin, base, catalog, reserved, settled: Vec::new(), requests: Vec::new() }
+        let (settled, requests, footprint, has_skipped) = Default::default();
+        Draft { origin, base, catalog, reserved, settled, requests, footprint, has_skipped }
     }
 
     /// Adds a statement that runs at the time `now`, unless it fails.
@@ -85,8 +90,22 @@ impl Draft {
         Draft { reserved: self.catalog.ids(), ..self.clone() }
     }
 
-    pub(super) fn remember(&mut self, request: Request) {
+    /// Notes a statement of its transaction, which has just been staged on the catalog `before`.
+    pub(super) fn remember(&mut self, request: Request, before: &Catalog) {
+        let edits = written(before, &self.catalog);
+        self.footprint.add(&edits, &self.base);
+        // The edit of a grant shows which object it was about only if it made a difference.
+        let is_grant = matches!(request.ddl.tag(), "GRANT" | "REVOKE");
+        self.has_skipped |=
+            edits.is_empty() || (is_grant && before.roles() == self.catalog.roles());
         self.requests.push(request);
+    }
+
+    /// Whether its edits show all that its statements relied on. They do not if one was skipped, or did
+    /// something that a later one undid.
+    pub(super) fn shows_its_premises(&self) -> bool {
+        let shown = Footprint::of(&written(&self.base, &self.catalog), &self.base);
+        !self.has_skipped && shown.covers(&self.footprint, &self.base)
     }
 
     pub(super) fn settle(&mut self, constraint: Constraint) {

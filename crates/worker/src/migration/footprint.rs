@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Edit, Index, Object, ObjectId, Plan, Premise, RoleId, Table, View};
+use weir_plan::{
+    Catalog, Definition, Edit, Index, Object, ObjectId, Plan, Premise, RoleId, Table, View,
+};
 use weir_sql::ddl::unused;
 use weir_types::TableId;
 
@@ -12,7 +14,7 @@ use super::Draft;
 use super::phases::Phases;
 
 /// What a change does to a catalog, and what it relies on.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Footprint {
     /// What no other change may take as well.
     claims: BTreeSet<Claim>,
@@ -26,7 +28,7 @@ pub(super) struct Footprint {
     renames: BTreeSet<Premise>,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     Object(ObjectId),
     Name(String),
@@ -40,63 +42,74 @@ enum Claim {
 
 impl Footprint {
     /// A running migration that must end before the draft can be declared.
-    pub fn blocker(draft: &Draft, phases: &Phases, is_transaction: bool) -> Option<MigrationId> {
+    pub fn blocker(draft: &Draft, phases: &Phases) -> Option<MigrationId> {
         let mut loads = draft.origin().state.loads();
         let load = loads.find(|&(_, table)| reshapes(phases.result(), draft.base(), table));
-        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result(), is_transaction))
+        load.map(|(id, _)| id).or_else(|| Footprint::rival(draft, phases.result()))
     }
 
     /// A running migration that cannot be ordered freely with `edits`. Loads are not considered.
-    pub fn rival(draft: &Draft, edits: &[Edit], is_transaction: bool) -> Option<MigrationId> {
+    pub fn rival(draft: &Draft, edits: &[Edit]) -> Option<MigrationId> {
         let ours = Footprint::of(edits, draft.base());
         let mut running = draft.origin().state.migrations.iter();
         let meets = |edits: &[Edit]| {
             let theirs = Footprint::of(edits, draft.base());
-            // Renaming what a running migration has named counts as coming after it. A lone statement
-            // can, but a transaction may have relied on what that migration is about to change.
-            ours.meets(&theirs) || (is_transaction && !ours.renames.is_disjoint(&theirs.names))
+            !ours.follows(&theirs) || !theirs.follows(&ours)
         };
         running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
     }
 
     /// Whether `ours` come out the same after `theirs` as before, both being edits to `base`.
     pub fn can_follow(ours: &[Edit], theirs: &[Edit], base: &Catalog) -> bool {
-        !Footprint::of(ours, base).meets(&Footprint::of(theirs, base))
+        Footprint::of(ours, base).follows(&Footprint::of(theirs, base))
     }
 
-    fn meets(&self, other: &Footprint) -> bool {
-        !self.claims.is_disjoint(&other.claims)
-            || !self.breaks.is_disjoint(&other.needs)
-            || !self.needs.is_disjoint(&other.breaks)
-            || !self.names.is_disjoint(&other.renames)
+    /// Whether it comes out the same if `other` takes effect first.
+    fn follows(&self, other: &Footprint) -> bool {
+        self.claims.is_disjoint(&other.claims)
+            && self.breaks.is_disjoint(&other.needs)
+            && self.needs.is_disjoint(&other.breaks)
+            && self.names.is_disjoint(&other.renames)
     }
 
-    fn of(edits: &[Edit], base: &Catalog) -> Footprint {
+    /// Whether it has all that `other` has. Needs of objects that `base` lacks do not count.
+    pub fn covers(&self, other: &Footprint, base: &Catalog) -> bool {
+        self.claims.is_superset(&other.claims)
+            && self.breaks.is_superset(&other.breaks)
+            && self.names.is_superset(&other.names)
+            && other.needs.difference(&self.needs).all(|&id| base.object(id).is_none())
+    }
+
+    pub fn of(edits: &[Edit], base: &Catalog) -> Footprint {
         let mut footprint = Footprint::default();
+        footprint.add(edits, base);
+        footprint
+    }
+
+    pub fn add(&mut self, edits: &[Edit], base: &Catalog) {
         for edit in edits {
             match edit {
-                Edit::Put(object) => footprint.put(object, base),
+                Edit::Put(object) => self.put(object, base),
                 Edit::Remove(id) if base.object(*id).is_some() => {
-                    footprint.claims.insert(Claim::Object(*id));
-                    footprint.breaks.insert(*id);
-                    footprint.renames.insert(Premise::Name(*id));
+                    self.claims.insert(Claim::Object(*id));
+                    self.breaks.insert(*id);
+                    self.renames.insert(Premise::Name(*id));
                     if let Some(Object::Index(index)) = base.object(*id) {
-                        footprint.name_columns_of(index, base);
+                        self.name_columns_of(index, base);
                     }
                 }
                 Edit::PutRole(role) => {
                     let claims = [Claim::Role(role.id), Claim::RoleName(role.name.clone())];
-                    footprint.claims.extend(claims);
+                    self.claims.extend(claims);
                     let none = BTreeSet::new();
                     let before = base.roles().get(role.id).map_or(&none, |old| &old.grants);
                     let changed = role.grants.symmetric_difference(before);
-                    footprint.names.extend(changed.map(|&(object, _)| Premise::Name(object)));
+                    self.names.extend(changed.map(|&(object, _)| Premise::Name(object)));
                 }
-                Edit::RemoveRole(id) => drop(footprint.claims.insert(Claim::Role(*id))),
+                Edit::RemoveRole(id) => drop(self.claims.insert(Claim::Role(*id))),
                 Edit::Remove(_) | Edit::Take(_) => {}
             }
         }
-        footprint
     }
 
     fn put(&mut self, object: &Object, base: &Catalog) {
@@ -106,6 +119,9 @@ impl Footprint {
                 self.claims.insert(Claim::Object(object.id()));
                 self.breaks.extend((!extends(object, old)).then(|| object.id()));
                 self.renames.append(&mut Premise::renamed(old, object));
+                if let Object::Index(old) = old {
+                    self.name_columns_of(old, base);
+                }
             }
             None if let Object::Index(index) = object => {
                 self.claims.insert(Claim::Columns(index.table, index.columns.clone()));
@@ -136,6 +152,21 @@ impl Footprint {
         self.names.insert(Premise::Name(ObjectId::Table(table.id)));
     }
 
+    /// Notes the names that a definition may have been resolved by. Any word of it may be a column's.
+    fn name_all_in(&mut self, Definition { sql, vocabulary, .. }: &Definition) {
+        let has_star = sql.replace("(*)", "").contains('*') || sql.contains("NATURAL");
+        for names in vocabulary {
+            self.names.insert(Premise::Name(names.of));
+            let ObjectId::Table(table) = names.of else { continue };
+            let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
+            // A quoted name may be more than one word.
+            let known = names.columns.iter().flatten().map(String::as_str);
+            let columns = words.chain(known.filter(|name| sql.contains(name)));
+            self.names.extend(columns.map(|name| Premise::column_name(table, name)));
+            self.names.extend(has_star.then_some(Premise::Columns(table)));
+        }
+    }
+
     fn table(&mut self, table: &Table, base: &Catalog) {
         self.needs.extend(table.derivation.iter().flat_map(|d| d.sources()).map(ObjectId::Table));
         let checks = table.checks.iter().map(|check| &check.name);
@@ -154,8 +185,7 @@ impl Footprint {
         for (number, column) in table.columns.iter().enumerate() {
             let old = base.table(table.id).and_then(|old| old.columns.get(number));
             if old.is_none_or(|old| old.default_definition != column.default_definition) {
-                let named = column.default_definition.iter().flat_map(|it| &it.vocabulary);
-                self.names.extend(named.map(|names| Premise::Name(names.of)));
+                column.default_definition.iter().for_each(|default| self.name_all_in(default));
             }
         }
         for default in table.columns.iter().filter_map(|column| column.default.as_ref()) {
@@ -170,12 +200,7 @@ impl Footprint {
     fn view(&mut self, view: &View, base: &Catalog) {
         self.needs.extend(&view.uses);
         if base.view(view.id).is_none_or(|old| old.definition != view.definition) {
-            for named in view.definition.vocabulary.iter().map(|names| names.of) {
-                self.names.insert(Premise::Name(named));
-                if let ObjectId::Table(table) = named {
-                    self.names.insert(Premise::Columns(table));
-                }
-            }
+            self.name_all_in(&view.definition);
         }
         // Every view beneath it too, or two changes could each close one half of a circle of views.
         let (mut beneath, mut unvisited) = (BTreeSet::new(), view.uses.clone());

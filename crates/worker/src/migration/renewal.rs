@@ -51,8 +51,8 @@ impl Migrations {
             let phases =
                 Phases { edits: difference(draft.base(), draft.catalog()), migration: None };
             let blocker = match rows {
-                OldRows::Dropped => Footprint::blocker(&draft, &phases, false),
-                OldRows::Kept => Footprint::rival(&draft, &phases.edits, false),
+                OldRows::Dropped => Footprint::blocker(&draft, &phases),
+                OldRows::Kept => Footprint::rival(&draft, &phases.edits),
             };
             let Some(id) = blocker else { return Ok(Some((draft, phases.edits))) };
             guard.run(self.outlast(id)).await?;

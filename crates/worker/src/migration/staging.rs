@@ -5,11 +5,10 @@
 
 use weir_cluster::Command;
 use weir_exec::Transaction;
-use weir_plan::{Constraint, Edit, Ids, Premise};
+use weir_plan::{Constraint, Edit, Ids};
 use weir_types::{Notice, Result, SqlState, TableId};
 
 use super::commit::{MAX_ATTEMPTS, harmless};
-use super::phases::written;
 use super::{Draft, Migrations, Request, concurrent_change};
 
 /// How many ids a transaction reserves beyond those that it needs, for its next statements.
@@ -67,11 +66,7 @@ impl Migrations {
             let count = trial.catalog().ids().since(&draft.catalog().ids()) + SPARE_IDS;
             draft.use_ids(self.reserve_ids(count).await?, count);
         };
-        // One that is skipped, as by `IF EXISTS`, leaves no edits to show what it relied on.
-        if written(&before, draft.catalog()).is_empty() {
-            transaction.rely_on([Premise::Everything]);
-        }
-        draft.remember(request);
+        draft.remember(request, &before);
         transaction.set_catalog(draft.catalog().clone());
         for constraint in Constraint::added(&before, draft.catalog()) {
             if !constraint.holds_by_default(&before, draft.catalog()) {

@@ -55,7 +55,7 @@ impl Log {
     fn declare(&mut self, script: &str) -> Result<Option<MigrationId>, MigrationId> {
         let draft = self.draft(script);
         let phases = Phases::of(&draft).unwrap();
-        Footprint::blocker(&draft, &phases, false).map_or(Ok(()), Err)?;
+        Footprint::blocker(&draft, &phases).map_or(Ok(()), Err)?;
         let id = phases.migration.is_some().then(|| draft.migration_id());
         self.0.apply_command(&phases.declaration(&draft));
         Ok(id)
