@@ -24,6 +24,8 @@ pub(super) const FIRST_LIVE_ID: u64 = 1_000_000_000;
 
 const LOADERS: usize = 8;
 const ROWS_PER_COPY: u64 = 1_000_000;
+/// For the baseline version of Weir, which cannot stage a `COPY` and holds it in memory.
+const ROWS_PER_SMALL_COPY: u64 = 10_000;
 
 /// What a write inserts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,8 +170,11 @@ impl Videos {
             ("viewers", self.viewers, 1),
             ("channels", self.channels, 1),
         ];
+        let stages = target.connect()?.batch_execute("SET weir.copy = 'staged'").is_ok();
+        // PostgreSQL accepts any setting that has a dot in its name.
+        let rows_per_copy = if stages { ROWS_PER_COPY } else { ROWS_PER_SMALL_COPY };
         let copies = sizes.into_iter().flat_map(|(table, last, each)| {
-            let step = ROWS_PER_COPY / each;
+            let step = rows_per_copy / each;
             let ids = move |first: u64| first..(first + step).min(last + 1);
             (1..=last).step_by(step as usize).map(move |first| (table, ids(first), each, last))
         });
