@@ -43,6 +43,10 @@ pub const MAX_PAGES: usize = 128;
 pub const MAX_TINY_PAGES: usize = 1024;
 pub const TINY_PAGE_BYTES: usize = 256;
 
+/// What the build of one shard may hold of groups that are not yet complete, and the pages in its rounds.
+pub const MERGE_BYTES: usize = 8 << 20;
+pub const MERGE_PAGES: usize = 8;
+
 /// What the upkeep of stored tables may hold without a lease, so that a crowded worker's small writes
 /// suspend none.
 pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;

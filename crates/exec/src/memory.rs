@@ -13,7 +13,7 @@ use weir_types::{
 };
 
 use crate::overlay::fit;
-use crate::{Budget, Consequences, Page, Pass, Snapshot, Transaction};
+use crate::{Budget, Consequences, Page, Snapshot, Transaction};
 
 const SHARDS: u16 = 4;
 /// Small, so that tests meet the ends of pages.
@@ -169,10 +169,8 @@ impl MemorySnapshot {
 
     async fn correct(&mut self, table: TableId) -> Result<()> {
         for shard in (0..SHARDS).map(ShardId) {
-            let mut rest = Some(Pass::default());
-            while let Some(pass) = rest {
-                let rows;
-                (rows, rest) = self.begin().measure((table, shard), pass, &[]).await?;
+            let mut pass = self.begin().pass((table, shard), &[])?;
+            while let Some(rows) = pass.next().await? {
                 let corrections = Corrections {
                     table,
                     shard,

@@ -61,24 +61,35 @@ impl Shared {
         }
     }
 
-    pub fn pager(&self, lookups: Vec<Lookup>) -> Pager<'_> {
+    pub fn pager(&self, lookups: Vec<Lookup>) -> Pager {
         Pager {
-            snapshot: &*self.snapshot,
+            snapshot: self.snapshot.clone(),
+            at_once: MAX_PAGES,
             unread: lookups.into_iter().map(|lookup| (lookup, None)).collect(),
         }
     }
 }
 
 /// Reads every page of some lookups, without the transaction's writes. A lookup's pages come in order.
-pub(crate) struct Pager<'a> {
-    snapshot: &'a dyn Snapshot,
+pub(crate) struct Pager {
+    snapshot: Arc<dyn Snapshot>,
+    at_once: usize,
     unread: VecDeque<(Lookup, Option<Bytes>)>,
 }
 
-impl Pager<'_> {
+impl Pager {
+    /// The same, with at most so many pages in a round.
+    pub fn at_once(self, at_once: usize) -> Pager {
+        Pager { at_once, ..self }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unread.is_empty()
+    }
+
     /// The rows and the unmerged groups of the next few pages. Fails if an expression has for any row.
     pub async fn next(&mut self) -> Result<Option<Found>> {
-        let round = Vec::from_iter(self.unread.drain(..MAX_PAGES.min(self.unread.len())));
+        let round = Vec::from_iter(self.unread.drain(..self.at_once.min(self.unread.len())));
         if round.is_empty() {
             return Ok(None);
         }

@@ -1,25 +1,18 @@
-//! Looks up what it takes to keep stored tables in step with a transaction, and to build them.
+//! Looks up what it takes to keep stored tables in step with a transaction, or with a build's corrections.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use weir_dataflow::{MAX_REFERRERS, Stop, accumulated, bytes_of, derive, group_row, is_same_group};
+use weir_dataflow::{MAX_REFERRERS, Stop, bytes_of, derive};
 use weir_expr::{Context, Expr};
-use weir_plan::{
-    Corrections, Derivation, Derived, Fact, Group, Groups, Lookup, Plan, Question, Range, Read,
-    Reduce, Selection, Table, Target, Top,
-};
-use weir_types::{
-    Change, Error, IndexId, Key, Lease, PackedRow, Result, Row, ShardId, SqlState, TableId, Value,
-};
+use weir_plan::{Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top};
+use weir_types::{Change, Error, IndexId, Key, Lease, PackedRow, Result, SqlState, TableId};
 
+use crate::Transaction;
 use crate::limits::{FIRST_LOOKAHEAD, FIRST_ROWS, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES};
 use crate::overlay::{Overlay, Version};
 use crate::scope::{Scope, Shared};
-use crate::slices::pace;
-use crate::{Page, Snapshot, Transaction};
 
 /// What some changes mean for the stored tables.
 pub struct Consequences {
@@ -64,20 +57,6 @@ impl Known {
         let bytes = (self.bytes + derived).saturating_sub(UNCHARGED_UPKEEP_BYTES);
         self.lease.resize(bytes).inspect_err(|_| self.was_refused = true)
     }
-}
-
-/// How far a pass over one shard of a stored table has come. It first looks at the rows that are there,
-/// which may be wrong, and then at those of the source, which may be missing. The snapshot of its first
-/// page must stay readable until its last.
-#[derive(Clone, Default)]
-pub struct Pass {
-    /// The snapshot at which both are listed, and the index of the source there. At two snapshots, a group
-    /// that lost its rows in between could be in neither list.
-    listing: Option<(Arc<dyn Snapshot>, IndexId)>,
-    is_at_source: bool,
-    resume: Option<Bytes>,
-    /// The last value of the first column that was looked at. Its rows may go on into the next page.
-    last: Option<Key>,
 }
 
 impl Transaction {
@@ -284,151 +263,6 @@ impl Transaction {
         };
         let reads = scope.shared.reads.lock().list();
         Ok((fact, reads))
-    }
-
-    /// Takes a `pass` over one shard of a stored table a page further. Gives the rows that may be wrong,
-    /// as [`Corrections`] has them, and the rest of the pass if there is any.
-    pub async fn measure(
-        &self,
-        (id, shard): (TableId, ShardId),
-        mut pass: Pass,
-        backfilled: &[IndexId],
-    ) -> Result<(Vec<Change>, Option<Pass>)> {
-        let (catalog, table) = (&self.scope.catalog, self.scope.table(id)?);
-        let derivation = table.derivation.as_deref().expect("it is a stored table");
-        let source = self.scope.table(derivation.sources()[0])?;
-        let is_complete =
-            |index: &&Arc<weir_plan::Index>| index.ready || backfilled.contains(&index.id);
-        let (index, columns) = match derivation {
-            Derivation::Join(_) => (source.primary, catalog.primary_key(source).columns.clone()),
-            Derivation::Groups(groups) => {
-                let first = groups.key[0].as_column();
-                let mut indexes = catalog.indexes_of(source.id).iter().filter(is_complete);
-                match indexes.find(|index| Some(index.columns[0]) == first) {
-                    Some(index) => (index.id, vec![index.columns[0]]),
-                    // Each of its groups may have rows in any shard of the source, so one pass takes
-                    // them all. But if other passes may have had an index, each keeps to its own shard.
-                    None if shard == ShardId(0) || first.is_some() => {
-                        let count = self.scope.shared.snapshot.shard_count();
-                        let shards = (0..count).map(|n| Target::Shard(ShardId(n))).collect();
-                        let mut wrong = self.errors(table, groups, source.primary, shards).await?;
-                        wrong.retain(|Change { before, after, .. }| {
-                            let is_own = |row: &PackedRow| row.key(&[0]).shard(count) == shard;
-                            first.is_none() || before.iter().chain(after).any(is_own)
-                        });
-                        return Ok((wrong, None));
-                    }
-                    None => return Ok((Vec::new(), None)),
-                }
-            }
-        };
-        let (snapshot, of_source) =
-            pass.listing.get_or_insert_with(|| (self.scope.shared.snapshot.clone(), index));
-        let (listed, columns) = match pass.is_at_source {
-            true => (*of_source, columns),
-            false => (table.primary, Vec::from_iter(0..columns.len())),
-        };
-        let project = Some(columns.iter().copied().map(Expr::Column).collect());
-        let reduce =
-            Reduce::Aggregate { group: (0..columns.len()).collect(), aggregates: Vec::new() };
-        let selection = Arc::new(Selection { filter: None, project, reduce });
-        let lookup = Lookup { index: listed, target: Target::Shard(shard), selection };
-        let Page { found, resume } =
-            snapshot.pages(vec![(lookup, pass.resume)]).await?.swap_remove(0);
-        let last = found.groups.last().map(Group::key).or(pass.last.clone());
-        let rest = match resume {
-            Some(_) => Some(Pass { resume, last, ..pass }),
-            None if pass.is_at_source => None,
-            None => Some(Pass { listing: pass.listing, is_at_source: true, ..Pass::default() }),
-        };
-        let keys = found.groups.into_iter().filter(|group| Some(group.key()) != pass.last);
-        let wrong = match derivation {
-            Derivation::Join(_) => keys
-                .map(|key| Change {
-                    table: id,
-                    before: Some(PackedRow::pack(&key.columns)),
-                    after: None,
-                })
-                .collect(),
-            Derivation::Groups(groups) => {
-                self.errors(table, groups, index, keys.map(|key| Target::Key(key.key())).collect())
-                    .await?
-            }
-        };
-        Ok((wrong, rest))
-    }
-
-    /// The stored groups within `targets` that may be wrong. Those find their rows in `index` of the source.
-    async fn errors(
-        &self,
-        table: &Table,
-        groups: &Groups,
-        index: IndexId,
-        targets: Vec<Target>,
-    ) -> Result<Vec<Change>> {
-        let linear = accumulated(groups);
-        let read = Vec::from_iter(BTreeSet::from_iter(
-            linear.iter().flat_map(|aggregate| aggregate.columns()),
-        ));
-        let project =
-            groups.key.iter().cloned().chain(read.iter().copied().map(Expr::Column)).collect();
-        let moved = |column| groups.key.len() + read.partition_point(|&known| known < column);
-        let aggregates = linear.iter().map(|aggregate| aggregate.map_columns(moved)).collect();
-        let reduce = Reduce::Aggregate { group: (0..groups.key.len()).collect(), aggregates };
-        let counting =
-            Arc::new(Selection { filter: groups.filter.clone(), project: Some(project), reduce });
-        let lookups = |index, selection: Arc<Selection>| {
-            Vec::from_iter(targets.iter().map(|target| Lookup {
-                index,
-                target: target.clone(),
-                selection: selection.clone(),
-            }))
-        };
-
-        let (mut both, mut lease) = (
-            BTreeMap::<Key, (Option<Row>, Option<Group>)>::new(),
-            self.scope.shared.budget.lease(),
-        );
-        let mut stored = self.scope.shared.pager(lookups(table.primary, Arc::default()));
-        while let Some(found) = stored.next().await? {
-            lease.hold(&found.rows)?;
-            both.extend(
-                found
-                    .rows
-                    .into_iter()
-                    .map(|row| (Key::of(&row[..groups.key.len()]), (Some(row), None))),
-            );
-        }
-        let mut counted = self.scope.shared.pager(lookups(index, counting));
-        while let Some(found) = counted.next().await? {
-            for group in found.groups {
-                match &mut both.entry(group.key()).or_default().1 {
-                    Some(known) => known.merge(group),
-                    unknown => {
-                        lease.grow(2 * (size_of::<(Key, Row, Group)>() + group.heap_size()))?;
-                        *unknown = Some(group);
-                    }
-                }
-            }
-        }
-        let (mut wrong, extremes) = (Vec::new(), groups.aggregates.len() - linear.len());
-        for (at, (found, right)) in both.into_values().enumerate() {
-            let right = right
-                .map(|group| group_row(groups, &group, vec![Value::Null; extremes]))
-                .transpose()?;
-            // A `min` or a `max` is looked up when its row is corrected.
-            if extremes > 0
-                || !found
-                    .as_ref()
-                    .zip(right.as_ref())
-                    .is_some_and(|(a, b)| is_same_group(groups, a, b))
-            {
-                let [before, after] = [found, right].map(|row| row.as_deref().map(PackedRow::pack));
-                wrong.push(Change { table: table.id, before, after });
-            }
-            pace(at).await;
-        }
-        Ok(wrong)
     }
 }
 

@@ -170,7 +170,7 @@ impl<'a> Fetch<'a> {
         let placement = &head.state.placement;
         let me = placement.worker_at(self.shared.endpoint.address());
         let mut routing = self.shared.routing.lock();
-        let mut resting = Vec::new();
+        let (mut resting, mut last_choice) = (Vec::new(), None);
         for token in self.ready.drain(..) {
             let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
             if *is_answered {
@@ -179,7 +179,14 @@ impl<'a> Fetch<'a> {
             let shard = lookup.target.shard(placement.shard_count());
             let has_batch =
                 |worker| self.lanes.get(&worker).is_some_and(|lane| !lane.queue.is_empty());
-            if let Some(worker) = routing.choose(placement, me, shard, &round.tried, has_batch) {
+            // A build asks for thousands of rows of one shard, which need only one choice.
+            let is_new = round.tried.is_empty();
+            let worker = match last_choice {
+                Some((known, worker)) if is_new && known == shard => worker,
+                _ => routing.choose(placement, me, shard, &round.tried, has_batch),
+            };
+            last_choice = is_new.then_some((shard, worker));
+            if let Some(worker) = worker {
                 let new = || Lane {
                     address: placement.address(worker).clone(),
                     queue: VecDeque::new(),

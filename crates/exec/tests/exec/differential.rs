@@ -39,7 +39,7 @@ struct Build {
     table: TableId,
     shard: u16,
     began: u64,
-    /// Where it goes on, unless it has come to the end of the shard.
+    /// The pass over that shard, once it has begun.
     pass: Option<Pass>,
     /// The wrong rows that it has measured, and has yet to correct.
     measured: Option<Vec<Change>>,
@@ -190,8 +190,7 @@ impl Run {
             let Some(&table) = catalog.stale().keys().nth(nth) else { return };
             self.edit(|catalog| catalog.keep_up(table, Upkeep::Rebuild));
             let Staleness::Building(began) = self.catalog().stale()[&table] else { unreachable!() };
-            let pass = Some(Pass::default());
-            self.build = Some(Build { table, shard: 0, began, pass, measured: None });
+            self.build = Some(Build { table, shard: 0, began, pass: None, measured: None });
             return;
         };
         let (table, shard, began) = (build.table, ShardId(build.shard), build.began);
@@ -201,14 +200,19 @@ impl Run {
             let corrections = Corrections { table, shard, began, builder: 0, measured_at, rows };
             let consequences = block_on(transaction.consequences(&[], Some(corrections), &[]));
             self.database.snapshot.take_in(consequences.unwrap());
-        } else if let Some(pass) = build.pass.take() {
-            let Ok((rows, rest)) = block_on(transaction.measure((table, shard), pass, &[])) else {
+        } else if let Some(pass) = &mut build.pass {
+            let Ok(measured) = block_on(pass.next()) else {
                 assert!(self.random.fallible, "seed {}: a build failed", self.seed);
                 return self.edit(|catalog| catalog.keep_up(table, Upkeep::Suspend));
             };
-            (build.measured, build.pass) = (Some(rows), rest);
-        } else if build.shard + 1 < self.database.snapshot.shard_count() {
-            (build.shard, build.pass) = (build.shard + 1, Some(Pass::default()));
+            if measured.is_none() {
+                (build.shard, build.pass) = (build.shard + 1, None);
+            }
+            build.measured = measured;
+        } else if build.shard < self.database.snapshot.shard_count() {
+            // With little memory, groups are corrected in parts.
+            let memory = [0, 2 << 10, 1 << 20][self.random.below(3)];
+            build.pass = Some(transaction.pass((table, shard), &[]).unwrap().within(memory));
         } else {
             return self.edit(|catalog| catalog.keep_up(table, Upkeep::Built(began)));
         }

@@ -2,7 +2,7 @@
 //!
 //! From the moment that a build begins, every writer keeps the table in step. So whatever is wrong with a
 //! row stays wrong by the same amount, and can be measured at any snapshot and corrected at any later one.
-//! A build measures each shard a page at a time, and sends the corrections through the log. A new table, a
+//! A build measures each shard at one snapshot, and sends the corrections through the log. A new table, a
 //! suspended one and one whose source has been truncated are all built in this way.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, Submission};
-use weir_exec::{Consequences, Lease, Pass, Transaction};
+use weir_exec::{Consequences, Lease, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{Corrections, Staleness, Upkeep};
 use weir_types::{Position, Result, ShardId, SqlState, TableId};
@@ -91,38 +91,31 @@ impl Migrations {
     ) -> Result<()> {
         let (task, room) = (Task::Build(table, began), self.0.hall.room());
         let (builder, mut turn) = (self.0.endpoint.host().random(), room.turn_to_write());
-        let (mut rest, mut first_pin) = (Some(Pass::default()), None);
-        while let Some(pass) = rest.clone() {
-            // It must see its own corrections, or it would make them again.
+        loop {
+            // A pass must see the corrections of the one before it, or it would make them again.
             let step = self.reach(since).await.map_err(|_| cut_off())?;
-            let pin = self.0.pins.pin(step.position);
-            let page = async {
+            let (measured_at, _pin) = (step.position, self.0.pins.pin(step.position));
+            let pass = async {
                 let transaction = self.background(task, &step, &room)?;
-                let (rows, rest) =
-                    transaction.measure((table, shard), pass, &step.state.backfilled()).await?;
-                for rows in rows.chunks(MAX_CORRECTIONS).map(<[_]>::to_vec) {
-                    let corrections = Corrections {
-                        table,
-                        shard,
-                        began,
-                        builder,
-                        measured_at: step.position,
-                        rows,
-                    };
-                    since = since.max(self.correct(task, corrections, &room).await?);
+                let mut pass = transaction.pass((table, shard), &step.state.backfilled())?;
+                while let Some(rows) = pass.next().await? {
+                    // Parts of equal size, so that the last is not a few rows with a round trip of their own.
+                    let size = rows.len().div_ceil(rows.len().div_ceil(MAX_CORRECTIONS).max(1));
+                    for rows in rows.chunks(size.max(1)).map(<[_]>::to_vec) {
+                        let corrections =
+                            Corrections { table, shard, began, builder, measured_at, rows };
+                        since = since.max(self.correct(task, corrections, &room).await?);
+                    }
                 }
-                Result::<_>::Ok(rest)
+                Result::<_>::Ok(())
             };
-            match page.await {
-                // The rest of the pass lists its keys at the snapshot of its first page.
-                Ok(next) => (rest, first_pin) = (next, first_pin.or(Some(pin))),
+            match pass.await {
                 Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
                     turn.wait_after(error).await?
                 }
-                Err(error) => return Err(error),
+                outcome => return outcome,
             }
         }
-        Ok(())
     }
 
     /// Gives the position at which the rows are right. If it fails for a reason that passes, they may or

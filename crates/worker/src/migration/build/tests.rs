@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_exec::{Budget, MemorySnapshot, Pass, Snapshot, Transaction};
+use weir_exec::{Budget, MemorySnapshot, Snapshot, Transaction};
 use weir_plan::{Catalog, Corrections, Edit, Index, ObjectId, Upkeep};
 use weir_types::{Change, IndexId, PackedRow, Position, ShardId, TableId, Value};
 
@@ -59,13 +59,11 @@ impl Build {
     async fn run(&mut self, mut between: impl AsyncFnMut(&mut Build, usize)) {
         let (table, mut pages) = (self.counts, 0..);
         for shard in (0..self.database.shard_count()).map(ShardId) {
-            let mut rest = Some(Pass::default());
-            while let Some(pass) = rest {
+            between(self, pages.next().unwrap()).await;
+            let mut pass = self.database.begin().pass((table, shard), &[]).unwrap().within(0);
+            while let Some(rows) = pass.next().await.unwrap() {
                 between(self, pages.next().unwrap()).await;
-                let (transaction, rows);
-                transaction = self.database.begin();
-                (rows, rest) = transaction.measure((table, shard), pass, &[]).await.unwrap();
-                let measured_at = Position(0);
+                let (transaction, measured_at) = (self.database.begin(), Position(0));
                 let wrong = Corrections { table, shard, began: 0, builder: 0, measured_at, rows };
                 let consequences = transaction.consequences(&[], Some(wrong), &[]).await.unwrap();
                 self.database.apply(&consequences.derived.changes);
@@ -77,10 +75,8 @@ impl Build {
     async fn errors(&self) -> usize {
         let mut errors = 0;
         for shard in (0..self.database.shard_count()).map(ShardId) {
-            let (transaction, mut rest) = (self.database.begin(), Some(Pass::default()));
-            while let Some(pass) = rest {
-                let rows;
-                (rows, rest) = transaction.measure((self.counts, shard), pass, &[]).await.unwrap();
+            let mut pass = self.database.begin().pass((self.counts, shard), &[]).unwrap();
+            while let Some(rows) = pass.next().await.unwrap() {
                 errors += rows.len();
             }
         }
