@@ -7,6 +7,8 @@
 //!
 //! A `min` or a `max` has no state but its value. When a row with that value goes, the next is looked up.
 
+use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use weir_expr::{Accumulator, Aggregate, AggregateFunction, Context, evaluate};
@@ -41,7 +43,8 @@ impl Operator<'_, '_> {
             extremes: vec![Default::default(); groups.aggregates.len()],
             is_correction: false,
         };
-        let read = self.table.derivation.as_ref()?.columns_of(groups.source);
+        let derivation = self.table.derivation.as_ref()?;
+        let read = LazyCell::new(|| derivation.columns_of(groups.source));
         for (_, (before, after)) in self.changes_of(groups.source) {
             if let (Some(before), Some(after)) = (before, after)
                 && read.iter().all(|&column| before[column] == after[column])
@@ -145,7 +148,10 @@ fn best<'a>(extreme: &Aggregate, a: &'a Value, b: &'a Value) -> &'a Value {
 }
 
 /// The aggregates that a stored group has accumulators for.
-pub fn accumulated(groups: &Groups) -> Vec<Aggregate> {
+pub fn accumulated(groups: &Groups) -> Cow<'_, [Aggregate]> {
+    if !groups.aggregates.iter().any(Groups::is_extreme) {
+        return Cow::Borrowed(&groups.aggregates);
+    }
     groups.aggregates.iter().filter(|aggregate| !Groups::is_extreme(aggregate)).cloned().collect()
 }
 

@@ -17,7 +17,7 @@ pub const MAX_REFERRERS: usize = 256;
 /// The same, for a row of a stored table. That is a count or a sum, which may change with every write.
 const MAX_REFERRERS_OF_STORED: usize = 32;
 
-impl Operator<'_, '_> {
+impl<'a> Operator<'a, '_> {
     pub(crate) fn join(
         &mut self,
         join: &StoredJoin,
@@ -43,11 +43,16 @@ impl Operator<'_, '_> {
 
         let mut changed = BTreeMap::new();
         for key in touched.union(&wrong) {
-            let Some(old) = self.old_row(self.table.id, key) else { continue };
-            let is_wrong = wrong.contains(key);
+            let (root, is_wrong) = (self.changes_of_row(&join.parts[0], key), wrong.contains(key));
+            let Some(old) = self.old_row(self.table.id, key) else {
+                // A wrong row or a new one takes nothing from the old, so its parts are asked for at once.
+                if is_wrong || root.is_some_and(|(before, _)| before.is_none()) {
+                    _ = self.refresh(join, key, None);
+                }
+                continue;
+            };
             // A partner may come before its root, or before the build has reached that.
-            let has_root = self.changes_of_row(&join.parts[0], key).is_some();
-            if old.is_some() || is_wrong || has_root {
+            if old.is_some() || is_wrong || root.is_some() {
                 let new = self.refresh(join, key, old.as_ref().filter(|_| !is_wrong)).ok()?;
                 changed.insert(key.clone(), (old, new));
             }
@@ -68,7 +73,7 @@ impl Operator<'_, '_> {
         }
     }
 
-    fn changes_of_row(&self, part: &Part, key: &Key) -> Option<&Delta> {
+    fn changes_of_row(&self, part: &Part, key: &Key) -> Option<&'a Delta> {
         self.deltas.get(&part.table)?.get(key)
     }
 

@@ -11,10 +11,11 @@
 mod groups;
 mod join;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table};
-use weir_types::{Change, Key, PackedRow, Row, TableId, fuel};
+use weir_types::{Change, HashMap, Key, PackedRow, Row, TableId, fuel};
 
 pub use crate::groups::{accumulated, group_row, is_same_group};
 pub use crate::join::{MAX_REFERRERS, join_row};
@@ -37,8 +38,7 @@ pub type Facts<'a> = dyn FnMut(&Question) -> Option<Fact> + 'a;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stop {
     /// Some questions went unanswered. As many were asked as could be without their answers.
-    /// These are the changes so far, which include all those to the sources of the tables that asked.
-    Unanswered(Vec<Change>),
+    Unanswered,
     /// This stored table cannot follow the changes, and must be suspended: one of its expressions fails,
     /// or too much of it would change.
     Unfit(TableId),
@@ -54,79 +54,115 @@ type Deltas = BTreeMap<TableId, BTreeMap<Key, Delta>>;
 /// Suspended tables are left alone, as are those to `skip`.
 pub fn derive(
     catalog: &Catalog,
-    (changes, corrections): (&[Change], Option<&Corrections>),
+    own: (&[Change], Option<&Corrections>),
     skip: &[TableId],
     facts: &mut Facts,
 ) -> Result<Vec<Change>, Stop> {
-    let mut deltas = Deltas::new();
-    for change in changes.iter().filter(|change| !catalog.derived_from(change.table).is_empty()) {
-        let table = catalog.table(change.table).expect("a stored table's sources exist");
-        let delta = unpack(table, change);
-        let row = delta.0.as_ref().or(delta.1.as_ref()).expect("a change has a row");
-        let key = row.key(&catalog.primary_key(table).columns);
-        deltas.entry(table.id).or_default().insert(key, delta);
-    }
-    let above = |table: &TableId| catalog.derived_from(*table).iter().copied();
-    let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
-    due.extend(corrections.map(|corrections| corrections.table));
-    let own = || changes.iter().chain(corrections.iter().flat_map(|corrections| &corrections.rows));
-    let own_rows = own().count();
-    let mut size = Size { bytes: own().map(bytes_of).sum(), old_rows: BTreeSet::new() };
-    let (mut derived, mut unanswered) = (Vec::new(), BTreeSet::new());
-
-    // A stored table is younger than its sources, so the order of ids is one in which changes flow.
-    while let Some(id) = due.pop_first() {
-        let Some(table) = catalog.table(id).filter(|_| catalog.is_maintained(id)) else { continue };
-        let derivation = table.derivation.as_deref().expect("it is a stored table");
-        if skip.contains(&id) {
-            continue;
-        }
-        // A source that is itself waiting, or lies above one that is, has changes that are not known yet.
-        if !unanswered.is_empty() && !catalog.beneath(id).is_disjoint(&unanswered) {
-            continue;
-        }
-        let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
-        let mut operator =
-            Operator { catalog, table, deltas: &deltas, facts, size: &mut size, is_waiting: false };
-        // An operator cannot pause, so all of its rows together get the fuel of one.
-        let outcome = fuel::for_row(|| match derivation {
-            Derivation::Groups(groups) => operator.groups(groups, corrections),
-            Derivation::Join(join) => operator.join(join, corrections),
-        });
-        if operator.is_waiting {
-            unanswered.insert(id);
-            continue;
-        }
-        let mut changed = outcome.ok_or(Stop::Unfit(id))?;
-        changed.retain(|_, (before, after)| before != after);
-        let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
-        for (old, new) in changed.values() {
-            let change = Change { table: id, before: pack(old), after: pack(new) };
-            size.bytes += bytes_of(&change);
-            if size.bytes > MAX_BYTES {
-                break;
-            }
-            derived.push(change);
-        }
-        if changed.len() > ROWS_PER_CHANGE * own_rows + SPARE_ROWS
-            || derived.len() > MAX_ROWS
-            || size.bytes > MAX_BYTES
-        {
-            return Err(Stop::Unfit(id));
-        }
-        if !changed.is_empty() && !catalog.derived_from(id).is_empty() {
-            due.extend(above(&id));
-            deltas.insert(id, changed);
-        }
-    }
-    if unanswered.is_empty() { Ok(derived) } else { Err(Stop::Unanswered(derived)) }
+    let mut flow = Flow::new(catalog, own);
+    flow.advance(skip, facts).map(|()| flow.derived)
 }
 
-/// What counts against [`MAX_BYTES`] so far.
-struct Size {
+/// A call of [`derive`] that can go on once more questions have been answered. A stored table that has
+/// had all its answers is not looked at again.
+pub struct Flow<'a> {
+    catalog: &'a Catalog,
+    corrections: Option<&'a Corrections>,
+    own_rows: usize,
+    /// The stored tables that have yet to take in the changes of their sources.
+    due: BTreeSet<TableId>,
+    deltas: Deltas,
+    old_rows: OldRows,
+    /// The changes so far. Those of a table's sources are all here before it asks anything.
+    pub derived: Vec<Change>,
+}
+
+/// The old rows that have been given. Each is asked for, unpacked and counted once.
+struct OldRows {
+    rows: HashMap<(TableId, Key), Option<Row>>,
+    /// What counts against [`MAX_BYTES`] so far: these rows, and all the changes.
     bytes: usize,
-    /// The old rows among that. Each is sent once, however often it is asked for.
-    old_rows: BTreeSet<Question>,
+}
+
+impl<'a> Flow<'a> {
+    /// One that has derived nothing yet.
+    pub fn new(
+        catalog: &'a Catalog,
+        (changes, corrections): (&[Change], Option<&'a Corrections>),
+    ) -> Self {
+        let mut deltas = Deltas::new();
+        for change in changes.iter().filter(|change| !catalog.derived_from(change.table).is_empty())
+        {
+            let table = catalog.table(change.table).expect("a stored table's sources exist");
+            let delta = unpack(table, change);
+            let row = delta.0.as_ref().or(delta.1.as_ref()).expect("a change has a row");
+            let key = row.key(&catalog.primary_key(table).columns);
+            deltas.entry(table.id).or_default().insert(key, delta);
+        }
+        let above = |table: &TableId| catalog.derived_from(*table).iter().copied();
+        let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
+        due.extend(corrections.map(|corrections| corrections.table));
+        let own =
+            || changes.iter().chain(corrections.iter().flat_map(|corrections| &corrections.rows));
+        let old_rows = OldRows { rows: HashMap::default(), bytes: own().map(bytes_of).sum() };
+        let own_rows = own().count();
+        Flow { catalog, corrections, own_rows, due, deltas, old_rows, derived: Vec::new() }
+    }
+
+    /// Derives all that it can. It may go on after [`Stop::Unanswered`], if `facts` keeps to its answers.
+    pub fn advance(&mut self, skip: &[TableId], facts: &mut Facts) -> Result<(), Stop> {
+        let Flow { catalog, corrections, own_rows, due, deltas, old_rows, derived } = self;
+        let mut waiting = BTreeSet::new();
+        // A stored table is younger than its sources, so the order of ids is one in which changes flow.
+        while let Some(id) = due.pop_first() {
+            let Some(table) = catalog.table(id).filter(|_| catalog.is_maintained(id)) else {
+                continue;
+            };
+            let derivation = table.derivation.as_deref().expect("it is a stored table");
+            if skip.contains(&id) {
+                continue;
+            }
+            // A source that is itself waiting, or lies above one that is, has changes that are not known yet.
+            if !waiting.is_empty() && !catalog.beneath(id).is_disjoint(&waiting) {
+                waiting.insert(id);
+                continue;
+            }
+            let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
+            let mut operator =
+                Operator { catalog, table, deltas, facts, old_rows, is_waiting: false };
+            // An operator cannot pause, so all of its rows together get the fuel of one.
+            let outcome = fuel::for_row(|| match derivation {
+                Derivation::Groups(groups) => operator.groups(groups, corrections),
+                Derivation::Join(join) => operator.join(join, corrections),
+            });
+            if operator.is_waiting {
+                waiting.insert(id);
+                continue;
+            }
+            let mut changed = outcome.ok_or(Stop::Unfit(id))?;
+            changed.retain(|_, (before, after)| before != after);
+            let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
+            for (old, new) in changed.values() {
+                let change = Change { table: id, before: pack(old), after: pack(new) };
+                old_rows.bytes += bytes_of(&change);
+                if old_rows.bytes > MAX_BYTES {
+                    break;
+                }
+                derived.push(change);
+            }
+            if changed.len() > ROWS_PER_CHANGE * *own_rows + SPARE_ROWS
+                || derived.len() > MAX_ROWS
+                || old_rows.bytes > MAX_BYTES
+            {
+                return Err(Stop::Unfit(id));
+            }
+            if !changed.is_empty() && !catalog.derived_from(id).is_empty() {
+                due.extend(catalog.derived_from(id));
+                deltas.insert(id, changed);
+            }
+        }
+        *due = waiting;
+        if due.is_empty() { Ok(()) } else { Err(Stop::Unanswered) }
+    }
 }
 
 /// What the rows of a change take, packed.
@@ -140,7 +176,7 @@ struct Operator<'a, 'f> {
     table: &'a Table,
     deltas: &'a Deltas,
     facts: &'a mut Facts<'f>,
-    size: &'a mut Size,
+    old_rows: &'a mut OldRows,
     /// Whether a question has gone unanswered. It then goes on only to ask the others.
     is_waiting: bool,
 }
@@ -154,17 +190,21 @@ impl<'a> Operator<'a, '_> {
 
     /// The row of `table` with this primary key as it was before the transaction, if that is known.
     fn old_row(&mut self, table: TableId, key: &Key) -> Option<Option<Row>> {
-        let question = Question::Row(table, key.clone());
-        let Fact::Row(row) = self.ask(&question)? else {
-            unreachable!("a fact answers its question")
+        let entry = match self.old_rows.rows.entry((table, key.clone())) {
+            Entry::Occupied(known) => return Some(known.get().clone()),
+            Entry::Vacant(entry) => entry,
         };
-        if let Some(row) = &row
-            && self.size.old_rows.insert(question)
-        {
-            self.size.bytes += row.as_bytes().len();
-        }
+        let row = match (self.facts)(&Question::Row(table, key.clone())) {
+            Some(Fact::Row(row)) => row,
+            Some(_) => unreachable!("a fact answers its question"),
+            None => {
+                self.is_waiting = true;
+                return None;
+            }
+        };
+        self.old_rows.bytes += row.as_ref().map_or(0, |row| row.as_bytes().len());
         let table = self.catalog.table(table).expect("a stored table's sources exist");
-        Some(row.map(|row| table.unpack(row.as_bytes())))
+        Some(entry.insert(row.map(|row| table.unpack(row.as_bytes()))).clone())
     }
 
     /// The changed rows of a source.

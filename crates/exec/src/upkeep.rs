@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 use std::sync::Arc;
 
-use weir_dataflow::{MAX_REFERRERS, Stop, bytes_of, derive};
+use weir_dataflow::{Flow, MAX_REFERRERS, Stop, bytes_of};
 use weir_expr::{Context, Expr};
 use weir_plan::{Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top};
 use weir_types::{Change, Error, IndexId, Key, Lease, PackedRow, Result, SqlState, TableId};
@@ -26,9 +26,17 @@ pub struct Consequences {
     pub lease: Lease,
 }
 
-/// The answers so far, each with what was read for it.
+struct Answer {
+    fact: Fact,
+    /// What was read for it.
+    reads: Vec<Read>,
+    /// Whether the latest try at deriving the changes has gone by it.
+    is_used: bool,
+}
+
+/// The answers so far.
 struct Known {
-    facts: BTreeMap<Question, (Fact, Vec<Read>)>,
+    facts: BTreeMap<Question, Answer>,
     bytes: usize,
     lease: Lease,
     /// Whether the lease could not be had.
@@ -39,8 +47,8 @@ impl Known {
     fn insert(&mut self, question: Question, (fact, reads): (Fact, Vec<Read>)) {
         let (Question::Row(_, key) | Question::Referrers(.., key) | Question::Extreme(.., key)) =
             &question;
-        // The question is also in the set of those asked, and the nodes of a tree can be half empty.
-        self.bytes += 2 * (size_of::<(Question, Question, Fact, Vec<Read>)>() + key.heap_size());
+        // The question is also kept by the flow, and the nodes of a tree can be half empty.
+        self.bytes += 2 * (size_of::<(Question, Question, Answer)>() + key.heap_size());
         self.bytes += match &fact {
             Fact::Row(row) => row.as_ref().map_or(0, |row| row.as_bytes().len()),
             Fact::Referrers(keys) => {
@@ -48,7 +56,7 @@ impl Known {
             }
             Fact::Extreme(value) => value.heap_size(),
         };
-        self.facts.insert(question, (fact, reads));
+        self.facts.insert(question, Answer { fact, reads, is_used: false });
     }
 
     /// Leases the memory of the answers, and of the changes that have been `derived` from them.
@@ -93,48 +101,64 @@ impl Transaction {
     ) -> Result<Consequences> {
         let (catalog, mut unfit) = (&self.scope.shared.stored, Vec::new());
         loop {
-            let mut asked = BTreeSet::new();
-            let mut facts = |question: &Question| {
-                asked.insert(question.clone());
-                if !known.facts.contains_key(question) {
-                    known.insert(question.clone(), (self.fact_at_hand(question)?, Vec::new()));
-                }
-                Some(known.facts[question].0.clone())
+            known.facts.values_mut().for_each(|answer| answer.is_used = false);
+            let flow = Flow::new(catalog, (changes, corrections.as_ref()));
+            let Some(changes) = self.complete(flow, &mut unfit, backfilled, known).await? else {
+                continue;
             };
-            let work = || Ok(derive(catalog, (changes, corrections.as_ref()), &unfit, &mut facts));
-            match self.scope.shared.metered(work)?.0 {
-                Err(Stop::Unfit(table)) => unfit.push(table),
-                Err(Stop::Unanswered(derived)) => {
-                    asked.retain(|question| !known.facts.contains_key(question));
-                    let overlay = self.overlay_for(&asked, &derived);
-                    let search = self.look_up(asked, known, (&overlay, backfilled));
-                    unfit.extend(Box::pin(search).await?);
-                }
-                // A row that is right stays right, so the log need not hear of it.
-                Ok(changes)
-                    if corrections
-                        .as_mut()
-                        .is_some_and(|c| keep_effective(c, &changes, catalog)) => {}
-                Ok(changes) => {
-                    known.charge(&changes)?;
-                    let lease = replace(&mut known.lease, self.scope.shared.budget.lease());
-                    let (mut facts, mut reads) = (Vec::new(), Vec::new());
-                    for (question, (fact, mut read)) in
-                        take(&mut known.facts).into_iter().filter(|(q, _)| asked.contains(q))
-                    {
-                        facts.push((question, fact));
-                        reads.append(&mut read);
-                    }
-                    return Ok(Consequences {
-                        derived: Derived { corrections, facts, changes },
-                        reads,
-                        unfit,
-                        lease,
-                    });
+            // A row that is right stays right, so the log need not hear of it.
+            if corrections.as_mut().is_some_and(|c| keep_effective(c, &changes, catalog)) {
+                continue;
+            }
+            known.charge(&changes)?;
+            let lease = replace(&mut known.lease, self.scope.shared.budget.lease());
+            let (mut facts, mut reads) = (Vec::with_capacity(known.facts.len()), Vec::new());
+            for (question, mut answer) in take(&mut known.facts) {
+                if answer.is_used {
+                    facts.push((question, answer.fact));
+                    reads.append(&mut answer.reads);
                 }
             }
-            self.scope.shared.yield_if_due().await;
+            let derived = Derived { corrections, facts, changes };
+            return Ok(Consequences { derived, reads, unfit, lease });
         }
+    }
+
+    /// Answers the questions of `flow` until it has all the changes. Gives `None` if it finds more tables
+    /// to be `unfit`: it must then start again without them.
+    async fn complete(
+        &self,
+        mut flow: Flow<'_>,
+        unfit: &mut Vec<TableId>,
+        backfilled: &[IndexId],
+        known: &mut Known,
+    ) -> Result<Option<Vec<Change>>> {
+        let known_unfit = unfit.len();
+        while unfit.len() == known_unfit {
+            self.scope.shared.yield_if_due().await;
+            let mut unanswered = BTreeSet::new();
+            let mut facts = |question: &Question| loop {
+                if let Some(answer) = known.facts.get_mut(question) {
+                    answer.is_used = true;
+                    return Some(answer.fact.clone());
+                }
+                let Some(fact) = self.fact_at_hand(question) else {
+                    unanswered.insert(question.clone());
+                    return None;
+                };
+                known.insert(question.clone(), (fact, Vec::new()));
+            };
+            match self.scope.shared.metered(|| Ok(flow.advance(unfit, &mut facts)))?.0 {
+                Ok(()) => return Ok(Some(flow.derived)),
+                Err(Stop::Unfit(table)) => unfit.push(table),
+                Err(Stop::Unanswered) => {
+                    let overlay = self.overlay_for(&unanswered, &flow.derived);
+                    let search = self.look_up(unanswered, known, (&overlay, backfilled));
+                    unfit.extend(Box::pin(search).await?);
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn range_of_row(&self, question: &Question) -> Option<Range> {
