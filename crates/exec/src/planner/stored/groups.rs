@@ -197,6 +197,15 @@ impl Planner<'_> {
                 .try_for_each(|expr| mapped.compose(expr).map(|new| *expr = new))?;
             (aggregate.order, aggregate.distinct) =
                 (Vec::new(), aggregate.distinct && !aggregate.is_linear());
+            // A column of a primary key is never NULL, so its count can share a table with `count(*)`.
+            if let (AggregateFunction::Count, [Expr::Column(column)]) =
+                (&aggregate.function, &aggregate.args[..])
+                && let Some(source) = self.catalog.table(mapped.table)
+                && source.derivation.is_none()
+                && self.catalog.primary_key(source).columns.contains(column)
+            {
+                aggregate.args.clear();
+            }
             if Groups::is_extreme(aggregate) {
                 self.follows_writes_alone(mapped.table).then_some(())?;
                 aggregate.distinct = false;
