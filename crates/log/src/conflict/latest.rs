@@ -13,6 +13,9 @@ use super::span::Token;
 const ROWS_PER_GENERATION: usize = 16 << 10;
 const BYTES_PER_GENERATION: usize = 4 << 20;
 const MAX_ROW_BYTES: usize = 1024;
+/// Writers of a table's wide row take turns at their gateways. Those beneath a stored row cannot, since
+/// each writes a row of its own, so they would all conflict.
+const MAX_STORED_ROW_BYTES: usize = 64 << 10;
 
 /// Each row, or its absence, is under the token of its primary key, in one generation at most.
 #[derive(Default)]
@@ -41,7 +44,8 @@ impl LatestRows {
             let bytes = change.after.as_ref().map_or(0, |row| row.as_bytes().len());
             self.old.remove(&token);
             // A new row of a table is seldom updated at once, and a load would crowd out those that are.
-            if bytes > MAX_ROW_BYTES || change.before.is_none() && !is_stored {
+            let max_bytes = if is_stored { MAX_STORED_ROW_BYTES } else { MAX_ROW_BYTES };
+            if bytes > max_bytes || change.before.is_none() && !is_stored {
                 self.young.remove(&token);
                 continue;
             }

@@ -4,6 +4,8 @@
 //! by. Those are not reads: if one has changed, the leader works it out again from the newer row. So any
 //! number of writers can add to one count at once, and their changes to it become one in each entry.
 
+use std::collections::BTreeSet;
+
 use weir_cluster::{Command, Submission};
 use weir_plan::{Catalog, Corrections, Fact, Question, Upkeep};
 use weir_planted::Bug;
@@ -30,6 +32,17 @@ impl Known<'_> {
         Some((token, (self.written)(*table, token).is_none()))
     }
 
+    /// Some tables, and the stored tables that are derived from them at any remove.
+    fn with_all_above(&self, mut unvisited: Vec<TableId>) -> BTreeSet<TableId> {
+        let mut all = BTreeSet::new();
+        while let Some(table) = unvisited.pop() {
+            if all.insert(table) {
+                unvisited.extend(self.catalog.derived_from(table));
+            }
+        }
+        all
+    }
+
     /// Derives the submission's changes to stored tables again, if it `must` or a row that they were
     /// derived from has changed. Gives `None` if that takes a row which is not known.
     pub fn redo(&self, submission: &mut Submission, must: bool) -> Option<()> {
@@ -37,12 +50,12 @@ impl Known<'_> {
         if Bug::SkipRedoOfStoredRow.is_planted() {
             return Some(());
         }
-        if !must
-            && derived
-                .facts
-                .iter()
-                .all(|(question, _)| self.row(question).is_none_or(|(_, stands)| stands))
-        {
+        let outdated = derived.facts.iter().filter_map(|(question, _)| match question {
+            Question::Row(table, _) if !self.row(question)?.1 => Some(*table),
+            _ => None,
+        });
+        let affected = self.with_all_above(outdated.collect());
+        if !must && affected.is_empty() {
             return Some(());
         }
         let sent = |question: &Question| {
@@ -67,10 +80,21 @@ impl Known<'_> {
             Command::KeepUp(table, Upkeep::Suspend) => Some(*table),
             _ => None,
         });
-        let (own, skip) = ((&changes[..], derived.corrections.as_ref()), Vec::from_iter(suspended));
+        let (mut inputs, mut skip) = (changes.clone(), Vec::from_iter(suspended));
+        // A hot count is outdated for nearly every writer, and the many other stored tables seldom are.
+        // Their changes stand, and are taken as given.
+        if !must && derived.corrections.is_none() {
+            let stands = |table: &TableId| !affected.contains(table);
+            inputs.extend(derived.changes.iter().filter(|change| stands(&change.table)).cloned());
+            let changed = BTreeSet::from_iter(inputs.iter().map(|change| change.table));
+            let due = changed.into_iter().flat_map(|table| self.catalog.derived_from(table));
+            skip.extend(due.copied().filter(stands));
+        }
+        let own = (&inputs[..], derived.corrections.as_ref());
         // The leader must not be held up by a costly expression.
         let redo = || weir_dataflow::derive(self.catalog, own, &skip, &mut facts).ok();
-        derived.changes = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
+        let redone = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
+        derived.changes = inputs.drain(changes.len()..).chain(redone).collect();
         Some(())
     }
 }

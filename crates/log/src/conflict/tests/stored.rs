@@ -230,6 +230,34 @@ fn writers_of_one_count_do_not_conflict_and_an_entry_changes_it_once() {
 }
 
 #[test]
+fn writers_beneath_a_wide_stored_row_do_not_conflict() {
+    let mut log = Log::with(&[COUNTS, GREATEST]);
+    let [a, b, c] = [(1, "a"), (2, "c"), (3, "b")].map(|(user, letter)| {
+        let row = [Value::Int(user), Value::Int(7), letter.repeat(5000).as_str().into()];
+        log.transaction(vec![Change {
+            table: VOTES,
+            before: None,
+            after: Some(PackedRow::pack(&row)),
+        }])
+    });
+    assert!(log.propose(&[&a, &b, &c]).iter().all(Result::is_ok));
+    log.commit();
+    assert_eq!(log.shown(GREATEST), log.computed(GREATEST));
+}
+
+#[test]
+fn only_the_stored_tables_whose_rows_have_changed_are_redone() {
+    let mut log = Log::with(&[COUNTS, JOINED]);
+    let [first, mut second] = [1, 2].map(|user| log.transaction(vote(user, 7)));
+    // Without these, the join could not be derived again.
+    second.derived.facts.retain(|(question, _)| matches!(question, Question::Row(COUNTS, _)));
+    assert!(log.propose(&[&first, &second]).iter().all(Result::is_ok));
+    log.commit();
+    log.assert_counts(&[[7, 2]]);
+    assert_eq!(log.shown(JOINED), log.computed(JOINED));
+}
+
+#[test]
 fn changes_to_a_count_that_cancel_out_leave_nothing_in_the_entry() {
     let mut log = Log::with(&[COUNTS]);
     log.run(vote(1, 7));
