@@ -121,7 +121,31 @@ harm, and the leader refuses the second.
   own corrections for clients' writes. That was a bug, but mending it only brought the time down from 160 s. The rest is work: the workers are busy throughout, and
   each reads 12 million rows. Every view waits for its own tables, and each table is a pass over its source and a write of every group through the log.
 
+- A pass first listed the keys of the table and of its source, and then looked each up at a later snapshot. So it read each row twice, with a seek for each group. Now one scan of each
+  is merged at a single snapshot. Errors add up, so the merge need not even be complete: groups by an expression, which come in no order, are corrected in parts once they fill 8 MiB.
+
+## What a write costs
+
+The easy site's 300 views, at 20,000 accounts, have about 200 stored tables with 5.6 million rows, where its own tables have about a million. A vote changes 21 stored rows and
+about 33 index entries, on each of three replicas. Six of those tables are whole copies of the votes, joined to profiles or stories only so that a sum above them can be kept.
+
+We profiled all nodes while that site was only written to, and while its views were created.
+
+- The gateway derived all the changes again after each round of lookups, up to five times. It now goes on from the tables that were waiting.
+- A ranking's row is asked for with its count, and a new row's partners with that row. So a like takes two rounds of lookups where it took three.
+- The leader derived everything again if any row was outdated, and a count of all votes always is. It now redoes only the tables above the outdated rows.
+- `count(id)` and `count(*)` had a table each, and so had what was joined to them. They now share one.
+
+We had expected planning on each write to matter. It is 3% of a write, under 300 views or under one ranking. Sibling rankings were already shared, and an entry already changed each
+stored row once. What is left is mostly RocksDB: its writes, lookups and compactions are about a third of a write, and half of a build.
+
+So the next gain must come from fewer rows. **A join that only feeds an aggregate need not be stored:** a changed root can look its partner up, and a changed partner its roots. That would
+spare nearly half of the site's stored rows, and over half of its 9.6 million index entries. It was not built, because such an aggregate could no longer be built a shard at a time from one index.
+
+One table of the easy site is suspended by its ordinary traffic: flags joined to profiles, when the account that has raised over 256 flags changes its profile. It is rebuilt, and suspended again,
+at growing intervals. A worker now logs each suspension.
+
 ## What it does not do
 
-Every group is stored, not only the heavy ones. Sibling aggregates that differ by a filter each have a table; sibling rankings that differ by a constant share
+Every group is stored, not only the heavy ones. A shared table keeps an aggregate after the last view of it has gone. Sibling aggregates that differ by a filter each have a table; sibling rankings that differ by a constant share
 one. A large `COPY` or a `TRUNCATE` has the tables above it built again in full.

@@ -70,7 +70,10 @@ impl Operator<'_, '_> {
 
         let mut changed = BTreeMap::new();
         for (key, difference) in differences {
-            let Some(old) = self.old_row(self.table.id, &key) else { continue };
+            let Some(old) = self.old_row(self.table.id, &key) else {
+                self.ask_ahead(&key);
+                continue;
+            };
             let new = self.apply(groups, &key, old.as_ref(), difference).ok()?;
             changed.insert(key, (old, new));
         }

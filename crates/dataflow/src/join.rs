@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_expr::{Context, evaluate};
-use weir_plan::{Fact, Part, Question, StoredJoin, filter_project};
+use weir_plan::{Derivation, Fact, Part, Question, StoredJoin, filter_project};
 use weir_types::{Change, Key, Result, Row, Value};
 
 use crate::{Delta, Operator};
@@ -58,6 +58,25 @@ impl<'a> Operator<'a, '_> {
             }
         }
         Some(changed)
+    }
+
+    /// Asks for the rows that the joins above this table have under its own `key`, which they will want
+    /// once its row has come. So a count and its ranking take one round of lookups, not two.
+    pub(crate) fn ask_ahead(&mut self, key: &Key) {
+        let catalog = self.catalog;
+        for &id in
+            catalog.derived_from(self.table.id).iter().filter(|&&id| catalog.is_maintained(id))
+        {
+            let Some(above) = catalog.table(id) else { continue };
+            let Some(Derivation::Join(join)) = above.derivation.as_deref() else { continue };
+            let has_same_key = |(nth, part): (usize, &Part)| {
+                part.table == self.table.id
+                    && (nth == 0 || part.key == catalog.primary_key(above).columns)
+            };
+            if join.parts.iter().enumerate().any(has_same_key) {
+                self.ask(&Question::Row(id, key.clone()));
+            }
+        }
     }
 
     /// The stored rows whose partner `nth` has `key`, unless they are too many.

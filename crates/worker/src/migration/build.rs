@@ -68,6 +68,11 @@ impl Migrations {
             rebuilds.insert(table, (Instant::now(), pause));
             pause
         };
+        tracing::warn!(
+            table = table.0,
+            ?pause,
+            "a stored table is suspended, so its views are computed on each miss until it is built again"
+        );
         sleep(pause).await;
         self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await
     }

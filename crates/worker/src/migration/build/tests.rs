@@ -101,6 +101,57 @@ async fn a_group_whose_rows_are_deleted_during_a_build_is_corrected() {
 }
 
 #[tokio::test]
+async fn a_build_reads_each_row_of_its_source_once() {
+    let build = Build::new();
+    build.database.take_cost();
+    assert_eq!(build.errors().await, STORIES as usize);
+    assert_eq!(build.database.take_cost().1, STORIES as usize);
+}
+
+#[tokio::test]
+async fn groups_by_an_expression_are_corrected_in_parts_if_they_do_not_fit_in_memory() {
+    let mut build = Build::of("SELECT story % 3 AS story, count(*) FROM votes GROUP BY story % 3");
+    let more = (STORIES..2000).map(|id| Some(PackedRow::pack(&[id, id].map(Value::Int))));
+    let more = more.map(|after| Change { table: build.votes, before: None, after });
+    build.database.apply(&Vec::from_iter(more));
+    let mut parts = 0;
+    build.run(async |_, page| parts = page).await;
+    assert!(parts > usize::from(build.database.shard_count()) + 1, "{parts}");
+    assert_eq!(build.errors().await, 0);
+}
+
+#[test]
+fn a_count_of_a_key_shares_its_table_with_a_count_of_rows() {
+    let build = Build::of(
+        "SELECT story, count(*) FROM votes GROUP BY story;
+         CREATE MATERIALIZED VIEW w WITH (key = 'story') AS
+         SELECT story, count(id) FROM votes GROUP BY story",
+    );
+    assert_eq!(build.database.catalog().stored_tables().count(), 1);
+}
+
+#[tokio::test]
+async fn a_count_and_its_ranking_take_one_round_of_lookups() {
+    let mut build = Build::of(
+        "SELECT story, count(*) AS n FROM votes GROUP BY story;
+         CREATE TABLE stories (id int PRIMARY KEY, topic int);
+         CREATE MATERIALIZED VIEW best AS
+         SELECT id, coalesce(n, 0) FROM stories LEFT JOIN v ON story = id ORDER BY 2 DESC LIMIT 3",
+    );
+    let insert = |table, values: [i64; 2]| {
+        [Change { table, before: None, after: Some(PackedRow::pack(&values.map(Value::Int))) }]
+    };
+    build
+        .database
+        .apply(&insert(build.database.catalog().table_named("stories").unwrap().id, [1, 1]));
+    build.database.build().await;
+    build.database.take_cost();
+    let (transaction, vote) = (build.database.begin(), insert(build.votes, [100, 1]));
+    let derived = transaction.consequences(&vote, None, &[]).await.unwrap().derived;
+    assert_eq!((derived.changes.len(), build.database.take_cost().0), (2, 1));
+}
+
+#[tokio::test]
 async fn no_shard_is_left_out_if_the_index_of_the_source_goes_during_a_build() {
     for moment in 0..8 {
         let mut build = Build::new();
