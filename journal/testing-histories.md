@@ -68,7 +68,7 @@ These are single runs, and they flatter it in three ways.
 | A lone `COPY` fails if its columns are added to, renamed or widened while its rows arrive | Open when this was written |
 | An open transaction's insert gets `42P01` once the sequence of a column's default has been dropped | Fixed. The insert was a staged `COPY`, which now keeps the sequences that it was bound to |
 | A constraint that a transaction adds, and drops again with its table, is not checked against rows committed meanwhile | Fixed. Its tables count as read |
-| A transaction is carried over a migration that had read its table, which no serial order allows | Fixed if that migration changed a view or a default that the transaction used, which the test now demands. Otherwise by design: the history is counted as undecided, but fails if only a later read shows it |
+| A transaction is carried over a migration that had read its table, which no serial order allows | Fixed, and the test demands it. If the change and the read were made by two transactions, it is [by design](migrations-meet-transactions.md), and the history is counted as undecided |
 
 The generator avoids four smaller differences, each with a comment where it does. PostgreSQL rejects a constant that is too large
 even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it
@@ -82,12 +82,25 @@ at `a5425f6` played 2,268 and had two. **No hour has passed without a failure.**
 
 | Failures | Cause | |
 |---|---|---|
-| 4 | A transaction was carried over a migration, and no serial order has both | Two are of a kind that `313eb2d` now refuses. Two, where both transactions change the schema, are open |
+| 4 | A transaction was carried over a migration, and no serial order has both | Fixed. In two, both transactions changed the schema |
 | 2 | A staged `COPY` was judged by rows that contradicted its transaction's reads | Fixed |
 | 1 | A staged `COPY` got `40001` for a table that its transaction had read and that was dropped | Fixed |
 | 1 | A lone `COPY` failed when its column was dropped and added again | Fixed, unless the new type is neither the same nor wider |
-| 1 | A `TRUNCATE` without the right to it got `0A000` for a foreign key, where PostgreSQL gives `42501` | Open |
+| 1 | A `TRUNCATE` without the right to it got `0A000` for a foreign key, where PostgreSQL gives `42501` | Fixed, as were writes to a view and the options of a `COPY` |
 | 3 | The test refused an error that was right | Its rules were corrected |
+
+**The test had excused too much.** Any writer that fitted neither before nor after a migration was counted as undecided, unless its text plainly showed a view or a default
+that the migration changed. A writer with DDL was always excused, and could also be moved before a migration. Now a writer with DDL has only its place at its commit.
+Any other is excused only if it fits before the migration, the migration fits after it, and a *later* transaction may have read its rows. Or if all that keeps it from
+following the migration is a new constraint, broken by rows that it went on to change.
+
+The first 1,030 histories under those rules had three failures.
+
+| Seed | Cause | |
+|---|---|---|
+| 200351 | A transaction dropped an index and made it again. That left no edit, so it missed another's `DROP` of the index | Fixed: what a statement puts back counts as written |
+| 200653 | A transaction made a view and dropped it again, and missed the `DROP` of the view beneath | Fixed: each statement's footprint counts, and not only their sum |
+| 200231 | PostgreSQL could not run a batch in its place (`55006`), and by chance gave the same error in a later one | The test's mistake: now undecided |
 
 ## Wrong guesses
 
