@@ -337,6 +337,28 @@ fn the_definitions_that_a_transaction_used_are_checked_where_it_is_published() -
 }
 
 #[test]
+fn an_index_that_weir_makes_for_itself_fails_no_change_of_the_schema() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut reader) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    load(&mut admin, 20_000)?;
+    let view = "MATERIALIZED VIEW v WITH (key = 'k') AS SELECT id, a AS k, b FROM t";
+    admin.batch_execute(&format!("UPDATE t SET a = 1 WHERE id < 5000; CREATE {view}"))?;
+    admin.batch_execute(&format!(
+        "BEGIN; SELECT FROM v WHERE k = 2; CREATE OR REPLACE {view} WHERE id <> 0"
+    ))?;
+    let first = "SELECT id FROM v WHERE k = 1 ORDER BY b LIMIT 1";
+    let plan = rows(&mut reader, &format!("EXPLAIN {first}"))?;
+    wait_for("the order to be learned", || {
+        assert_eq!(rows(&mut reader, first)?, "0");
+        ensure!(rows(&mut reader, &format!("EXPLAIN {first}"))? != plan, "the same plan");
+        Ok(())
+    })?;
+    assert_eq!(codes(&mut admin, "COMMIT"), "ok");
+    assert_eq!(rows(&mut reader, first)?, "1");
+    Ok(())
+}
+
+#[test]
 fn a_rename_waits_for_a_running_change_that_used_the_old_name() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 1)?;

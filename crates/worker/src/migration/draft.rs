@@ -6,7 +6,7 @@ use std::sync::Arc;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_exec::advise;
 use weir_log::Step;
-use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId, Staleness};
+use weir_plan::{Catalog, Constraint, Edit, Ids, Index, Object, Reader, RoleId, Staleness, View};
 use weir_sql::Needs;
 use weir_sql::ddl::{Ddl, OldRows};
 use weir_types::{Notice, ReaderId, Result, TableId};
@@ -118,10 +118,14 @@ impl Draft {
         assert!(self.has_reserved_its_ids());
         self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
         let mut merged = Draft { settled: self.settled.clone(), ..Draft::new(step) };
-        let ours = written(&self.base, &self.catalog);
+        let mut ours = written(&self.base, &self.catalog);
         let theirs = difference(&self.base, &merged.base);
         if !Footprint::can_follow(&ours, &theirs, &self.base) {
-            return Err(concurrent_change());
+            if !theirs.iter().all(|edit| is_learned(edit, &self.base)) {
+                return Err(concurrent_change());
+            }
+            // What Weir has made for itself gives way. It will be learned again if it is still of use.
+            ours.splice(0..0, difference(&merged.base, &self.base));
         }
         Arc::make_mut(&mut merged.catalog).apply(&ours);
         Ok(merged)
@@ -204,6 +208,21 @@ impl Draft {
     pub(super) fn new_readers(&self) -> impl Iterator<Item = &Reader> {
         let readers = self.catalog.views().flat_map(|view| &view.readers);
         readers.filter(|reader| self.base.reader(reader.id).is_none())
+    }
+}
+
+/// Whether `edit` only adds to `base` what a [learned read](Draft::learn) needs.
+fn is_learned(edit: &Edit, base: &Catalog) -> bool {
+    let Edit::Put(object) = edit else { return false };
+    let unlearned = |view: &View| {
+        let plain = |reader: &Reader| Reader { learned: vec![], indexes: vec![], ..reader.clone() };
+        View { readers: view.readers.iter().map(plain).collect(), ..view.clone() }
+    };
+    match (base.object(object.id()), object) {
+        (None, Object::Index(index)) => index.implicit || base.table(index.table).is_none(),
+        (None, Object::Table(table)) => table.derivation.is_some(),
+        (Some(Object::View(old)), Object::View(new)) => unlearned(old) == unlearned(new),
+        _ => false,
     }
 }
 
