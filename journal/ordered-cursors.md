@@ -26,7 +26,7 @@ list, and a list from a table, so its guesses are powers of ten apart. Two of th
 
 A view needs indexes and stored tables. A second set of rules to choose them would drift from the planner's. Instead the view's read is planned once with
 permission to make whatever it wants, and what the final plan uses is kept. An order that only appears in reads is planned in the same way, the first time
-that a sort has read far more than it kept.
+that a miss has [read far more than it kept](plans-for-real-views.md).
 
 The cost is that each such index is a whole copy of its table, and nothing weighs that against the reads that it serves.
 

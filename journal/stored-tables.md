@@ -103,8 +103,8 @@ ordinary reads, and conflict.
 
 A change to one row may change thousands of stored rows, or make an expression fail. Refusing the write would let a view fail it. So the stored table is
 *suspended* in the same entry, views fall back on a plan without it, and it is built again after a pause that doubles. That makes a stored table a cache in
-the strict sense: losing it costs time only. To keep this rare, a ranking joins only tables with the same primary key, and no join is stored whose
-many-to-one partner is a count.
+the strict sense: losing it costs time only. To keep this rare, what is likeliest to fan out is stored only for
+[a read that has proved wasteful](plans-for-real-views.md).
 
 ## Building
 

@@ -5,7 +5,8 @@
 use itertools::Itertools;
 use weir_expr::Comparison::{Ge, Gt, Le, Lt};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Plan};
+use weir_plan::{Catalog, Derivation, JoinKind, Plan};
+use weir_types::TableId;
 
 use crate::planner::{Compiled, Planner, advised, pattern_of};
 use crate::step::{Grouping, Method, Step};
@@ -143,6 +144,9 @@ impl<'a> Review<'a> {
         if aggregates.is_empty() && !grouping.sorted_by.is_empty() {
             return None;
         }
+        if input.all().filter_map(Step::access).any(|access| self.is_bucketed(access.table)) {
+            return None;
+        }
         let Compiled { params, constants, .. } = self.compiled;
         // The comparisons of order between a row's column and something that is no literal.
         let (mut ranges, filters) = (Vec::new(), aggregates.iter().flat_map(|of| &of.filter));
@@ -172,7 +176,7 @@ impl<'a> Review<'a> {
                 "rows that come from a limit, a window or a function cannot be stored"
             }
             () if has(|step| matches!(step, Step::Join(_))) => {
-                "the join is many-to-many: if its groups were stored, one write could change any number of them"
+                "the join is many-to-many, so one write could change any number of stored groups, or it repeats the rows that are aggregated"
             }
             () => {
                 "only a view's own counts, sums and extremes are stored, and a read's of plain columns"
@@ -187,6 +191,17 @@ impl<'a> Review<'a> {
         let keys = step.all().filter_map(Step::access).flat_map(|access| &access.key);
         let mut exprs = step.all().flat_map(tests_of).chain(keys.map(|(value, _)| value));
         exprs.any(|expr| expr.contains(&is_given))
+    }
+
+    /// Whether a table is read by buckets of values, each of which has few rows.
+    fn is_bucketed(&self, table: TableId) -> bool {
+        self.catalog.beneath(table).into_iter().any(|id| {
+            match self.catalog.table(id).and_then(|table| table.derivation.as_deref()) {
+                Some(Derivation::Groups(groups)) => groups.key.iter().any(Expr::is_bucket),
+                Some(Derivation::Join(join)) => join.computed.iter().any(Expr::is_bucket),
+                None => false,
+            }
+        })
     }
 
     /// Whether `step` has few rows with the same values in `columns`, however large the tables are.
@@ -225,10 +240,18 @@ impl<'a> Review<'a> {
             }
             Step::Join(join) => {
                 let width = join.left.width();
-                let (left, right): (Vec<_>, Vec<_>) = columns.iter().partition(|&&c| c < width);
+                let (mut left, right): (Vec<_>, Vec<_>) = columns.iter().partition(|&&c| c < width);
                 let mut right = right.into_iter().map(|column| column - width).collect_vec();
                 if let Method::Hash(keys) = &join.method {
                     right.extend(keys.iter().filter_map(|key| key.right.as_column()));
+                }
+                // A row that was looked up by one value has that value too.
+                if let (Method::Probe(by), Step::Scan(scan), JoinKind::Inner) =
+                    (&join.method, &join.right, join.kind)
+                    && let ([by], [_]) = (&by[..], &scan.access.key[..])
+                    && right.iter().any(|&c| scan.columns[c] == scan.order.columns[0].column)
+                {
+                    left.extend(by.as_column());
                 }
                 self.has_few(&join.left, &left)
                     && (!join.kind.keeps_right() || self.has_few(&join.right, &right))

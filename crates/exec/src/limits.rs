@@ -68,6 +68,12 @@ pub const WASTE_FACTOR: usize = 4;
 pub const MAX_PATTERN_NODES: usize = 128;
 /// An aggregate is moved below each join in two ways, so the search doubles with every one.
 pub const MAX_JOINS_BELOW_AGGREGATE: usize = 10;
+/// And it is taken apart in several more, so one statement stops after trying to store this many.
+pub const MAX_AGGREGATES_TRIED: usize = 2_000;
+/// The widths, as powers of two, of the buckets by which a range is counted. The last has all values.
+pub const BUCKET_BITS: [u8; 4] = [6, 12, 18, 64];
+/// The largest plan that is written out once for each of those.
+pub const MAX_REPEATED_OPERATORS: usize = 32;
 /// The largest expression that a stored table may have.
 pub const MAX_STORED_NODES: usize = 1024;
 /// The bounds on a plan with its views written out.
@@ -79,6 +85,6 @@ pub const MAX_INLINED_NODES: usize = 256;
 pub const MAX_TEST_CONSTANTS: u64 = 96 << 20;
 
 const _: () = assert!(ROW_FUEL * SORTED_RUN_ROWS as u64 <= fuel::SLICE);
-const _: () = assert!(MAX_BLOCK_JOINS + MAX_VARIANTS + 1 < u128::BITS as usize);
+const _: () = assert!(MAX_BLOCK_JOINS + 2 * MAX_VARIANTS + 1 < u128::BITS as usize);
 const _: () = assert!(FIRST_ROWS < MAX_HEAD_ROWS && MAX_HEAD_ROWS <= PAGE_ROWS);
 const _: () = assert!(MAX_TINY_PAGES * TINY_PAGE_BYTES <= ROUND_BYTES);

@@ -263,7 +263,10 @@ impl Transaction {
             (Question::Referrers(_, nth, key), Some(Derivation::Join(join))) => {
                 let limit = Some(Expr::literal(MAX_REFERRERS as i64 + 1));
                 let (holder, columns) = join.referrers_in(*id, *nth, stored);
-                let keys = pinned(holder, &columns, key)?
+                let given = columns.into_iter().zip(key.values());
+                let (columns, values): (Vec<_>, Vec<_>) =
+                    given.filter_map(|(column, value)| Some((column?, value))).unzip();
+                let keys = pinned(holder, &columns, &Key::of(&values))?
                     .select(stored.primary_key(scope.table(holder)?).columns.clone());
                 keys.top_k(Top { limit, ..Top::default() })
             }

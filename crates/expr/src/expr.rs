@@ -218,6 +218,21 @@ impl Expr {
         call
     }
 
+    /// Which stretch of `2^bits` units a number or a time lies in. A greater value is never in a lesser
+    /// one. With 64 bits, and for other types, there is only one.
+    #[must_use]
+    pub fn bucket(self, bits: u8) -> Self {
+        Self::Call(
+            Function::known("bucket of(T, int4)"),
+            vec![self, Self::literal(i32::from(bits))],
+        )
+    }
+
+    /// Whether it is a [`bucket`](Self::bucket).
+    pub fn is_bucket(&self) -> bool {
+        matches!(self, Self::Call(function, _) if function.name() == "bucket of")
+    }
+
     /// `self - other`, for integers, as a `bigint`.
     #[must_use]
     pub fn minus(self, other: Self) -> Self {

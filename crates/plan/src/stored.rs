@@ -76,21 +76,28 @@ impl StoredJoin {
         self.parts[..nth].iter().map(|part| part.columns.len()).sum()
     }
 
-    /// The table, and its columns, in which to look for the rows that refer to partner `nth`. That is
-    /// the join's `own` table, unless the partner is stored too. Every write beneath such a partner changes
-    /// those rows, so writers that read them would conflict, and they read the root's instead.
+    /// The table in which to look for the rows that refer to partner `nth`, and for each column of that
+    /// partner's key, the table's column that has it, unless all rows agree on it.
+    ///
+    /// The table is the join's `own`, unless the partner is stored too. Every write beneath such a partner
+    /// changes those rows, so writers that read them would conflict. They read the root's instead.
     pub fn referrers_in(
         &self,
         own: TableId,
         nth: usize,
         catalog: &Catalog,
-    ) -> (TableId, Vec<usize>) {
+    ) -> (TableId, Vec<Option<usize>>) {
         let (root, partner) = (&self.parts[0], &self.parts[nth]);
         let is_stored =
             catalog.table(partner.table).is_some_and(|table| table.derivation.is_some());
-        let in_root = partner.key.iter().map(|&column| root.columns.get(column)?.as_column());
-        let in_root = in_root.collect::<Option<_>>().filter(|_| is_stored);
-        in_root.map_or_else(|| (own, partner.key.clone()), |columns| (root.table, columns))
+        let in_root = |&column: &usize| {
+            let kept = root.columns.get(column)?;
+            (kept.as_column().is_some() || kept.is_constant()).then(|| kept.as_column())
+        };
+        match partner.key.iter().map(in_root).collect::<Option<_>>().filter(|_| is_stored) {
+            Some(columns) => (root.table, columns),
+            None => (own, partner.key.iter().copied().map(Some).collect()),
+        }
     }
 }
 

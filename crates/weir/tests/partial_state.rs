@@ -360,3 +360,43 @@ fn an_order_that_reads_keep_asking_for_gets_an_index() {
         assert!((5..100).contains(&rows_read), "{rows_read} rows were read");
     }
 }
+
+#[test]
+fn a_wasteful_read_is_learned_while_its_rows_are_written() {
+    let (cluster, mut client) = start(options());
+    let setup = "CREATE TABLE tags (tag int, story_id bigint, PRIMARY KEY (tag, story_id));
+        INSERT INTO stories SELECT g, CASE WHEN g % 500 = 0 THEN 'rare' ELSE 'usual' END
+            FROM generate_series(1, 2000) g;
+        INSERT INTO tags SELECT t, id FROM stories, generate_series(1, 2) t";
+    client.batch_execute(setup).unwrap();
+    let view = "CREATE MATERIALIZED VIEW tagged WITH (key = 'tag') AS
+        SELECT tag, s.* FROM tags JOIN story_votes s ON s.id = story_id";
+    client.batch_execute(view).unwrap();
+    let read = "SELECT id, votes FROM tagged WHERE tag = 2 AND title = 'rare' ORDER BY votes DESC, id LIMIT 3";
+
+    std::thread::scope(|scope| {
+        for (worker, nth) in cluster.workers.iter().zip(0..3) {
+            scope.spawn(move || {
+                let mut client = worker.connect().unwrap();
+                for account in nth * 100..nth * 100 + 30 {
+                    let story = if account % 3 == 0 { 500 } else { 1500 };
+                    let vote = format!("INSERT INTO votes VALUES ({account}, {story})");
+                    client.batch_execute(&vote).unwrap();
+                    client.batch_execute(read).unwrap();
+                }
+            });
+        }
+    });
+    wait_for("the read to need few rows", || {
+        // This also makes the next read a miss, and puts it after every vote.
+        client.batch_execute("INSERT INTO votes SELECT count(*), 7 FROM votes")?;
+        client.batch_execute(read)?;
+        let plan = format!("{:?}", text_rows(&mut client, &format!("EXPLAIN {read}"))?);
+        anyhow::ensure!(plan.contains("(tag, title,") && !plan.contains("Sort"), "{plan}");
+        Ok(())
+    })
+    .unwrap();
+    let rows = client.query(read, &[]).unwrap();
+    let rows = Vec::from_iter(rows.iter().map(|row| (row.get(0), row.get(1))));
+    assert_eq!(rows, [(1500_i64, 60_i64), (500, 30), (1000, 0)]);
+}

@@ -161,7 +161,10 @@ fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
         }
         Some(Derivation::Join(join)) => {
             let referrers = |nth| join.referrers_in(table.id, nth, catalog);
-            (1..join.parts.len()).map(referrers).map(|(id, key)| pinned(id, &key)).collect()
+            (1..join.parts.len())
+                .map(referrers)
+                .map(|(id, key)| pinned(id, &key.into_iter().flatten().collect_vec()))
+                .collect()
         }
     }
 }

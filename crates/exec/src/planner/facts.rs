@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use weir_expr::{Comparison, Expr};
-use weir_plan::{Catalog, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind};
+use weir_plan::{
+    Catalog, Column, Derivation, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind,
+};
 use weir_types::Value;
 
 use crate::limits::MAX_OPERATORS_TRIED;
@@ -305,10 +307,38 @@ fn determines(
 
 /// Whether `column` of `plan` is a table's, and cannot be NULL.
 pub(super) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bool {
-    let within = |plan: &Plan, column| is_never_null(plan, column, catalog);
+    comes_from(plan, column, catalog, |origin| origin.not_null)
+}
+
+/// The rows of `plan` that have a value in `column`.
+pub(super) fn without_nulls(plan: &Plan, column: usize, catalog: &Catalog) -> Plan {
+    match is_never_null(plan, column, catalog) {
+        true => plan.clone(),
+        false => plan.clone().filter(!Expr::Column(column).is_null()),
+    }
+}
+
+/// Whether each value in `column` of `plan` is copied from a table's column that passes `test`.
+pub(super) fn comes_from(
+    plan: &Plan,
+    column: usize,
+    catalog: &Catalog,
+    test: fn(&Column) -> bool,
+) -> bool {
+    let within = |plan: &Plan, column| comes_from(plan, column, catalog, test);
     match plan {
         Plan::Table { id, .. } => {
-            catalog.table(*id).is_some_and(|table| table.columns[column].not_null)
+            catalog.table(*id).is_some_and(|table| match table.derivation.as_deref() {
+                Some(Derivation::Groups(groups)) => {
+                    let source = Plan::Table { id: groups.source, width: 0 };
+                    groups
+                        .key
+                        .get(column)
+                        .and_then(Expr::as_column)
+                        .is_some_and(|c| within(&source, c))
+                }
+                _ => test(&table.columns[column]),
+            })
         }
         Plan::Filter { input, .. } => within(input, column),
         Plan::Project { input, exprs } => {

@@ -246,7 +246,9 @@ impl Planner<'_> {
             let tests = ([&due.own[..], &due.known].concat(), &due.own_risky[..]);
             let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
             // A side that is not keyed might not fit in memory, so it is probed if at all possible.
-            if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed()) {
+            // And a view does not read all of a key's list, which may be very long, for a part of it.
+            let is_narrower = self.reads_views && each < whole.cost;
+            if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed() || is_narrower) {
                 return Ok(candidate);
             }
             let is_single = candidate.right.is_single;

@@ -33,7 +33,9 @@ pub(crate) use self::advice::{advised, read_of};
 use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
 pub use self::pattern::pattern_of;
-use crate::limits::{MAX_OPERATORS_TRIED, MAX_SENT_BYTES, MAX_TEST_CONSTANTS};
+use crate::limits::{
+    MAX_AGGREGATES_TRIED, MAX_OPERATORS_TRIED, MAX_SENT_BYTES, MAX_TEST_CONSTANTS,
+};
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
 
@@ -53,6 +55,7 @@ pub(crate) struct Planner<'a> {
     /// The parameters that a view is filtered by, but not keyed by.
     broad_params: BTreeSet<usize>,
     tries_left: usize,
+    aggregates_left: usize,
 }
 
 /// A value that is computed before a statement runs, and becomes one more parameter.
@@ -85,12 +88,14 @@ impl<'a> Planner<'a> {
             constants: Vec::new(),
             broad_params: BTreeSet::new(),
             tries_left: MAX_OPERATORS_TRIED,
+            aggregates_left: MAX_AGGREGATES_TRIED,
         }
     }
 
     /// Plans a statement, whose rows are to come in `order`.
     pub fn compile(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
+        self.aggregates_left = MAX_AGGREGATES_TRIED;
         self.broad_params.clear();
         for operator in plan.operators() {
             self.reads_views |= matches!(operator, Plan::View { .. });

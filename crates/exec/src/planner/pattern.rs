@@ -12,7 +12,7 @@ use super::estimate::PAGE_ROWS;
 use super::facts::nodes;
 use crate::limits::{MAX_ORDER_COLUMNS, MAX_PATTERN_NODES};
 
-/// The pattern of the first part of `plan` that only filters, sorts and aggregates one view.
+/// The pattern of the first part of `plan` that reads a view.
 pub fn pattern_of(plan: &Plan) -> Option<Plan> {
     let (pattern, _) = plan.operators().find_map(|part| reduce(part, &mut 0))?;
     let exprs = pattern.operators().flat_map(Plan::exprs).map(nodes).sum::<usize>();
@@ -28,6 +28,12 @@ fn reduce(plan: &Plan, params: &mut usize) -> Option<(Plan, Vec<Option<usize>>)>
     let (input, mut places) = match (plan, &plan.children()[..]) {
         (Plan::View { .. }, _) => return Some(every(plan.clone())),
         (_, [input]) => reduce(input, params)?,
+        // What the read joins to the view's rows does not change the order in which it wants them.
+        (Plan::Join { .. }, [left, _]) => {
+            let (input, mut places) = reduce(left, params)?;
+            places.resize(plan.width(), None);
+            return Some((input, places));
+        }
         _ => return None,
     };
     let place = |expr: &Expr| places[expr.as_column()?];
@@ -51,13 +57,14 @@ fn reduce(plan: &Plan, params: &mut usize) -> Option<(Plan, Vec<Option<usize>>)>
             Some((input.top_k(Top { order, limit, ..Top::default() }), places))
         }
         Plan::Aggregate { group, aggregates, .. } => {
-            // A count without some of the read's tests would be of no use to it.
+            // A count without some of the read's tests or joins would be of no use to it.
             let tests = |plan: &Plan| -> usize {
                 let filters = plan.operators().filter(|below| matches!(below, Plan::Filter { .. }));
                 let tests = filters.flat_map(Plan::exprs).flat_map(Expr::conjuncts);
                 tests.filter(|&test| *test != Expr::TRUE).count()
             };
-            (tests(plan) == tests(&input)).then_some(())?;
+            let is_joined = plan.operators().any(|below| matches!(below, Plan::Join { .. }));
+            (tests(plan) == tests(&input) && !is_joined).then_some(())?;
             let plain = |aggregate: &Aggregate| {
                 (aggregate.filter.is_none() && !aggregate.function.is_ordered()).then_some(())?;
                 let args = aggregate.args.iter().map(|arg| place(arg).map(Expr::Column));

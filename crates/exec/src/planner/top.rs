@@ -1,12 +1,12 @@
 //! Plans the first rows of each partition.
 
 use itertools::Itertools;
-use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr, SortKey};
+use weir_expr::{Comparison, Expr, SortKey};
 use weir_plan::{JoinKind, Numbering, Plan, Top};
 use weir_types::{Result, Value};
 
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
-use super::facts::{as_pin, bounds, carry, is_fixed, is_never_null, is_unique, pins};
+use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, pins};
 use super::{Planner, sorted};
 use crate::step::{Join, Limit, Method, Step};
 
@@ -29,6 +29,17 @@ impl Planner<'_> {
             numbering: top.numbering,
         };
         limit.stop_at_bound(&above, input.width());
+        // If the tests pick one row of each partition, those before it need only be counted.
+        let picked = (0..input.width()).filter(|&c| top.partition.contains(&c) || pins(&above, c));
+        if top.numbering.is_some()
+            && limit.count.is_none()
+            && (0..input.width()).any(|column| pins(&above, column))
+            && is_unique(input, &picked.collect_vec(), &self.catalog)
+            && !self.is_volatile(input)
+            && let Some(counted) = self.numbered_by_counting(input, top)
+        {
+            return self.plan(&counted, tests, want);
+        }
         let guess = |count: &Expr| {
             count.as_literal().and_then(Value::as_int).map_or(PAGE_ROWS, |n| n.max(0) as f64)
         };
@@ -130,18 +141,9 @@ impl Planner<'_> {
         tests: &[Expr],
         want: &Want,
     ) -> Result<Option<Planned>> {
-        let keeps_one = top.limit == Some(Expr::literal(1_i64)) && top.offset.is_none();
-        let Some(&first) = top.order.first().filter(|&key| want.order.first() == Some(key)) else {
-            return Ok(None);
-        };
-        // An aggregate passes over NULLs, so those must come last.
-        let has_value = !first.nulls_first || is_never_null(input, first.column, &self.catalog);
-        let function =
-            if first.descending { AggregateFunction::Max } else { AggregateFunction::Min };
-        let best = [Aggregate::new(function, vec![Expr::Column(first.column)])];
-        let is_useful = keeps_one && has_value && want.rows.is_some();
-        let stored = is_useful.then(|| self.stored_aggregate(input, &top.partition, &best));
-        let Some(stored) = stored.flatten() else { return Ok(None) };
+        let is_wanted = |key: &&SortKey| want.order.first() == Some(key) && want.rows.is_some();
+        let Some(&first) = top.order.first().filter(is_wanted) else { return Ok(None) };
+        let Some(stored) = self.stored_firsts(input, top) else { return Ok(None) };
         let (of_keys, _) = carry(tests.to_vec(), |c| top.partition.iter().position(|&p| p == c));
         let count = top.partition.len();
         let want = Want { order: vec![SortKey { column: count, ..first }], ..want.clone() };

@@ -25,10 +25,12 @@ impl Planner<'_> {
             {
                 return Ok(best);
             }
+            let is_sorted = want.rows.is_some() && best.ordered < want.order.len();
+            let ranked = is_sorted.then(|| self.with_stored_firsts(&block)).flatten();
             let variants = [
                 from_lists(&block)?,
                 from_subqueries(&block),
-                self.with_rankings(&block, want, &best)?,
+                self.with_rankings(ranked.as_ref().unwrap_or(&block), want, &best)?,
             ];
             for variant in variants.into_iter().flatten().take(MAX_VARIANTS) {
                 let mut planned = self.arrange(&variant, want)?;

@@ -16,9 +16,11 @@ use crate::database::{Database, bind};
 use crate::shapes::learn;
 
 const SIZES: [usize; 2] = [400, 1600];
+/// The heads of a few lists. Those of the smaller database may not be full.
+const FEW_ROWS: usize = 400;
 
 /// A line of a file as SQL, for a database of `size`.
-pub fn expand(line: &str, size: usize) -> String {
+fn expand(line: &str, size: usize) -> String {
     let line = line.replace("FROM series", "FROM generate_series(1, $N) g");
     let line = line.replace("$N", &size.to_string());
     let Some((name, rest)) = line.strip_prefix("VIEW ").and_then(|v| v.split_once(" (")) else {
@@ -65,7 +67,7 @@ fn failures(case: &str, databases: &[Database; 2]) -> Vec<String> {
         let mut databases = databases.each_ref().map(Database::copy);
         let [(small, small_bytes, _), (large, large_bytes, explanation)] =
             [0, 1].map(|nth| measure(&mut databases[nth], &expand(sql, SIZES[nth])));
-        let grows = large * small_bytes > 2 * small * large_bytes;
+        let grows = large > FEW_ROWS && large * small_bytes > 2 * small * large_bytes;
         let Explanation { steps, stored, caveats } = explanation;
         let is_explained = match mark.split_once(": ") {
             Some((_, words)) => caveats.iter().any(|caveat| caveat.contains(words)),
@@ -97,4 +99,4 @@ macro_rules! files {
     )*};
 }
 
-files!(chat, code, shop, music, games);
+files!(chat, code, forum, shop, music, games);

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use weir_exec::{Budget, Explanation, Pass, Program, Snapshot, Transaction, advise};
-use weir_expr::{Aggregate, Context, Expr, SortKey};
+use weir_expr::{Aggregate, Comparison, Context, Expr, SortKey};
 use weir_harness::RandomSql;
 use weir_plan::{
     Catalog, Corrections, Edit, LearnedRead, OutputColumn, Plan, Query, Reader, Staleness, Top,
@@ -156,8 +156,13 @@ impl Run {
     fn reads_to_learn(&mut self, view: &View, reader: &Reader) -> Vec<LearnedRead> {
         let (rows, width) = (keyed(view, reader), view.query.columns.len());
         let limit = Some(Expr::literal(2_i64));
-        let page =
-            rows.clone().top_k(Top { order: self.random.order(width), limit, ..Top::default() });
+        let order = if view.query.order.is_empty() || self.random.one_in(3) {
+            self.random.order(width)
+        } else {
+            view.query.order.clone()
+        };
+        let order = order.into_iter().filter(|key| key.column < width).collect();
+        let page = rows.clone().top_k(Top { order, limit, ..Top::default() });
         let count = rows.aggregate(Vec::new(), vec![Aggregate::count_rows()]);
         let learned = |pattern| LearnedRead { pattern, is_thorough: !self.random.one_in(3) };
         [page, count].into_iter().map(learned).collect()
@@ -167,7 +172,8 @@ impl Run {
     fn learn(&mut self) {
         for view in self.catalog().views() {
             for reader in &view.readers {
-                for mut read in self.reads_to_learn(view, reader) {
+                let plain = LearnedRead { pattern: keyed(view, reader), is_thorough: false };
+                for mut read in self.reads_to_learn(view, reader).into_iter().chain([plain]) {
                     read.is_thorough = false;
                     let learned = weir_sql::ddl::learn(&self.catalog(), reader.id, &read, advise);
                     learned
@@ -301,6 +307,24 @@ impl Run {
                 let order =
                     asked.into_iter().chain((0..width).map(SortKey::ascending)).collect_vec();
                 let count = 1 + self.random.below(3);
+                let mut keyed = keyed;
+                // Some pages start after a row, as with `(a, b) > ($1, $2)`.
+                if !all.is_empty() && self.random.one_in(2) {
+                    let last = &all[self.random.below(all.len())];
+                    let value = |at: usize| Expr::Literal(last[order[at].column].clone());
+                    let after = |at: usize| {
+                        let comparison =
+                            if order[at].descending { Comparison::Lt } else { Comparison::Gt };
+                        Expr::Column(order[at].column).compare(comparison, value(at))
+                    };
+                    let tied = Expr::Column(order[0].column).equals(value(0));
+                    let test =
+                        Expr::or([after(0), Expr::and([tied, after(order.len().min(2) - 1)])]);
+                    let passes =
+                        |row: &Row| test.eval(row, &Context::default()) == Ok(Value::Bool(true));
+                    keys.iter_mut().for_each(|(_, rows)| rows.retain(passes));
+                    keyed = keyed.filter(test);
+                }
                 for (_, rows) in &mut keys {
                     reference::sort(rows, &order);
                     rows.truncate(count);

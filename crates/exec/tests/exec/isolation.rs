@@ -187,3 +187,28 @@ fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
     }
     assert!(redone > 200 && refused > 50, "{redone} redone, {refused} refused");
 }
+
+#[test]
+fn writers_of_a_count_that_ranks_several_rows_conflict_only_with_a_change_to_which_rows() {
+    let database = Database::after(
+        "CREATE TABLE taggings (tag int, post int, PRIMARY KEY (tag, post));
+         CREATE TABLE votes (voter int, post int, PRIMARY KEY (voter, post));
+         INSERT INTO taggings VALUES (1, 7), (2, 7);
+         CREATE MATERIALIZED VIEW best WITH (key = 'tag') AS SELECT tag, post, count(voter) AS n
+           FROM taggings LEFT JOIN votes USING (post) GROUP BY 1, 2 ORDER BY n DESC",
+    );
+    let write = |sql: &str| {
+        let mut open = database.begin();
+        open.run(sql).unwrap();
+        let (_, mut changes) = open.transaction.finish();
+        let consequences = open.transaction.consequences(&changes, None, &[]);
+        let consequences = futures::executor::block_on(consequences).unwrap();
+        changes.extend(consequences.derived.changes);
+        (consequences.reads, changes)
+    };
+    let (reads, changes) = write("INSERT INTO votes VALUES (1, 7)");
+    assert_eq!(changes.len(), 4, "the vote, its count and two ranked rows");
+    let conflicts = |sql| meets(&reads, &write(sql).1, database.snapshot.catalog());
+    assert!(!conflicts("INSERT INTO votes VALUES (2, 7)"));
+    assert!(conflicts("INSERT INTO taggings VALUES (3, 7)"));
+}

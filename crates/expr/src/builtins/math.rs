@@ -11,6 +11,8 @@ use crate::function::{Builtin, strict};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
+    strict("bucket of(T, int4) -> int8", bucket),
+
     strict("+(int2, int2) -> int2", |a| Value::int(a.int(0).checked_add(a.int(1)), &Int2)),
     strict("-(int2, int2) -> int2", |a| Value::int(a.int(0).checked_sub(a.int(1)), &Int2)),
     strict("*(int2, int2) -> int2", |a| Value::int(a.int(0).checked_mul(a.int(1)), &Int2)),
@@ -234,4 +236,19 @@ fn trigonometric(a: Args, function: fn(f64) -> f64) -> Result<Value> {
         return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"));
     }
     ok(result)
+}
+
+/// See [`Expr::bucket`](crate::Expr::bucket).
+fn bucket(args: Args) -> Result<Value> {
+    let whole = |float: f64| if float.is_nan() { i64::MAX } else { float.floor() as i64 };
+    let units = match args.first() {
+        Value::Int(int) => int,
+        Value::Float(float) => whole(float),
+        Value::Numeric(number) => whole(number.to_f64()),
+        Value::Date(days) => days.into(),
+        // This is about a second.
+        Value::Timestamp(micros) => micros >> 20,
+        _ => 0,
+    };
+    ok(units.checked_shr(args.int(1) as u32).unwrap_or(0))
 }

@@ -25,7 +25,8 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 8] = [
+const INTERNAL: [&str; 9] = [
+    "bucket of",
     "is minus zero",
     "exact value",
     "entry for",

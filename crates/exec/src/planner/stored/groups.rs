@@ -35,7 +35,8 @@ impl Planner<'_> {
         let joins = input.operators().filter(|plan| matches!(plan, Plan::Join { .. })).count();
         let is_worthwhile =
             self.reads_views && self.uses_stored && joins <= MAX_JOINS_BELOW_AGGREGATE;
-        if !is_worthwhile || is_unique(input, group, &self.catalog) {
+        self.aggregates_left = self.aggregates_left.saturating_sub(1);
+        if !is_worthwhile || self.aggregates_left == 0 || is_unique(input, group, &self.catalog) {
             return None;
         }
         if let Plan::Project { input, exprs } = input
@@ -68,6 +69,9 @@ impl Planner<'_> {
             let (merge, finish) = stages.second(group.len());
             let all = Plan::Union(partial.collect::<Option<_>>()?);
             return Some(all.aggregate((0..group.len()).collect(), merge).project(finish));
+        }
+        if let Some(stored) = self.range_aggregate(input, group, aggregates) {
+            return Some(stored);
         }
         let nested = nested_to_the_right(input, aggregates);
         if let Some(stored) =
@@ -158,7 +162,7 @@ impl Planner<'_> {
         })
     }
 
-    fn stored_groups(
+    pub(super) fn stored_groups(
         &mut self,
         mapped: Mapped,
         group: &[usize],
@@ -166,12 +170,10 @@ impl Planner<'_> {
     ) -> Option<Plan> {
         // A stored table is sharded and built by its first column, which had best be one of its source's.
         let keys = group.iter().map(|&column| mapped.columns[column].clone()).collect_vec();
-        let mut key = keys
-            .iter()
-            .unique()
-            .cloned()
-            .sorted_by_key(|expr| expr.as_column().is_none())
-            .collect_vec();
+        let mut key = keys.iter().unique().cloned().collect_vec();
+        if let Some(at) = key.iter().position(|expr| expr.as_column().is_some()) {
+            key[..=at].rotate_right(1);
+        }
         key.extend(group.is_empty().then(|| Expr::literal(0_i64)));
         let is_plain = key.iter().all(|expr| expr.as_column().is_some() || expr.is_constant());
         // The next `min` or `max` of a group is found by an index, so its key and its value must be in columns.
@@ -327,7 +329,7 @@ impl Planner<'_> {
 
     /// The columns of `join` that are `read`, from a stored join, if it joins the rows of one table to
     /// what they refer to.
-    fn stored_join(&mut self, join: &Plan, read: &[usize]) -> Option<Mapped> {
+    pub(super) fn stored_join(&mut self, join: &Plan, read: &[usize]) -> Option<Mapped> {
         let mut block = Block::of(join, &[], &[]).ok()??;
         for (column, output) in block.outputs.iter_mut().enumerate() {
             *output = if read.contains(&column) { output.clone() } else { Expr::NULL };
@@ -365,7 +367,11 @@ impl Planner<'_> {
             (Vec::<Option<usize>>::new(), Vec::new(), Vec::new());
         let (root_key, mut left) = (key_of(root)?, block.all());
         while left != 0 {
-            let at = |column: usize| layout.iter().position(|&known| known == Some(column));
+            let at = |column: usize| {
+                layout.iter().position(|known| {
+                    known.is_some_and(|known| block.equals(column).contains(&known))
+                })
+            };
             let link = |nth: usize| Some((nth, links(block, nth, &key_of(nth)?, &at)?));
             let (nth, (key, null_safe)) = if parts.is_empty() {
                 (root, Default::default())
@@ -373,9 +379,13 @@ impl Planner<'_> {
                 members(left).find_map(link)?
             };
             let (source, mapped) = (&block.sources[nth], &sources[nth]);
-            // A count that many rows refer to would change them all, with every write beneath it.
+            // A count that many rows refer to changes them all, with every write beneath it. That is risked
+            // only for a read that has proved wasteful, and only if the root tells which rows those are.
             let is_stored = self.catalog.table(mapped.table)?.derivation.is_some();
-            if nth != root && is_stored && !key.iter().copied().sorted().eq(0..root_key.len()) {
+            let is_shared =
+                nth != root && is_stored && !key.iter().copied().sorted().eq(0..root_key.len());
+            let is_of_root = |&at: &usize| layout[at].is_some_and(|c| block.source_of(c) == root);
+            if is_shared && !(self.is_thorough() && key.iter().all(is_of_root)) {
                 return None;
             }
             let marker = Expr::Column(layout.len());
@@ -561,14 +571,14 @@ pub(super) fn without_padding(
 }
 
 /// Aggregates in two stages, over rows that start with their group's columns.
-struct Stages {
-    partial: Vec<Aggregate>,
+pub(super) struct Stages {
+    pub partial: Vec<Aggregate>,
     merge: Vec<Aggregate>,
     finish: Vec<Expr>,
 }
 
 impl Stages {
-    fn of(aggregates: &[Aggregate]) -> Option<Stages> {
+    pub fn of(aggregates: &[Aggregate]) -> Option<Stages> {
         let mut stages = Stages { partial: Vec::new(), merge: Vec::new(), finish: Vec::new() };
         for aggregate in aggregates {
             let split = aggregate.split()?;
@@ -584,7 +594,7 @@ impl Stages {
 
     /// The second stage, for rows of `groups` group columns and then the partial aggregates: what to
     /// aggregate, and what to project from that.
-    fn second(&self, groups: usize) -> (Vec<Aggregate>, Vec<Expr>) {
+    pub fn second(&self, groups: usize) -> (Vec<Aggregate>, Vec<Expr>) {
         let merge = self.merge.iter().map(|merge| merge.map_columns(|column| column + groups));
         let finish = self.finish.iter().map(|finish| finish.map_columns(|column| column + groups));
         (merge.collect(), columns(0..groups).into_iter().chain(finish).collect())

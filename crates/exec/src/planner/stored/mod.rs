@@ -7,6 +7,7 @@
 //! plan that would be used otherwise gives the same rows.
 
 mod groups;
+mod ranges;
 mod ranking;
 mod split;
 

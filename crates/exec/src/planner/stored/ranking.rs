@@ -22,7 +22,7 @@ use crate::cursor::in_turn;
 use crate::planner::Planner;
 use crate::planner::block::{Block, Sources, Test, members};
 use crate::planner::estimate::{Planned, Want};
-use crate::planner::facts::{as_equality, equality, is_known, is_unique};
+use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique};
 
 /// What a stored join would have to hold for one root.
 struct Ranking {
@@ -37,7 +37,7 @@ struct Ranking {
     partner_keys: Vec<usize>,
     /// The block's tests of partners. Whether a row passes them all is among those too.
     verdict: Vec<Expr>,
-    /// Which of the block's columns each column of its parts is. A partner's marker is none.
+    /// Which of the block's columns each column of its parts is. A partner's marker, or a constant, is none.
     layout: Vec<Option<usize>>,
     /// The block's tests that its root must pass, over the root's own columns.
     tests: Vec<Expr>,
@@ -48,8 +48,10 @@ struct Ranking {
 struct Partner {
     nth: usize,
     mapped: Mapped,
-    /// The block's columns that give its primary key, which are the root's or an earlier partner's.
-    key: Vec<usize>,
+    /// The block's columns that are its primary key.
+    primary: Vec<usize>,
+    /// What gives that key: columns of the root or of an earlier partner, and constants.
+    key: Vec<Expr>,
     null_safe: bool,
 }
 
@@ -130,15 +132,26 @@ impl Planner<'_> {
             false => self.distinct_matches(block, nth).filter(|_| is_thorough)?,
         };
         let table = self.catalog.table(mapped.table)?;
-        let key = self.catalog.primary_key(table).columns.iter();
-        let key = key.map(|&c| Some(source.columns.start + mapped.place_of(c)?));
+        let (primary, start) = (&self.catalog.primary_key(table).columns, source.columns.start);
+        let place_of = |&column: &usize| Some(start + mapped.place_of(column)?);
+        // Part of its key may be the same for all rows, as the type in a polymorphic association is.
+        let constant = |column: &usize| {
+            let pinned = mapped.tests.iter().filter_map(as_pin).find(|pin| pin.column == *column);
+            let of_class = || block.class_of(place_of(column)?)?.value.clone();
+            pinned
+                .map(|pin| pin.value)
+                .or_else(of_class)
+                .filter(|value| value.as_literal().is_some_and(|v| !v.is_null()))
+        };
+        let linked = primary.iter().filter(|column| constant(column).is_none()).map(place_of);
+        let linked = linked.collect::<Option<Vec<_>>>().filter(|linked| !linked.is_empty())?;
         // Of equal columns, the one nearest to the root is used.
         let distance = |column| reached.iter().position(|&at| at == block.source_of(column));
         let nearest = |column| {
             distance(column)?;
             block.equals(column).filter_map(|c| Some((distance(c)?, c))).min().map(|(_, c)| c)
         };
-        let (key, null_safe) = links(block, nth, &key.collect::<Option<Vec<_>>>()?, &nearest)?;
+        let (key, null_safe) = links(block, nth, &linked, &nearest)?;
         // A count changes often, so the rows that refer to it must be found without reading stored rows.
         let is_findable = table.derivation.is_none() || key.iter().all(|&c| distance(c) == Some(0));
         // The latest row of a list changes with each new one, and may be shown to any number of readers,
@@ -148,8 +161,13 @@ impl Planner<'_> {
         let own = key.iter().filter_map(|column| column.checked_sub(root.columns.start));
         let is_shared = !is_unique(&root.plan, &own.collect_vec(), &self.catalog);
         let is_wanted = is_thorough || !(is_latest && is_shared);
+        let mut given = columns(key).into_iter();
+        let key =
+            primary.iter().filter_map(|column| constant(column).or_else(|| given.next())).collect();
+        let primary = primary.iter().filter_map(place_of).collect();
         (is_findable && is_wanted && mapped.tests.iter().all(is_storable)).then_some(Partner {
             nth,
+            primary,
             mapped,
             key,
             null_safe,
@@ -210,6 +228,9 @@ impl Planner<'_> {
                 .filter(|c| c.value.is_some() || !c.columns.iter().all(is_inside));
             partner_keys
                 .extend(given.filter_map(|c| nearest(&c.columns)).filter(|c| !own.contains(c)));
+            // A constant in its primary key is how the partner itself is found, and must stay its own.
+            partner_keys
+                .retain(|column| !partners.iter().any(|partner| partner.primary.contains(column)));
             let tests =
                 block.tests.iter().filter(|test| is_plain(test) && test.after & !(1 << root) != 0);
             verdict.extend(tests.map(|test| test.expr.clone()).filter(is_within));
@@ -223,7 +244,7 @@ impl Planner<'_> {
         for at in (0..partners.len()).rev() {
             let source = &block.sources[partners[at].nth];
             match !source.kind.keeps_right() || read.iter().any(|c| source.columns.contains(c)) {
-                true => read.extend(&partners[at].key),
+                true => read.extend(partners[at].key.iter().flat_map(Expr::columns)),
                 false => _ = partners.remove(at),
             }
         }
@@ -241,20 +262,28 @@ impl Planner<'_> {
         read.iter()
             .filter(|c| own.contains(c))
             .for_each(|&column| _ = place(&mut layout, Some(column)));
-        let kept = columns(layout.iter().flatten().map(|c| c - own.start));
+        let mut kept = columns(layout.iter().flatten().map(|c| c - own.start));
+        let constants =
+            partners.iter().flat_map(|partner| &partner.key).filter(|expr| expr.is_constant());
+        constants.for_each(|constant| _ = place(&mut kept, constant.clone()));
+        layout.resize(kept.len(), None);
         let filter = in_turn(tests.clone());
         let mut parts =
             vec![Part { table: *id, key: Vec::new(), null_safe: false, filter, columns: kept }];
-        for Partner { nth, mapped, key, null_safe } in &partners {
+        for Partner { nth, mapped, key, null_safe, .. } in &partners {
             let range = &block.sources[*nth].columns;
             let theirs = read.iter().copied().filter(|column| range.contains(column));
             let kept = theirs.clone().map(|column| mapped.columns[column - range.start].clone());
             let columns = [Expr::TRUE].into_iter().chain(kept).collect_vec();
             columns.iter().all(is_storable).then_some(())?;
-            let key = key.iter().map(|&c| layout.iter().position(|&known| known == Some(c)));
+            let key = key.iter().map(|expr| match expr.as_column() {
+                Some(column) => layout.iter().position(|&known| known == Some(column)),
+                None => parts[0].columns.iter().position(|known| known == expr),
+            });
+            let key = key.collect::<Option<_>>().expect("its key is read");
             parts.push(Part {
                 table: mapped.table,
-                key: key.collect::<Option<_>>().expect("its key is read"),
+                key,
                 null_safe: *null_safe,
                 filter: in_turn(mapped.tests.clone()),
                 columns,

@@ -1,13 +1,16 @@
 //! Takes apart an aggregate that cannot be stored as it stands, so that most of it can.
 
+use std::borrow::Cow;
+
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
-use weir_plan::{Groups, JoinKey, JoinKind, Plan};
+use weir_plan::{Groups, JoinKey, JoinKind, Plan, Top};
 
 use super::groups::{through, without_padding};
 use super::{columns, place};
 use crate::planner::Planner;
-use crate::planner::facts::{as_pin, has_params, is_unique};
+use crate::planner::block::Block;
+use crate::planner::facts::{as_pin, has_params, is_never_null, is_unique, without_nulls};
 
 impl Planner<'_> {
     /// A plan for this aggregate that reads stored groups for as much of it as can be stored.
@@ -18,7 +21,16 @@ impl Planner<'_> {
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
         let whole = self.stored_aggregate(input, group, aggregates);
-        if whole.as_ref().is_some_and(is_all_stored) || is_unique(input, group, &self.catalog) {
+        // What is left of it may be extremes that have been set apart already.
+        let is_done = |operator: &Plan| match operator {
+            Plan::Aggregate { aggregates, .. } => {
+                matches!(&aggregates[..], [only] if Groups::is_extreme(only))
+            }
+            _ => true,
+        };
+        if whole.as_ref().is_some_and(|plan| plan.operators().all(is_done))
+            || is_unique(input, group, &self.catalog)
+        {
             return whole;
         }
         // These two kinds need not read all of a group's rows, even if they are not stored.
@@ -74,14 +86,83 @@ impl Planner<'_> {
         // As a test of the rows, its filter can choose an index.
         let rows = aggregate.filter.iter().cloned().fold(input, Plan::filter);
         if !is_extreme {
-            return rows
-                .aggregate(group.to_vec(), vec![Aggregate { filter: None, ..aggregate.clone() }]);
+            let plain = vec![Aggregate { filter: None, ..aggregate.clone() }];
+            let stored = self.range_aggregate(&rows, group, &plain);
+            return stored.unwrap_or_else(|| rows.aggregate(group.to_vec(), plain));
         }
         // The `min` of a column is the first row in its order, which an index or a ranking can give.
+        // It passes over NULLs, and without them an outer join is an inner one.
+        let rows = match aggregate.args[0].as_column() {
+            Some(column) => without_nulls(&rows, column, &self.catalog),
+            None => rows,
+        };
         let values =
             rows.project([columns(group.iter().copied()), aggregate.args.clone()].concat());
         let first = Aggregate::new(aggregate.function.clone(), columns([group.len()]));
         values.aggregate((0..group.len()).collect(), vec![first])
+    }
+
+    /// If `top` keeps one row of each partition, stored rows with each partition and the value by which
+    /// that row came first.
+    pub(in crate::planner) fn stored_firsts(&mut self, input: &Plan, top: &Top) -> Option<Plan> {
+        let (first, keeps_one) = (top.order.first()?, top.limit == Some(Expr::literal(1_i64)));
+        // An aggregate passes over NULLs, so those must come last.
+        let has_value = !first.nulls_first || is_never_null(input, first.column, &self.catalog);
+        (keeps_one && top.offset.is_none() && has_value).then_some(())?;
+        let function =
+            if first.descending { AggregateFunction::Max } else { AggregateFunction::Min };
+        let best = [Aggregate::new(function, columns([first.column]))];
+        self.stored_aggregate(input, &top.partition, &best)
+    }
+
+    /// If `block` is ordered by the value that chose a source's row, as threads are by their last post, the
+    /// block with that value read from stored groups instead. It can then be ranked by them.
+    pub(in crate::planner) fn with_stored_firsts<'p>(
+        &mut self,
+        block: &Block<'p>,
+    ) -> Option<Block<'p>> {
+        let sorted_by = block.order.iter().flat_map(|(expr, _)| expr.columns());
+        sorted_by.unique().find_map(|column| {
+            let nth = block.source_of(column);
+            let (source, start) = (&block.sources[nth], block.sources[nth].columns.start);
+            let (first, origins) = match &*source.plan {
+                Plan::Project { input, exprs } => {
+                    (&**input, exprs.iter().map(Expr::as_column).collect_vec())
+                }
+                first => (first, (0..first.width()).map(Some).collect()),
+            };
+            let Plan::TopK { input, top } = first else { return None };
+            (origins[column - start] == Some(top.order.first()?.column)).then_some(())?;
+            let in_partition =
+                |c: usize| top.partition.iter().position(|&p| origins[c - start] == Some(p));
+            let own =
+                |&p: &usize| Some(start + origins.iter().position(|&origin| origin == Some(p))?);
+            let partition = top.partition.iter().map(own).collect::<Option<Vec<_>>>()?;
+            // The groups are joined as the source is, so that they are missing just where it is.
+            if source.kind == JoinKind::Left {
+                let matched = block.matched_columns(nth)?.into_iter().map(|c| c + start);
+                matched.sorted().eq(partition.iter().copied().sorted()).then_some(())?;
+            }
+            let (mut variant, added) = (block.clone(), block.sources.len());
+            let stored =
+                variant.add_source(Cow::Owned(self.stored_firsts(input, top)?), JoinKind::Left);
+            let moved = |c: usize| match source.columns.contains(&c) {
+                true => stored.start + in_partition(c).expect("it is matched"),
+                false => c,
+            };
+            let same = |&c: &usize| Expr::Column(moved(c)).not_distinct(Expr::Column(c));
+            let conditions = match source.kind {
+                JoinKind::Inner => partition.iter().map(same).collect_vec(),
+                _ => block.conditions(nth).map(|test| test.expr.map_columns(moved)).collect(),
+            };
+            variant.add_test(Expr::and(conditions), 0, Some(added)).ok()?;
+            let value = |c: usize| if c == column { stored.end - 1 } else { c };
+            // A function could tell apart two values that are equal.
+            let exprs =
+                variant.order.iter_mut().map(|(expr, _)| expr).filter(|expr| !expr.can_fail());
+            exprs.for_each(|expr| *expr = expr.map_columns(value));
+            Some(variant)
+        })
     }
 
     /// A read's own aggregate of the rows that have its parameters in some columns, such as the count of

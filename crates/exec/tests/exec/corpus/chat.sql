@@ -61,14 +61,14 @@ VIEW v (user_id) AS SELECT user_id, room_id, EXISTS (SELECT FROM messages m WHER
 SELECT * FROM v WHERE user_id = 1;
 
 VIEW v (user_id) AS SELECT user_id, room_id, (SELECT count(*) FROM messages m WHERE m.room_id = b.room_id AND m.id > b.last_read) AS unread FROM members b;
-SELECT * FROM v WHERE user_id = 2; -- warns: range
-SELECT * FROM v WHERE user_id = 1; -- grows: range
+SELECT * FROM v WHERE user_id = 2; -- warns: until
+SELECT * FROM v WHERE user_id = 1;
 
 VIEW v (user_id) AS SELECT b.user_id, b.room_id, count(m.id) AS unread FROM members b LEFT JOIN messages m ON m.room_id = b.room_id AND m.id > b.last_read GROUP BY 1, 2;
-SELECT * FROM v WHERE user_id = 2; -- warns: range
+SELECT * FROM v WHERE user_id = 2; -- warns: until
 
 VIEW v (user_id) AS SELECT b.user_id, b.room_id, count(*) FILTER (WHERE m.id > b.last_read) AS unread, max(m.id) AS last FROM members b JOIN messages m ON m.room_id = b.room_id GROUP BY 1, 2;
-SELECT * FROM v WHERE user_id = 2; -- warns: range
+SELECT * FROM v WHERE user_id = 2; -- warns: until
 
 VIEW v (user_id) AS SELECT b.user_id, m.id, m.body FROM members b JOIN messages m USING (room_id) WHERE NOT EXISTS (SELECT FROM blocks k WHERE k.user_id = b.user_id AND k.blocked_id = m.sender_id);
 SELECT * FROM v WHERE user_id = 1 ORDER BY id DESC LIMIT 20;

@@ -57,7 +57,7 @@ VIEW v (owner_id) AS SELECT r.owner_id, count(DISTINCT s.user_id) AS fans FROM r
 SELECT * FROM v WHERE owner_id = 1;
 
 VIEW v (topic) AS SELECT t.topic, count(*) AS stars FROM topics t JOIN stars s USING (repo_id) GROUP BY 1;
-SELECT * FROM v WHERE topic = 't1'; -- grows: many-to-many
+SELECT * FROM v WHERE topic = 't1';
 
 VIEW v (user_id) AS SELECT s.user_id, s.at, r.name, u.login FROM stars s JOIN repos r ON r.id = s.repo_id JOIN users u ON u.id = r.owner_id;
 SELECT * FROM v WHERE user_id = 1 ORDER BY at DESC LIMIT 20;
@@ -75,6 +75,13 @@ SELECT * FROM v WHERE repo_id = 1 ORDER BY opened DESC LIMIT 20;
 
 VIEW v (repo_id) AS SELECT i.repo_id, i.id, coalesce(max(c.at), i.opened) AS active FROM issues i LEFT JOIN comments c ON c.issue_id = i.id GROUP BY i.id;
 SELECT * FROM v WHERE repo_id = 1 ORDER BY active DESC LIMIT 20;
+
+VIEW v (repo_id) AS SELECT i.repo_id, i.id, c.at, c.author_id FROM issues i LEFT JOIN LATERAL (SELECT * FROM comments WHERE issue_id = i.id ORDER BY at DESC LIMIT 1) c ON true ORDER BY coalesce(c.at, i.opened) DESC;
+SELECT * FROM v WHERE repo_id = 1 LIMIT 20;
+
+VIEW last (issue_id) AS SELECT DISTINCT ON (issue_id) * FROM comments ORDER BY issue_id, id DESC;
+VIEW v (repo_id) AS SELECT i.repo_id, i.id, c.id AS comment, c.author_id FROM issues i JOIN last c ON c.issue_id = i.id;
+SELECT * FROM v WHERE repo_id = 1 ORDER BY comment DESC LIMIT 20;
 
 VIEW v (repo_id) AS SELECT repo_id, id, opened FROM issues WHERE state = 'blocked' ORDER BY opened DESC;
 SELECT * FROM v WHERE repo_id = 1 LIMIT 20;
@@ -126,3 +133,7 @@ SELECT * FROM v WHERE repo_id = 1;
 
 VIEW v () AS SELECT r.id, r.name, 3 * (SELECT count(*) FROM stars WHERE repo_id = r.id) + (SELECT count(*) FROM issues WHERE repo_id = r.id) AS score FROM repos r WHERE NOT private ORDER BY score DESC LIMIT 20;
 SELECT * FROM v;
+
+VIEW counts (id) AS SELECT r.id, r.name, count(s.user_id) AS stars FROM repos r LEFT JOIN stars s ON s.repo_id = r.id GROUP BY r.id;
+VIEW v (topic) AS SELECT topic, c.* FROM topics JOIN counts c ON c.id = repo_id;
+SELECT * FROM v WHERE topic = 't1' AND name = 'r7' ORDER BY stars DESC LIMIT 2;

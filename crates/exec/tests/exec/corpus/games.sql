@@ -26,10 +26,17 @@ VIEW v (game_id, country) AS SELECT s.game_id, p.country, p.name, sum(s.points) 
 SELECT * FROM v WHERE game_id = 1 AND country = 'k1' ORDER BY total DESC LIMIT 20;
 
 VIEW v (id) AS SELECT id, name, rank() OVER (ORDER BY rating DESC) AS place FROM players;
-SELECT * FROM v WHERE id = 1; -- grows: numbers
+SELECT * FROM v WHERE id = 1;
 
 VIEW v (id) AS SELECT id, 1 + (SELECT count(*) FROM players o WHERE o.rating > p.rating) AS place FROM players p;
-SELECT * FROM v WHERE id = 1; -- grows: range
+SELECT * FROM v WHERE id = 1;
+
+VIEW totals (player_id) AS SELECT game_id, player_id, sum(points) AS total FROM scores GROUP BY 1, 2;
+VIEW v (game_id, player_id) AS SELECT t.*, p.name, rank() OVER (PARTITION BY game_id ORDER BY total DESC) AS place FROM totals t JOIN players p ON p.id = t.player_id;
+SELECT * FROM v WHERE game_id = 1 AND player_id = 7;
+
+VIEW v (id) AS SELECT id, row_number() OVER (PARTITION BY country ORDER BY rating DESC, id) AS place FROM players;
+SELECT * FROM v WHERE id = 1;
 
 VIEW v () AS SELECT id, name, rank() OVER (ORDER BY rating DESC) AS place FROM players;
 SELECT * FROM v ORDER BY place LIMIT 20;

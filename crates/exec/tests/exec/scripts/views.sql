@@ -145,3 +145,35 @@ JOIN stories s ON s.author = u.id OR s.author IN (SELECT followee FROM follows W
 
 CREATE MATERIALIZED VIEW speakers WITH (key = 'story_id') AS
 SELECT DISTINCT c.story_id, u.karma FROM comments c JOIN users u ON u.id = c.author UNION SELECT story_id, weight FROM votes;
+
+CREATE MATERIALIZED VIEW standing WITH (key = 'id') AS
+SELECT id, rank() OVER (ORDER BY (score - 2) * id * id * 97 DESC) AS place FROM stories;
+
+CREATE MATERIALIZED VIEW own_standing WITH (key = 'id') AS
+SELECT id, row_number() OVER (PARTITION BY author ORDER BY score, parent DESC, id) AS place
+FROM (SELECT c.*, s.score FROM comments c LEFT JOIN stories s ON s.id = c.story_id) c;
+
+CREATE MATERIALIZED VIEW wide WITH (key = 'id') AS SELECT id, author, (id - 2) * id * id * id * 997 / 7.0 AS size FROM stories;
+
+CREATE MATERIALIZED VIEW smaller WITH (key = 'id') AS
+SELECT a.id, count(b.id), sum(b.author) FROM wide a LEFT JOIN wide b ON b.size <= a.size GROUP BY a.id;
+
+CREATE MATERIALIZED VIEW threads WITH (key = 'author') AS
+SELECT s.author, s.id, c.id AS last, c.parent
+FROM stories s LEFT JOIN LATERAL (SELECT * FROM comments WHERE story_id = s.id ORDER BY id DESC LIMIT 1) c ON true
+ORDER BY c.id DESC;
+
+CREATE MATERIALIZED VIEW weights WITH (key = 'story_id') AS SELECT weight, story_id, count(*) AS n FROM votes GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW by_ones WITH (key = 'author') AS
+SELECT c.author, c.id, w.n FROM comments c LEFT JOIN weights w ON w.story_id = c.story_id AND w.weight = 1 ORDER BY w.n;
+
+CREATE MATERIALIZED VIEW by_twos WITH (key = 'author') AS
+SELECT s.author, s.id, v.weight FROM stories s JOIN votes v ON v.story_id = s.id AND v.user_id = 2 ORDER BY v.weight;
+
+CREATE MATERIALIZED VIEW others_later WITH (key = 'user_id') AS
+SELECT v.user_id, v.story_id, count(c.id) FROM votes v
+LEFT JOIN comments c ON c.story_id = v.story_id AND c.id >= v.weight AND c.author <> v.user_id GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW seen_votes WITH (key = 'author') AS
+SELECT c.author, count(*) FROM comments c JOIN votes v USING (story_id) GROUP BY 1;
