@@ -162,6 +162,7 @@ impl Planner<'_> {
         })
     }
 
+    /// An aggregate of one table's rows, read from stored groups.
     pub(super) fn stored_groups(
         &mut self,
         mapped: Mapped,
@@ -170,7 +171,8 @@ impl Planner<'_> {
     ) -> Option<Plan> {
         // A stored table is sharded and built by its first column, which had best be one of its source's.
         let keys = group.iter().map(|&column| mapped.columns[column].clone()).collect_vec();
-        let mut key = keys.iter().unique().cloned().collect_vec();
+        // Constants come last, since an extreme is looked up by the columns that the key starts with.
+        let mut key = keys.iter().unique().cloned().sorted_by_key(Expr::is_constant).collect_vec();
         if let Some(at) = key.iter().position(|expr| expr.as_column().is_some()) {
             key[..=at].rotate_right(1);
         }
@@ -182,15 +184,7 @@ impl Planner<'_> {
             is_plain && value.is_some_and(|value| value.as_column().is_some())
         };
         if !aggregates.iter().filter(|of| Groups::is_extreme(of)).all(is_indexable) {
-            let (mut mapped, mut aggregates) = (mapped, aggregates.to_vec());
-            for extreme in aggregates.iter_mut().filter(|of| Groups::is_extreme(of)) {
-                let value = mapped.compose(&counted_value(extreme))?;
-                let column = place(&mut mapped.columns, value);
-                *extreme = Aggregate::new(extreme.function.clone(), columns([column]));
-            }
-            let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
-            let mapped = self.stored_columns(mapped, &read.collect_vec())?;
-            return self.stored_groups(mapped, group, &aggregates);
+            return self.with_stored_extremes(mapped, group, aggregates);
         }
         let mut wanted = aggregates.to_vec();
         for aggregate in &mut wanted {
@@ -261,6 +255,24 @@ impl Planner<'_> {
         let values =
             places.into_iter().zip(aggregates).map(|(at, of)| or_of_no_rows(at, of)).collect();
         Some(Plan::unit().join(JoinKind::Left, only, Vec::new(), None).project(values))
+    }
+
+    /// Likewise, over a stored table that has the groups' key, and the value of each extreme, as columns.
+    fn with_stored_extremes(
+        &mut self,
+        mut mapped: Mapped,
+        group: &[usize],
+        aggregates: &[Aggregate],
+    ) -> Option<Plan> {
+        let mut aggregates = aggregates.to_vec();
+        for extreme in aggregates.iter_mut().filter(|of| Groups::is_extreme(of)) {
+            let value = mapped.compose(&counted_value(extreme))?;
+            let column = place(&mut mapped.columns, value);
+            *extreme = Aggregate::new(extreme.function.clone(), columns([column]));
+        }
+        let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+        let mapped = self.stored_columns(mapped, &read.collect_vec())?;
+        self.stored_groups(mapped, group, &aggregates)
     }
 
     /// Whether a transaction's changes to a table are the same whatever others have written. The log could

@@ -20,7 +20,7 @@ use super::groups::links;
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
 use crate::planner::Planner;
-use crate::planner::block::{Block, Sources, Test, members};
+use crate::planner::block::{Block, Class, Sources, Test, members};
 use crate::planner::estimate::{Planned, Want};
 use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique};
 
@@ -215,22 +215,7 @@ impl Planner<'_> {
 
         let (mut partner_keys, mut verdict) = (Vec::new(), Vec::new());
         if is_thorough {
-            // A partner's column leads to the rows if it has a value, or gets one from outside the join.
-            let is_inside = |&column: &usize| within >> block.source_of(column) & 1 == 1;
-            let nearest = |columns: &[usize]| {
-                let sources = [root].into_iter().chain(partners.iter().map(|partner| partner.nth));
-                { sources }
-                    .find_map(|nth| columns.iter().copied().find(|&c| block.source_of(c) == nth))
-            };
-            let given = block
-                .classes
-                .iter()
-                .filter(|c| c.value.is_some() || !c.columns.iter().all(is_inside));
-            partner_keys
-                .extend(given.filter_map(|c| nearest(&c.columns)).filter(|c| !own.contains(c)));
-            // A constant in its primary key is how the partner itself is found, and must stay its own.
-            partner_keys
-                .retain(|column| !partners.iter().any(|partner| partner.primary.contains(column)));
+            partner_keys = leading_columns(block, root, &partners);
             let tests =
                 block.tests.iter().filter(|test| is_plain(test) && test.after & !(1 << root) != 0);
             verdict.extend(tests.map(|test| test.expr.clone()).filter(is_within));
@@ -270,25 +255,8 @@ impl Planner<'_> {
         let filter = in_turn(tests.clone());
         let mut parts =
             vec![Part { table: *id, key: Vec::new(), null_safe: false, filter, columns: kept }];
-        for Partner { nth, mapped, key, null_safe, .. } in &partners {
-            let range = &block.sources[*nth].columns;
-            let theirs = read.iter().copied().filter(|column| range.contains(column));
-            let kept = theirs.clone().map(|column| mapped.columns[column - range.start].clone());
-            let columns = [Expr::TRUE].into_iter().chain(kept).collect_vec();
-            columns.iter().all(is_storable).then_some(())?;
-            let key = key.iter().map(|expr| match expr.as_column() {
-                Some(column) => layout.iter().position(|&known| known == Some(column)),
-                None => parts[0].columns.iter().position(|known| known == expr),
-            });
-            let key = key.collect::<Option<_>>().expect("its key is read");
-            parts.push(Part {
-                table: mapped.table,
-                key,
-                null_safe: *null_safe,
-                filter: in_turn(mapped.tests.clone()),
-                columns,
-            });
-            layout.extend([None].into_iter().chain(theirs.map(Some)));
+        for partner in &partners {
+            parts.push(partner.part(block, &read, &parts[0], &mut layout)?);
         }
         let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
         let computed =
@@ -305,6 +273,50 @@ impl Planner<'_> {
             join: StoredJoin { parts, computed },
         })
     }
+}
+
+impl Partner {
+    /// Its part of a stored join with this `root`. The columns of it that are `read` are added to `layout`.
+    fn part(
+        &self,
+        block: &Block,
+        read: &[usize],
+        root: &Part,
+        layout: &mut Vec<Option<usize>>,
+    ) -> Option<Part> {
+        let Partner { nth, mapped, key, null_safe, .. } = self;
+        let range = &block.sources[*nth].columns;
+        let theirs = read.iter().copied().filter(|column| range.contains(column));
+        let kept = theirs.clone().map(|column| mapped.columns[column - range.start].clone());
+        let columns = [Expr::TRUE].into_iter().chain(kept).collect_vec();
+        columns.iter().all(is_storable).then_some(())?;
+        let key = key.iter().map(|expr| match expr.as_column() {
+            Some(column) => layout.iter().position(|&known| known == Some(column)),
+            None => root.columns.iter().position(|known| known == expr),
+        });
+        let key = key.collect::<Option<_>>().expect("its key is read");
+        layout.extend([None].into_iter().chain(theirs.map(Some)));
+        let filter = in_turn(mapped.tests.clone());
+        Some(Part { table: mapped.table, key, null_safe: *null_safe, filter, columns })
+    }
+}
+
+/// The columns of `partners` that lead to the rows of `root`: those that have a value, or get one from
+/// some other source.
+fn leading_columns(block: &Block, root: usize, partners: &[Partner]) -> Vec<usize> {
+    let sources =
+        [root].into_iter().chain(partners.iter().map(|partner| partner.nth)).collect_vec();
+    let distance = |column| sources.iter().position(|&nth| nth == block.source_of(column));
+    let leading = |class: &Class| {
+        let is_given =
+            class.value.is_some() || class.columns.iter().any(|&c| distance(c).is_none());
+        let (steps, nearest) =
+            class.columns.iter().filter_map(|&c| Some((distance(c)?, c))).min()?;
+        // A constant in its primary key is how the partner itself is found, and must stay its own.
+        (is_given && steps > 0 && !partners[steps - 1].primary.contains(&nearest))
+            .then_some(nearest)
+    };
+    block.classes.iter().filter_map(leading).collect()
 }
 
 /// Whether `test` filters the block's rows, and may be tried on any row.

@@ -177,3 +177,6 @@ LEFT JOIN comments c ON c.story_id = v.story_id AND c.id >= v.weight AND c.autho
 
 CREATE MATERIALIZED VIEW seen_votes WITH (key = 'author') AS
 SELECT c.author, count(*) FROM comments c JOIN votes v USING (story_id) GROUP BY 1;
+
+CREATE MATERIALIZED VIEW of_one_kind WITH (key = 'author') AS
+SELECT author, kind, story_id, max(id) FROM (SELECT *, 1 AS kind FROM comments) c GROUP BY 1, 2, 3;
