@@ -179,4 +179,5 @@ CREATE MATERIALIZED VIEW seen_votes WITH (key = 'author') AS
 SELECT c.author, count(*) FROM comments c JOIN votes v USING (story_id) GROUP BY 1;
 
 CREATE MATERIALIZED VIEW of_one_kind WITH (key = 'author') AS
-SELECT author, kind, story_id, max(id) FROM (SELECT *, 1 AS kind FROM comments) c GROUP BY 1, 2, 3;
+SELECT author, kind, story_id, max(id)
+FROM (SELECT author, 1 AS kind, story_id, id FROM comments UNION ALL SELECT author, 2, score, id FROM stories) c GROUP BY 1, 2, 3;
