@@ -94,12 +94,13 @@ that the migration changed. A writer with DDL was always excused, and could also
 Any other is excused only if it fits before the migration, the migration fits after it, and a *later* transaction may have read its rows. Or if all that keeps it from
 following the migration is a new constraint, broken by rows that it went on to change.
 
-The first 1,030 histories under those rules had three failures.
+The first 1,030 histories under those rules had three failures, and the next 1,400 had one.
 
 | Seed | Cause | |
 |---|---|---|
 | 200351 | A transaction dropped an index and made it again. That left no edit, so it missed another's `DROP` of the index | Fixed: what a statement puts back counts as written |
 | 200653 | A transaction made a view and dropped it again, and missed the `DROP` of the view beneath | Fixed: each statement's footprint counts, and not only their sum |
+| 400276 | Weir removed an index of its own, and that failed a transaction which had altered a table with a foreign key | Fixed: the key needs one index, and not all that would do |
 | 200231 | PostgreSQL could not run a batch in its place (`55006`), and by chance gave the same error in a later one | The test's mistake: now undecided |
 
 ## Wrong guesses

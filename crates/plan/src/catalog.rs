@@ -349,6 +349,13 @@ impl Catalog {
             .find(|index| index.ready && index.key_columns().starts_with(columns))
     }
 
+    /// The one index of `table` that is kept for finding the rows which refer by `key`. A user's own is
+    /// preferred, so that Weir's can go.
+    pub fn index_for_key(&self, table: TableId, key: &ForeignKey) -> Option<&Arc<Index>> {
+        let fitting = self.indexes_of(table).iter().filter(|index| index.leads_with(&key.columns));
+        fitting.min_by_key(|index| (!index.ready, index.implicit))
+    }
+
     /// Every foreign key, with the table that has it.
     pub fn foreign_keys(&self) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
         self.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))

@@ -123,10 +123,7 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
         readers.flat_map(|reader| &reader.indexes).copied().collect();
     for table in catalog.tables() {
         for key in &table.foreign_keys {
-            let indexes = catalog.indexes_of(table.id).iter();
-            let fitting = indexes.filter(|index| index.leads_with(&key.columns));
-            let best = fitting.min_by_key(|index| (!index.ready, index.implicit));
-            needed.extend(best.map(|index| index.id));
+            needed.extend(catalog.index_for_key(table.id, key).map(|index| index.id));
         }
     }
     let is_unused = |index: &Index| {

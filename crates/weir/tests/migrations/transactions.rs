@@ -182,6 +182,7 @@ const PREMISES_SCHEMA: &str = "DROP TABLE IF EXISTS t, u, o, c CASCADE;
     CREATE TABLE u (id int PRIMARY KEY, w int); CREATE TABLE o (id int PRIMARY KEY);
     CREATE TABLE c (id int PRIMARY KEY, t int CONSTRAINT up REFERENCES t ON DELETE CASCADE);
     INSERT INTO t VALUES (1, 1, 1), (5, 5, 5); INSERT INTO c VALUES (1, 1);
+    CREATE INDEX ON c (t); CREATE INDEX spare ON c (t, id);
     CREATE INDEX by_id ON o (id); CREATE VIEW v AS SELECT id FROM u; GRANT ALL ON t, u TO web";
 
 #[test]
@@ -308,6 +309,7 @@ fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Re
         ("CREATE VIEW ids AS SELECT count(*), max(id) FROM u", "ALTER TABLE u ADD z int", "ok"),
         // Indexes, stored tables and comments are no part of a definition.
         (&insert, "CREATE INDEX ON t (y)", "ok"),
+        ("ALTER TABLE c ADD z int", "DROP INDEX spare", "ok"),
         (&insert, view, "ok"),
         (&insert, "COMMENT ON TABLE t IS 'new'", "ok"),
         (&insert, rename, "ok"),

@@ -177,10 +177,9 @@ impl Footprint {
             if let Some(referent) = base.index(key.references).filter(|_| is_new) {
                 self.name_columns_of(referent, base);
             }
-            let own =
-                base.indexes_of(table.id).iter().filter(|index| index.leads_with(&key.columns));
-            self.needs
-                .extend(own.map(|index| index.id).chain([key.references]).map(ObjectId::Index));
+            // For a key that exists already, any other change keeps some index.
+            let own = base.index_for_key(table.id, key).filter(|_| is_new).map(|index| index.id);
+            self.needs.extend(own.into_iter().chain([key.references]).map(ObjectId::Index));
         }
         for (number, column) in table.columns.iter().enumerate() {
             let old = base.table(table.id).and_then(|old| old.columns.get(number));
