@@ -9,8 +9,9 @@ pub const ROW_FUEL: u64 = 128;
 /// What a cursor may hold without a lease. Each takes about [`CURSOR_BYTES`] besides.
 pub const UNCHARGED_BYTES: usize = 16 << 10;
 pub const CURSOR_BYTES: usize = 1024;
-/// The room that the packing of an answer starts with.
+/// The room that the packing of an answer starts with, and that the making of a row does.
 pub const TYPICAL_ANSWER_BYTES: usize = 2048;
+pub const TYPICAL_COLUMNS: usize = 16;
 
 /// How many rows a scan asks for at first, if nothing says how many are wanted.
 pub const FIRST_ROWS: usize = 64;

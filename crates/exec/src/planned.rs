@@ -12,7 +12,7 @@ use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
 use crate::cursor::Evaluation;
-use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR};
+use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Planner, bound};
 use crate::scope::{Scope, Shared};
 use crate::{RowStream, Snapshot};
@@ -95,22 +95,16 @@ impl Program {
             return Ok(None);
         };
         let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
-        let (mut packer, mut packed) = (
-            Packer::with_capacity(TYPICAL_ANSWER_BYTES),
-            Vec::with_capacity(TYPICAL_ANSWER_BYTES / 8),
-        );
-        while let Some(rows) = evaluation.next_batch().await? {
-            let before = packer.size().1;
-            for row in rows {
-                packed.clear();
-                PackedRow::append(&row[..self.width], &mut packed);
-                packer.push(&packed);
-                if packer.size().1 > max_bytes {
-                    return Ok(None);
-                }
+        let (mut packer, mut leased) = (Packer::with_capacity(TYPICAL_ANSWER_BYTES), 0);
+        let pack = |packer: &mut Packer, row: &[Value]| {
+            if packer.size().1 <= max_bytes {
+                packer.pack(&row[..self.width]);
             }
-            if packer.size().1 > UNCHARGED_BYTES {
-                lease.grow(packer.size().1 - before)?;
+        };
+        while evaluation.advance(|row| pack(&mut packer, row)).await? {
+            match packer.size().1 {
+                bytes if bytes > max_bytes => return Ok(None),
+                bytes => lease.grow(bytes - std::mem::replace(&mut leased, bytes))?,
             }
         }
         Ok(Some(packer.finish()))

@@ -74,6 +74,29 @@ pub fn evaluate(exprs: &[Expr], input: &[Value], context: &Context) -> Result<Ro
     failure.map_or(Ok(row), Err)
 }
 
+/// Like [`evaluate`], but appends the values to `out`. After an error, some of them may be there.
+pub fn evaluate_into(
+    exprs: &[Expr],
+    input: &[Value],
+    context: &Context,
+    out: &mut Vec<Value>,
+) -> Result<()> {
+    let mut room = Room::FULL;
+    fuel::for_row(|| {
+        for expr in exprs {
+            let value = match expr {
+                Expr::Column(column) => {
+                    fuel::count(NODE_FUEL);
+                    input[*column].clone()
+                }
+                _ => expr.eval_in(input, context, room)?,
+            };
+            out.push(room.hold(value)?);
+        }
+        Ok(())
+    })
+}
+
 /// The bytes that may still be held. Each value is limited, but a short query can ask for many at once.
 #[derive(Clone, Copy)]
 struct Room(usize);

@@ -24,7 +24,7 @@ pub use accumulator::Accumulator;
 pub use aggregate::{Aggregate, AggregateFunction, Split};
 pub use builtins::quote_ident;
 pub use cast::{Cast, CastContext};
-pub use eval::{Context, Effects, evaluate};
+pub use eval::{Context, Effects, evaluate, evaluate_into};
 pub use expr::{Comparison, Expr};
 pub use function::Function;
 pub use resolve::{Resolver, Typed};

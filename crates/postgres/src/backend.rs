@@ -10,13 +10,15 @@ use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, Severity, Type, Value};
+use weir_types::{Error, Field, Notice, PackedRow, Severity, Type, Value};
 use weir_worker::{Tag, TransactionStatus};
 
 use crate::frontend::{Format, Formats};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;
+/// A packed row is written as it is read only if it prints to about this much or less.
+const SHORT_ROW_BYTES: usize = 16 << 10;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]
@@ -104,12 +106,53 @@ impl Output {
         self.frame(b'D', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
             for (index, column) in columns.iter().enumerate() {
-                put_field(body, &row[index], |value, body| match formats.get(index) {
-                    Format::Text => value.write_text_in(&column.ty, zone, body),
-                    Format::Binary => value.write_binary(&column.ty, body),
-                });
+                put_value(body, (&row[index], &column.ty), formats.get(index), zone);
             }
         });
+    }
+
+    /// Like [`row`](Self::row), but makes no value of a plain string or an integer. Most of a hit is spent
+    /// here. If the row may be long it writes nothing, and says so.
+    pub(crate) fn short_packed_row(
+        &mut self,
+        row: &[u8],
+        columns: &[OutputColumn],
+        formats: &Formats,
+        zone: &Zone,
+    ) -> bool {
+        let (start, mut size) = (self.0.len(), row.len());
+        self.frame(b'D', |body| {
+            body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
+            let fields = PackedRow::fields_of(row).zip(columns).enumerate();
+            for (index, (field, OutputColumn { ty, .. })) in fields {
+                let value = match (field, ty, formats.get(index)) {
+                    _ if size > SHORT_ROW_BYTES => return,
+                    (Field::Text(text), Type::Text | Type::Varchar(_), _) => {
+                        put_bytes(body, text);
+                        continue;
+                    }
+                    (Field::Int(int), Type::Int8, Format::Binary) => {
+                        put_bytes(body, &int.to_be_bytes());
+                        continue;
+                    }
+                    (Field::Int(int), Type::Int4 | Type::Int8, Format::Text) => {
+                        put_bytes(body, itoa::Buffer::new().format(int).as_bytes());
+                        continue;
+                    }
+                    (Field::Text(text), ..) => Value::text(String::from_utf8_lossy(text)),
+                    (Field::Int(int), ..) => Value::Int(int),
+                    (Field::Other(value), ..) => value,
+                };
+                size += value.printed_size(ty);
+                if size <= SHORT_ROW_BYTES {
+                    put_value(body, (&value, ty), formats.get(index), zone);
+                }
+            }
+        });
+        if size > SHORT_ROW_BYTES {
+            self.0.truncate(start);
+        }
+        size <= SHORT_ROW_BYTES
     }
 
     pub(crate) fn error(&mut self, error: &Error) {
@@ -129,6 +172,19 @@ impl Output {
         let fields = error_fields(severity, &Error::new(notice.code, notice.message));
         self.message(NoticeResponse::new(fields));
     }
+}
+
+#[inline]
+fn put_bytes(body: &mut BytesMut, bytes: &[u8]) {
+    body.extend_from_slice(&(bytes.len() as u32).to_be_bytes());
+    body.extend_from_slice(bytes);
+}
+
+fn put_value(body: &mut BytesMut, (value, ty): (&Value, &Type), format: Format, zone: &Zone) {
+    put_field(body, value, |value, body| match format {
+        Format::Text => value.write_text_in(ty, zone, body),
+        Format::Binary => value.write_binary(ty, body),
+    });
 }
 
 /// Writes a value after its length, which is -1 for NULL.

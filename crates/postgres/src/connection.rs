@@ -366,19 +366,23 @@ impl Connection {
         let columns = request.statement.columns().expect("it has returned rows");
         let (mut count, mut delivery) = (0, Delivery::default());
         while Some(count) != max_rows {
-            if let Some(row) = rows.next_row() {
-                delivery.admit(row, columns, self.session.budget())?;
-                self.wire.output.row(row, columns, request.formats, self.session.zone());
+            let (output, formats, zone) =
+                (&mut self.wire.output, request.formats, self.session.zone());
+            if rows.offer_packed(|row| output.short_packed_row(row, columns, formats, zone)) {
                 count += 1;
-                if self.wire.is_full() {
-                    Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget()))
-                        .await?;
-                }
+            } else if let Some(row) = rows.next_row() {
+                delivery.admit(row, columns, self.session.budget())?;
+                output.row(row, columns, formats, zone);
+                count += 1;
             } else if rows.is_finished() {
-                self.wire.output.complete(rows.tag(count as u64));
+                output.complete(rows.tag(count as u64));
                 return Ok(true);
             } else {
                 Box::pin(self.fetch(rows)).await?;
+                continue;
+            }
+            if self.wire.is_full() {
+                Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget())).await?;
             }
         }
         self.wire.output.signal(Signal::PortalSuspended);

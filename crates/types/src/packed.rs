@@ -37,6 +37,16 @@ pub struct Change {
     pub after: Option<PackedRow>,
 }
 
+/// One value of a [`PackedRow`], with the commonest kinds left as they lie.
+pub enum Field<'a> {
+    /// The UTF-8 of a [`Value::Text`].
+    Text(&'a [u8]),
+    /// A [`Value::Int`].
+    Int(i64),
+    /// Any other.
+    Other(Value),
+}
+
 impl PackedRow {
     /// Packs a row.
     pub fn pack(values: &[Value]) -> Self {
@@ -99,6 +109,16 @@ impl PackedRow {
         (0..columns.len()).map(move |_| columns.next().expect("the width was counted").decode())
     }
 
+    /// Likewise, but its strings are lent rather than copied.
+    #[inline]
+    pub fn fields_of(bytes: &[u8]) -> impl Iterator<Item = Field<'_>> {
+        Columns::of(bytes).map(|column| match column.tag {
+            TEXT => Field::Text(column.bytes),
+            INT => Field::Int(column.signed()),
+            _ => Field::Other(column.decode()),
+        })
+    }
+
     /// Replaces `values` with those of an encoding that is borrowed, as from a storage engine.
     pub fn unpack_into(bytes: &[u8], values: &mut Vec<Value>) {
         let columns = Columns::of(bytes);
@@ -106,16 +126,16 @@ impl PackedRow {
         columns.zip(values).for_each(|(column, value)| column.decode_into(value));
     }
 
-    /// Some columns of an encoding that is borrowed. They must be `wanted` in ascending order, and are
-    /// taken from `missing` if the row is older than they are.
-    #[inline]
-    pub fn pick(bytes: &[u8], wanted: &[usize], missing: &[Value]) -> impl Iterator<Item = Value> {
+    /// Pushes some columns of an encoding that is borrowed. They must be `wanted` in ascending order, and
+    /// are taken from `missing` if the row is older than they are.
+    pub fn pick(bytes: &[u8], wanted: &[usize], missing: &[Value], out: &mut Vec<Value>) {
         let (mut columns, mut passed) = (Columns::of(bytes), 0);
-        let value = move |&number: &usize| {
-            let column = columns.nth(number - std::mem::replace(&mut passed, number + 1));
-            column.map_or_else(|| missing[number].clone(), Column::decode)
-        };
-        wanted.iter().map(value)
+        for &number in wanted {
+            match columns.nth(number - std::mem::replace(&mut passed, number + 1)) {
+                Some(column) => column.decode_into(out.push_mut(Value::Null)),
+                None => out.push(missing[number].clone()),
+            }
+        }
     }
 
     /// One column, or `None` if the row is older than it.
@@ -183,6 +203,23 @@ impl Packer {
     pub fn push(&mut self, row: &[u8]) {
         put_varint(&mut self.bytes, row.len() as u64);
         self.bytes.extend_from_slice(row);
+        self.count += 1;
+    }
+
+    /// Packs and appends a row.
+    pub fn pack(&mut self, values: &[Value]) {
+        // The length comes first but is known last. Nearly always it takes the one byte left for it.
+        let start = self.bytes.len();
+        self.bytes.push(0);
+        PackedRow::append(values, &mut self.bytes);
+        match self.bytes.len() - start - 1 {
+            length @ ..0x80 => self.bytes[start] = length as u8,
+            length => {
+                let mut varint = Vec::new();
+                put_varint(&mut varint, length as u64);
+                self.bytes.splice(start..=start, varint);
+            }
+        }
         self.count += 1;
     }
 
@@ -285,6 +322,11 @@ struct Column<'a> {
 }
 
 impl Column<'_> {
+    #[inline]
+    fn signed(&self) -> i64 {
+        (self.number >> 1) as i64 ^ -((self.number & 1) as i64)
+    }
+
     fn decode(self) -> Value {
         let mut value = Value::Null;
         self.decode_into(&mut value);
@@ -293,7 +335,7 @@ impl Column<'_> {
 
     /// Writes in place, because copying a value that has only just been written stalls the processor.
     fn decode_into(self, value: &mut Value) {
-        let signed = (self.number >> 1) as i64 ^ -((self.number & 1) as i64);
+        let signed = self.signed();
         match self.tag {
             NULL => *value = Value::Null,
             FALSE | TRUE => *value = Value::Bool(self.tag == TRUE),
@@ -315,6 +357,7 @@ struct Columns<'a> {
 }
 
 impl<'a> Columns<'a> {
+    #[inline]
     fn of(mut rest: &'a [u8]) -> Self {
         Self { left: take_varint(&mut rest) as usize, rest }
     }
@@ -327,6 +370,7 @@ impl<'a> Columns<'a> {
 impl<'a> Iterator for Columns<'a> {
     type Item = Column<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Column<'a>> {
         self.left = self.left.checked_sub(1)?;
         let tag = *self.rest.split_off_first().expect("a tag for each column");

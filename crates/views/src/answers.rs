@@ -7,8 +7,8 @@ use weir_types::{PackedRows, Position, ReaderId, Result};
 
 use crate::Answer;
 use crate::cache::Weigh;
-use crate::cell::Dependency;
-use crate::limits::{REFRESH_MICROS, TOUCH_MICROS};
+use crate::limits::REFRESH_MICROS;
+use crate::version::{Dependency, Versions};
 
 /// What [`Program::name`](weir_exec::Program::name) makes of a statement and its parameters.
 pub type Name = Box<[u8]>;
@@ -25,14 +25,15 @@ pub struct Cached {
     /// The positions at which they are known to be true.
     pub since: Position,
     pub upto: Position,
-    /// Absent if they may not be true after `upto`.
-    pub dependencies: Option<Box<[Dependency]>>,
+    /// They are true after that for as long as these versions last, unless they are outdated already.
+    pub dependencies: Box<[Dependency]>,
+    pub is_outdated: bool,
+    /// Whether it has been read again.
+    pub has_served: bool,
     /// On the log's clock: when they were computed, and until when they are not computed again for a read
     /// whose floor they meet.
     pub computed_at: i64,
     pub grace_ends: i64,
-    /// On that clock, when a hit is next to count as a use of its cells.
-    pub next_touch: i64,
     pub reader: ReaderId,
 }
 
@@ -48,9 +49,17 @@ pub enum Verdict {
 
 impl Cached {
     /// Judges it for a read with this `floor`, when the cells have reached `position` at `time`.
-    pub fn read(&mut self, floor: Position, (position, time): (Position, i64)) -> Verdict {
-        self.upto = self.true_upto(position);
-        self.dependencies.take_if(|_| self.upto < position);
+    pub fn read(
+        &mut self,
+        floor: Position,
+        (position, time): (Position, i64),
+        versions: &Versions,
+    ) -> Verdict {
+        if !std::mem::replace(&mut self.has_served, true) || self.upto < position {
+            self.upto = self.true_upto(position, versions);
+            self.is_outdated |= self.upto < position;
+            versions.note_use(if self.is_outdated { &[] } else { &self.dependencies });
+        }
         let Some(answer) = self.answer() else {
             // Its rows may have become fewer, which is worth finding out now and then.
             let is_due = self.upto < position && time >= self.grace_ends;
@@ -65,23 +74,10 @@ impl Cached {
         }
     }
 
-    /// The cells that a hit at `time` should count as a use of. Hits do not read them, so they would
-    /// otherwise seem cold, and the answer would be lost with the first to be evicted.
-    pub fn cells_to_touch(&mut self, time: i64) -> &[Dependency] {
-        if time < self.next_touch {
-            return &[];
-        }
-        self.next_touch = time + TOUCH_MICROS;
-        self.dependencies.as_deref().unwrap_or_default()
-    }
-
     /// The last position at which it is known to be true, when the cells have reached `position`.
-    pub fn true_upto(&self, position: Position) -> Position {
-        let Some(dependencies) = self.dependencies.as_ref().filter(|_| self.upto < position) else {
-            return self.upto;
-        };
-        let end = dependencies.iter().map(Dependency::end).fold(position.next(), Position::min);
-        self.upto.max(Position(end.0.saturating_sub(1)))
+    pub fn true_upto(&self, position: Position, versions: &Versions) -> Position {
+        let is_current = !self.is_outdated && versions.are_current(&self.dependencies);
+        if is_current { self.upto.max(position) } else { self.upto }
     }
 
     pub fn answer(&self) -> Option<Answer> {
@@ -96,28 +92,20 @@ impl Weigh for Cached {
             Some(Err(error)) => error.message.len() + size_of::<[usize; 16]>(),
             None => 0,
         };
-        rows + self.dependencies.as_deref().map_or(0, size_of_val)
+        rows + size_of_val(&*self.dependencies)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_plan::{Prefix, RowOrder};
-
     use super::*;
-    use crate::cell::{Cell, Part};
-    use crate::cells::CellId;
 
     /// What becomes of reads of an answer that was computed at position 5 and time 0, whose one cell
     /// changes at position 8. Each has a floor, and the position and the time of the cache.
     fn transcript(grace_ends: i64, reads: &[(u64, u64, i64)]) -> Vec<String> {
-        let mut cell = Cell::new(
-            CellId::ANY,
-            Prefix { is_complete: true, ..Prefix::default() },
-            Position(3),
-            0,
-        );
-        let dependencies = Some([cell.read(Position(5), 0).unwrap().dependency.unwrap()].into());
+        let versions = std::sync::Arc::new(Versions::default());
+        let mut version = Some(versions.begin());
+        let dependencies = version.iter().map(|version| version.dependency).collect();
         let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
         let mut cached = Cached {
             rows,
@@ -126,15 +114,13 @@ mod tests {
             dependencies,
             computed_at: 0,
             grace_ends,
-            next_touch: 0,
+            is_outdated: false,
+            has_served: false,
             reader: ReaderId(1),
         };
-        let order = RowOrder { columns: Vec::new(), missing: Vec::new() };
         let read = |&(floor, position, time): &(u64, u64, i64)| {
-            if position >= 8 {
-                cell.apply((Part::Any, &order), (None, None), Position(8), 1);
-            }
-            match cached.read(Position(floor), (Position(position), time)) {
+            version.take_if(|_| position >= 8);
+            match cached.read(Position(floor), (Position(position), time), &versions) {
                 Verdict::Hit(answer) => format!("hit {}..{}", answer.since, answer.upto),
                 Verdict::Aging(answer) => format!("aging {}..{}", answer.since, answer.upto),
                 other => format!("{other:?}").to_lowercase(),
@@ -151,11 +137,16 @@ mod tests {
 
     #[test]
     fn a_costly_answer_serves_on_but_never_below_a_floor() {
-        let reads =
-            [(7, 9, 3), (8, 9, 3), (7, 20, REFRESH_MICROS + 1), (7, 30, 2 * REFRESH_MICROS)];
+        let reads = [
+            (7, 7, 2),
+            (7, 9, 3),
+            (8, 9, 3),
+            (7, 20, REFRESH_MICROS + 1),
+            (7, 30, 2 * REFRESH_MICROS),
+        ];
         assert_eq!(
             transcript(2 * REFRESH_MICROS, &reads),
-            ["hit 3..7", "miss", "aging 3..7", "miss"]
+            ["hit 3..7", "hit 3..7", "miss", "aging 3..7", "miss"]
         );
     }
 }

@@ -6,7 +6,6 @@
 use std::hash::{BuildHasher, Hash};
 
 use parking_lot::{Mutex, MutexGuard};
-use quick_cache::unsync::DefaultLifecycle;
 use weir_types::FixedState;
 
 use crate::limits::{ENTRY_BYTES, MAX_SECTIONS, MIN_SECTION_BYTES};
@@ -14,18 +13,32 @@ use crate::limits::{ENTRY_BYTES, MAX_SECTIONS, MIN_SECTION_BYTES};
 /// Something that knows how many bytes it points to.
 pub trait Weigh {
     fn heap_size(&self) -> usize;
+
+    /// Whether it has lately been of use without being looked up. Asking uses that up.
+    fn take_use(&self) -> bool {
+        false
+    }
 }
 
+/// How entries are weighed, and which are passed over when one must go.
 #[derive(Clone)]
-pub struct ByBytes;
+pub struct Policy;
 
-impl<K: Weigh, V: Weigh> quick_cache::Weighter<K, V> for ByBytes {
+impl<K, V: Weigh> quick_cache::Lifecycle<K, V> for Policy {
+    type RequestState = ();
+
+    fn is_pinned(&self, _: &K, value: &V) -> bool {
+        value.take_use()
+    }
+}
+
+impl<K: Weigh, V: Weigh> quick_cache::Weighter<K, V> for Policy {
     fn weight(&self, key: &K, value: &V) -> u64 {
         (ENTRY_BYTES + key.heap_size() + value.heap_size()) as u64
     }
 }
 
-pub type Section<K, V> = quick_cache::unsync::Cache<K, V, ByBytes, FixedState>;
+pub type Section<K, V> = quick_cache::unsync::Cache<K, V, Policy, FixedState, Policy>;
 
 /// Aligned, so that no two locks share a cache line.
 #[repr(align(128))]
@@ -37,34 +50,16 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
     /// A cache that will never be given more than `bytes`.
     pub fn new(bytes: usize) -> Self {
         let count = (bytes / MIN_SECTION_BYTES / 8).clamp(1, MAX_SECTIONS);
-        let section = |_| {
-            Section::with(
-                (bytes / count) as u64,
-                ByBytes,
-                FixedState::default(),
-                DefaultLifecycle::default(),
-            )
-        };
+        let section =
+            |_| Section::with((bytes / count) as u64, Policy, FixedState::default(), Policy);
         Cache((0..count).map(section).map(Mutex::new).map(Locked).collect())
     }
 
     /// The section that has `key`, if any has.
     pub fn section(&self, key: &(impl Hash + ?Sized)) -> MutexGuard<'_, Section<K, V>> {
-        self.lock_of(key).lock()
-    }
-
-    /// Counts as frequent use of `key`, unless its section is busy.
-    pub fn touch(&self, key: &K) {
-        if let Some(section) = self.lock_of(key).try_lock() {
-            // A section remembers up to two uses, and forgets one each time that its clock comes round.
-            (0..2).for_each(|_| _ = section.get(key));
-        }
-    }
-
-    fn lock_of(&self, key: &(impl Hash + ?Sized)) -> &Mutex<Section<K, V>> {
         // A section's own table goes by the lowest and the highest bits.
         let hash = FixedState::default().hash_one(key) >> 32;
-        &self.0[hash as usize % self.0.len()].0
+        self.0[((hash & 0xffff) as usize * self.0.len()) >> 16].0.lock()
     }
 
     /// Each section in turn.

@@ -4,51 +4,16 @@
 //! them is ignored. So deletes shorten a cell, and the next row is never guessed: a cell that has become too
 //! short for a read is fetched again.
 //!
-//! Each state of a cell is a *version*. An answer holds a [`Dependency`] on each version that it was
-//! computed from, and the cell knows nothing of its answers. That is why a change costs the same however
+//! Each state of a cell is a [version](crate::version). An answer holds a [`Dependency`] on each version that it
+//! was computed from, and the cell knows nothing of its answers. That is why a change costs the same however
 //! many answers it affects.
-
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
 
 use weir_plan::{Prefix, RowOrder};
 use weir_types::{Packer, Position};
 
 use crate::cache::Weigh;
-use crate::cells::CellId;
-use crate::limits::{MAX_HEAD_BYTES, PRIOR_STEPS};
-
-/// Tells whether one version of a cell is still the latest.
-#[derive(Clone)]
-pub struct Dependency(Arc<Lifetime>);
-
-struct Lifetime {
-    cell: CellId,
-    /// The position at which the version ended.
-    end: AtomicU64,
-}
-
-impl Dependency {
-    const OPEN: u64 = u64::MAX;
-    /// The end of a version that was evicted, and so may have changed unseen at any time.
-    const LOST: u64 = 0;
-
-    fn new(cell: CellId) -> Dependency {
-        Dependency(Arc::new(Lifetime { cell, end: AtomicU64::new(Self::OPEN) }))
-    }
-
-    /// The cell that it is a version of.
-    pub fn cell(&self) -> &CellId {
-        &self.0.cell
-    }
-
-    /// The first position at which the version is not known to be true, of those that the cache has reached.
-    #[inline]
-    pub fn end(&self) -> Position {
-        Position(self.0.end.load(Acquire))
-    }
-}
+use crate::limits::MAX_HEAD_BYTES;
+use crate::version::{Current, Dependency};
 
 /// What a cell has of its key's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,8 +38,8 @@ pub struct Version {
 pub struct Cell {
     prefix: Prefix,
     since: Position,
-    dependency: Dependency,
-    /// The version before, and where that began.
+    version: Current,
+    /// The version before, and where that began. It is for fills that started before the last change.
     prior: Option<Box<(Prefix, Position)>>,
     /// The changes up to here were in it when it was put in the cache.
     pub through: Position,
@@ -82,30 +47,29 @@ pub struct Cell {
     wanted: u32,
     fetched: u32,
     /// The patches since it was last read.
-    unread: u16,
+    unread: std::cell::Cell<u16>,
 }
 
 impl Cell {
     /// A cell of what was fetched `at` a position, when so many rows were `wanted`.
-    pub fn new(id: CellId, prefix: Prefix, at: Position, wanted: usize) -> Cell {
+    pub fn new(version: Current, prefix: Prefix, at: Position, wanted: usize) -> Cell {
         let (wanted, fetched) = (wanted as u32, prefix.rows.len() as u32);
         Cell {
             prefix,
             since: at,
-            dependency: Dependency::new(id),
+            version,
             prior: None,
             through: at,
             wanted,
             fetched,
-            unread: 0,
+            unread: 0.into(),
         }
     }
 
     /// What it was `at` a position that the cache has reached, if that is known and will do for `rows` rows.
-    pub fn read(&mut self, at: Position, rows: usize) -> Option<Version> {
-        self.prior.take_if(|_| at.0 > self.since.0 + PRIOR_STEPS);
+    pub fn read(&self, at: Position, rows: usize) -> Option<Version> {
         let (prefix, since, dependency) = match self.prior.as_deref() {
-            _ if self.since <= at => (&self.prefix, self.since, Some(&self.dependency)),
+            _ if self.since <= at => (&self.prefix, self.since, Some(self.version.dependency)),
             Some((prefix, since)) if *since <= at => (prefix, *since, None),
             _ => return None,
         };
@@ -115,8 +79,8 @@ impl Cell {
         if !(prefix.is_complete || is_long) {
             return None;
         }
-        self.unread = 0;
-        Some(Version { prefix: prefix.clone(), since, dependency: dependency.cloned() })
+        self.unread.set(0);
+        Some(Version { prefix: prefix.clone(), since, dependency })
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
@@ -144,21 +108,14 @@ impl Cell {
         let old = std::mem::replace(&mut self.prefix, prefix);
         // Nobody can have read a version that began at the position which is still being applied.
         if self.since < at {
-            let next = Dependency::new(self.dependency.cell().clone());
-            std::mem::replace(&mut self.dependency, next).0.end.store(at.0, Release);
+            self.version.advance();
             self.prior = Some(Box::new((old, std::mem::replace(&mut self.since, at))));
         }
-        self.unread += 1;
+        *self.unread.get_mut() += 1;
         let Prefix { rows, is_complete } = &self.prefix;
         (*is_complete || !rows.is_empty())
             && rows.heap_size() <= MAX_HEAD_BYTES
-            && self.unread <= most_unread
-    }
-}
-
-impl Drop for Cell {
-    fn drop(&mut self) {
-        self.dependency.0.end.store(Dependency::LOST, Release);
+            && self.unread.get() <= most_unread
     }
 }
 
@@ -166,8 +123,11 @@ impl Weigh for Cell {
     fn heap_size(&self) -> usize {
         let prior =
             self.prior.as_ref().map_or(0, |prior| size_of_val(&**prior) + prior.0.rows.heap_size());
-        let dependency = size_of::<([usize; 2], Lifetime)>() + self.dependency.cell().heap_size();
-        dependency + self.prefix.rows.heap_size() + prior
+        self.prefix.rows.heap_size() + prior
+    }
+
+    fn take_use(&self) -> bool {
+        self.version.take_use()
     }
 }
 

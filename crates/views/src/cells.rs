@@ -19,12 +19,12 @@ use weir_store::{Priority, Shards};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, Result, TableId, fuel};
 
 use crate::cache::{Cache, Weigh};
-use crate::cell::{Cell, Delta, Dependency, Part, Version};
+use crate::cell::{Cell, Delta, Part, Version};
 use crate::limits::{
-    MAX_CATCH_UP_STEPS, MAX_HEAD_BYTES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
-    PATCH_FUEL,
+    CELL_FUEL, MAX_CATCH_UP_STEPS, MAX_HEAD_BYTES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
 };
 use crate::metrics::Metrics;
+use crate::version::Versions;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct CellId {
@@ -34,9 +34,6 @@ pub struct CellId {
 }
 
 impl CellId {
-    #[cfg(test)]
-    pub const ANY: CellId = CellId { index: IndexId(1), key: Key::EMPTY, part: Part::Any };
-
     /// That of the head which has the first rows of `range`, unless it does not start at its key's first.
     fn of(range: &Range) -> Option<CellId> {
         let part = if range.reverse { Part::Last } else { Part::First };
@@ -85,6 +82,7 @@ impl Shape {
 
 pub struct Cells {
     pub cache: Cache<CellId, Cell>,
+    pub versions: Arc<Versions>,
     /// A change is looked for only among these. A shape is here before its first cell is.
     shapes: RwLock<Arc<HashMap<TableId, Vec<Arc<Shape>>>>>,
     /// The position whose changes are being applied, or else were last.
@@ -103,9 +101,20 @@ impl Cells {
         let head = stream.head();
         let (applying, position, time) =
             (head.position.0.into(), head.position.0.into(), head.entry.time.into());
-        let (cache, shapes, applied) =
-            (Cache::new(bytes), RwLock::default(), watch::Sender::new(head));
-        Cells { cache, shapes, applying, applied, position, time, stream, shards, metrics }
+        let (cache, (versions, shapes), applied) =
+            (Cache::new(bytes), Default::default(), watch::Sender::new(head));
+        Cells {
+            cache,
+            versions,
+            shapes,
+            applying,
+            applied,
+            position,
+            time,
+            stream,
+            shards,
+            metrics,
+        }
     }
 
     /// The position that it has reached, and about the log's time there.
@@ -124,12 +133,8 @@ impl Cells {
     /// The first rows of `range` as they are `at` a position, if they are cached.
     pub fn get(&self, range: &Range, at: Position) -> Option<Version> {
         let id = CellId::of(range).filter(|_| at <= self.now().0)?;
-        self.cache.section(&id).get_mut(&id)?.read(at, range.rows)
-    }
-
-    /// Counts as a use of these cells when the cache chooses what to evict. It never waits.
-    pub fn touch(&self, dependencies: &[Dependency]) {
-        dependencies.iter().for_each(|dependency| self.cache.touch(dependency.cell()));
+        fuel::count(CELL_FUEL);
+        self.cache.section(&id).get(&id)?.read(at, range.rows)
     }
 
     /// The first rows of each range at `step`, from the store. Those that can be are cached.
@@ -143,13 +148,7 @@ impl Cells {
         let prefixes = self.shards.ranges((at, &step.state), ranges, Priority::Miss).await?;
         let version = |(range, prefix): (&Range, Prefix)| {
             let cached = CellId::of(range).filter(|_| prefix.rows.heap_size() <= MAX_HEAD_BYTES);
-            let cached = cached.and_then(|id| {
-                self.install(
-                    id.clone(),
-                    Cell::new(id, prefix.clone(), step.position, range.rows),
-                    step,
-                )
-            });
+            let cached = cached.and_then(|id| self.install(id, (prefix.clone(), range.rows), step));
             let dependency =
                 cached.unwrap_or_else(|| self.watch(range.index, &range.key, step)).dependency;
             Version { prefix, since: step.position, dependency }
@@ -161,15 +160,16 @@ impl Cells {
     pub fn watch(&self, index: IndexId, key: &Key, step: &Step) -> Version {
         let (id, at) = (CellId { index, key: key.clone(), part: Part::Any }, step.position);
         let nothing = || Prefix { is_complete: true, ..Prefix::default() };
-        let known = self.cache.section(&id).get_mut(&id).map(|mut cell| cell.read(at, 0));
-        let version = known
-            .unwrap_or_else(|| self.install(id.clone(), Cell::new(id, nothing(), at, 0), step));
+        let known = self.cache.section(&id).get(&id).map(|cell| cell.read(at, 0));
+        let version = known.unwrap_or_else(|| self.install(id, (nothing(), 0), step));
         version.unwrap_or_else(|| Version { prefix: nothing(), since: at, dependency: None })
     }
 
-    /// Brings a `cell` that was read at `step` up to date, and caches it. Gives the version that it had.
-    fn install(&self, id: CellId, mut cell: Cell, step: &Step) -> Option<Version> {
+    /// Makes a cell of a `head` that was read at `step` when so many rows were `wanted`, brings that up to
+    /// date, and caches it. Gives the version that it had.
+    fn install(&self, id: CellId, (head, wanted): (Prefix, usize), step: &Step) -> Option<Version> {
         let shape = self.shape_of(&id, step)?;
+        let mut cell = Cell::new(self.versions.begin(), head, step.position, wanted);
         let fetched = cell.read(step.position, 0)?;
         if Bug::SkipChangeAfterFill.is_planted() {
             cell.through = cell.through.next();
@@ -188,9 +188,9 @@ impl Cells {
                 return Some(Version { dependency: None, ..fetched });
             }
             return match section
-                .peek_mut(&id)
+                .peek(&id)
                 .filter(|other| !cell.improves_on(other))
-                .map(|mut other| other.read(step.position, 0))
+                .map(|other| other.read(step.position, 0))
             {
                 // A rival got there first. Its version will do if it covers all that was read.
                 Some(other) => {
@@ -299,7 +299,7 @@ impl Cells {
             for change in rows.changes(rows.numbers()) {
                 shapes.iter().for_each(|shape| self.patch(shape, &change, step.position));
                 self.metrics.cells_sought.inc_by(shapes.len() as u64);
-                *spent += PATCH_FUEL * shapes.len() as u64;
+                *spent += CELL_FUEL * shapes.len() as u64;
                 if *spent > fuel::SLICE {
                     *spent = 0;
                     tokio::task::yield_now().await;

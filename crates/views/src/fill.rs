@@ -13,21 +13,21 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
 use weir_exec::{Page, Snapshot};
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
-use weir_types::fuel::Meter;
+use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Key, Position, Result, SqlState, Value};
 
 use crate::answers::{Cached, Name};
-use crate::cell::{Dependency, Version};
+use crate::cell::Version;
 use crate::limits::{
-    FETCH_FUEL, FETCHED_ROW_FUEL, GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, MAX_FILLS,
-    MAX_QUEUE_AGE,
+    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES,
+    MAX_FLIGHTS,
 };
+use crate::version::Dependency;
 use crate::{Answer, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
@@ -58,6 +58,10 @@ struct Used {
 }
 
 impl Used {
+    fn new() -> Used {
+        Used { dependencies: Vec::with_capacity(MAX_DEPENDENCIES / 32), ..Used::default() }
+    }
+
     fn add(&mut self, index: IndexId, Version { prefix, since, dependency }: Version) -> Prefix {
         (self.since, self.rows) = (self.since.max(since), self.rows + prefix.rows.len());
         match dependency {
@@ -149,7 +153,9 @@ impl Views {
         }
         let ((sender, flight), views) = (watch::channel(None), self.clone());
         self.0.flights.lock().insert(name.clone(), sender.clone());
+        let in_flight = self.0.scheduler.begin_flight(query.reader);
         tokio::spawn(async move {
+            let _in_flight = in_flight;
             let outcome = tokio::select! {
                 biased;
                 outcome = fill => Some(outcome),
@@ -160,7 +166,7 @@ impl Views {
                 flights.remove(&name);
             }
             if flights.is_empty() {
-                flights.shrink_to(MAX_FILLS);
+                flights.shrink_to(MAX_FLIGHTS);
             }
             drop(flights);
             sender.send_replace(outcome);
@@ -170,22 +176,13 @@ impl Views {
 
     async fn fill(self, query: Arc<ViewQuery>, params: Box<[Value]>, name: Name) -> Outcome {
         let parts = &*self.0;
-        let _turn = match parts.fills.ask(query.reader) {
-            Ok(turn) => turn,
-            Err(turn) => {
-                timeout(MAX_QUEUE_AGE, turn).await.ok().and_then(Result::ok).ok_or_else(|| {
-                    parts.metrics.shed.inc();
-                    ReadError::Shed
-                })?
-            }
-        };
         let step = parts.cells.reach(Position(0)).await;
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (views, used) = (self.clone(), Mutex::default());
+        let (views, used) = (self.clone(), Mutex::new(Used::new()));
         let recorder = Arc::new(Recorder { views, query: query.clone(), step: step.clone(), used });
         let (context, mut fuel) = (Context::new(&params, step.entry.time), 0);
         let most = MAX_ANSWER_BYTES.min(parts.config.fills.limit() / 16);
@@ -214,6 +211,8 @@ impl Views {
             rows => rows,
         };
         let mut used = std::mem::take(&mut *recorder.used.lock());
+        let (fuel, usual) = (FILL_FUEL + fuel + used.fuel, query.usual_fuel.load(Relaxed));
+        query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         self.learn(&query, used.rows, rows.iter().flatten().map(|rows| rows.len()).sum());
         for index in std::mem::take(&mut used.whole) {
             let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
@@ -228,11 +227,12 @@ impl Views {
             rows,
             since: if is_timed { step.position } else { used.since },
             upto: step.position,
-            dependencies: (!is_timed && !used.is_outdated).then(|| used.dependencies.into()),
+            dependencies: used.dependencies[..].into(),
+            is_outdated: is_timed || used.is_outdated,
+            has_served: false,
             computed_at,
             grace_ends: computed_at
-                .saturating_add(((fuel + used.fuel) / 1000).saturating_mul(GRACE_FACTOR) as i64),
-            next_touch: computed_at,
+                .saturating_add((fuel / 1000).saturating_mul(GRACE_FACTOR) as i64),
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);

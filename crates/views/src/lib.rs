@@ -19,10 +19,12 @@ mod metrics;
 mod query;
 mod scheduler;
 mod usage;
+mod version;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,7 +35,7 @@ use weir_net::Host;
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{
-    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, Value,
+    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, Value, fuel,
 };
 
 use crate::answers::{Cached, Name, Verdict};
@@ -41,12 +43,11 @@ use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
 use crate::limits::{
-    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_FILLS, MAX_FILLS_PER_VIEW, MAX_LAG, REGROWTH_DELAY,
-    RESIZE_INTERVAL,
+    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, REGROWTH_DELAY, RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Work};
 pub use crate::usage::{Meter, Sampler, Usage};
 
 /// How much of a worker the views may use.
@@ -57,6 +58,8 @@ pub struct Config {
     pub pool: Memory,
     /// What cells have besides.
     pub cell_bytes: usize,
+    /// How many threads run the worker's tasks.
+    pub threads: usize,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
     /// Is told of a read that has taken far more rows than it gave.
@@ -113,9 +116,7 @@ struct Parts {
     answers: Cache<Name, Cached>,
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
-    /// Turns at being filled, and at running another slice of a long computation.
-    fills: Scheduler,
-    slices: Scheduler,
+    scheduler: Arc<Scheduler>,
     shards: Shards,
     metrics: Arc<Metrics>,
     config: Config,
@@ -134,8 +135,7 @@ impl Views {
             ),
             answers: Cache::new(config.view_memory / 2),
             flights: Mutex::default(),
-            fills: Scheduler::new(MAX_FILLS, MAX_FILLS_PER_VIEW),
-            slices: Scheduler::new(1, 1),
+            scheduler: Scheduler::start(config.threads),
             shards,
             metrics,
             config,
@@ -172,10 +172,14 @@ impl Views {
         }
         let mut name = Vec::new();
         query.program.name(params, &mut name);
+        let mut has_turn = false;
         // Only a fill that had begun before the call can be too early.
         loop {
             if let Some(outcome) = self.accept(self.judge(&name, floor), query, params) {
                 return outcome;
+            }
+            if !std::mem::replace(&mut has_turn, true) && self.wait_for_turn(query, &name).await? {
+                continue;
             }
             let outcome = match self.start_fill(query, params, name[..].into()).await {
                 Ok(outcome) => Some(outcome),
@@ -191,13 +195,23 @@ impl Views {
         }
     }
 
+    /// Waits for a turn to compute an answer, unless that is being done. Says whether it had to wait.
+    async fn wait_for_turn(&self, query: &ViewQuery, name: &[u8]) -> Result<bool, ReadError> {
+        if self.0.flights.lock().contains_key(name) {
+            return Ok(false);
+        }
+        let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
+        let Some(turn) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
+        timeout(MAX_QUEUE_AGE, turn).await.map(|_| true).map_err(|_| {
+            self.0.metrics.shed.inc();
+            ReadError::Shed
+        })
+    }
+
     fn judge(&self, name: &[u8], floor: Position) -> Verdict {
-        let now = self.0.cells.now();
-        let mut section = self.0.answers.section(name);
-        let Some(mut cached) = section.get_mut(name) else { return Verdict::Miss };
-        let verdict = cached.read(floor, now);
-        self.0.cells.touch(cached.cells_to_touch(now.1));
-        verdict
+        let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
+        let cached = section.get_mut(name);
+        cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))
     }
 
     fn accept(
@@ -227,7 +241,8 @@ impl Views {
         if !self.0.flights.lock().contains_key(&name[..]) {
             let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
             tokio::spawn(async move {
-                if matches!(views.judge(&name, Position(0)), Verdict::Aging(_))
+                if views.wait_for_turn(&query, &name).await.is_ok()
+                    && matches!(views.judge(&name, Position(0)), Verdict::Aging(_))
                     && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
                 {
                     let _ = flight.changed().await;
@@ -264,11 +279,9 @@ impl Views {
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
     /// However many of those there are, other tasks get to run after each slice.
     pub async fn pause(&self, reader: Option<ReaderId>) {
-        let _turn = match self.0.slices.ask(reader.unwrap_or(ReaderId(0))) {
-            Ok(turn) => Some(turn),
-            Err(turn) => turn.await.ok(),
-        };
-        tokio::task::yield_now().await;
+        if let Some(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
+            let _ = turn.await;
+        }
     }
 
     /// Where sessions tell of their reads.
@@ -302,7 +315,10 @@ impl Views {
             all.extend(section.iter().filter_map(|(name, cached)| {
                 Some((
                     name.clone(),
-                    Answer { upto: cached.true_upto(position), ..cached.answer()? },
+                    Answer {
+                        upto: cached.true_upto(position, &self.0.cells.versions),
+                        ..cached.answer()?
+                    },
                 ))
             }));
         }

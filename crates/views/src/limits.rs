@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use weir_types::fuel;
+
 /// A cache is divided into sections of at least this size, each with a lock, and into at most so many.
 pub const MIN_SECTION_BYTES: usize = 1 << 20;
 pub const MAX_SECTIONS: usize = 64;
@@ -24,10 +26,10 @@ pub const MAX_UNREAD_PATCHES: u16 = 48;
 pub const MAX_UNREAD_PATCHES_OF_MERGED: u16 = 2048;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
 pub const MAX_CATCH_UP_STEPS: u64 = 512;
-/// A head's previous version is kept for so many positions, for the reads that began before it changed.
-pub const PRIOR_STEPS: u64 = 256;
-/// What looking for one cell costs, when a change is applied.
-pub const PATCH_FUEL: u64 = 256;
+/// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
+pub const REPRIEVES: u8 = 2;
+/// What looking for one cell costs, to read it or to apply a change.
+pub const CELL_FUEL: u64 = 512;
 
 /// A larger answer is not cached, but streamed to each of its readers.
 pub const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -42,12 +44,14 @@ pub const FETCHED_ROW_FUEL: u64 = 500;
 /// One whose grace is longer than this is computed again in the background when it is this old, so
 /// that its readers need not wait.
 pub const REFRESH_MICROS: i64 = 400_000;
-/// The first hit on an answer counts as a use of its cells, and after that one hit in each such period.
-pub const TOUCH_MICROS: i64 = 2_000_000;
 
-/// How many answers may be being computed at once, in all and for one view.
-pub const MAX_FILLS: usize = 1024;
-pub const MAX_FILLS_PER_VIEW: usize = 256;
+/// The fuel of a round of fills on one thread. A hit waits for about that long.
+pub const ROUND_FUEL: u64 = fuel::SLICE / 4;
+/// What a fill costs apart from its rows.
+pub const FILL_FUEL: u64 = 8_000;
+/// How many fills may have outlasted their first turn, in all and for one view.
+pub const MAX_FLIGHTS: usize = 1024;
+pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
 /// A read that has waited this long for its turn is refused.
 pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 /// How long a read waits for the cache to reach its floor.
@@ -55,5 +59,6 @@ pub const MAX_LAG: Duration = Duration::from_secs(5);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
 const _: () =
-    assert!(2 * MAX_FILLS_PER_VIEW <= MAX_FILLS, "one slow view must leave room for others");
+    assert!(2 * MAX_FLIGHTS_PER_VIEW <= MAX_FLIGHTS, "one slow view must leave room for others");
+const _: () = assert!(FILL_FUEL < ROUND_FUEL && ROUND_FUEL < fuel::SLICE, "a slice always waits");
 const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);

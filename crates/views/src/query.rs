@@ -1,12 +1,14 @@
 //! A statement that reads views, as this crate needs it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use weir_exec::{Program, pattern_of};
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, LearnedRead, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
+
+use crate::limits::FILL_FUEL;
 
 /// A query whose answers can be cached.
 pub struct ViewQuery {
@@ -19,6 +21,8 @@ pub struct ViewQuery {
     /// What that reader could learn from it, should it prove wasteful.
     pub(crate) lesson: Option<LearnedRead>,
     pub(crate) has_asked: AtomicBool,
+    /// About what its fills have spent in their first turns.
+    pub(crate) usual_fuel: AtomicU64,
 }
 
 impl ViewQuery {
@@ -58,6 +62,7 @@ impl ViewQuery {
             key,
             lesson,
             has_asked: AtomicBool::new(false),
+            usual_fuel: AtomicU64::new(FILL_FUEL),
         })
     }
 

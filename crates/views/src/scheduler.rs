@@ -1,124 +1,194 @@
-//! Gives views their turns at something scarce: one after another, and never all of it to one.
+//! Shares a worker's processor among the views' fills, and between those and everything else.
 //!
-//! [`FairQueue`] decides, and knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
+//! Work is let through in *rounds* of a fraction of a millisecond, going round the views. Between two rounds
+//! the runtime reads its sockets and runs whatever is ready. So however many misses are waiting, a hit or the
+//! stream waits for one round, and a miss of a quiet view for one turn of each busy one.
+//!
+//! Whoever is let through holds nothing, so one who is slow to go on delays nobody. [`FairQueue`] decides, and
+//! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use weir_types::{HashMap, ReaderId};
 
+use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
+
+/// What a turn is for. Each has a queue of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    /// To start a fill of a view.
+    Fill(ReaderId),
+    /// To go on with a long computation, for a view or else for a one-off query.
+    Slice(Option<ReaderId>),
+}
+
 struct FairQueue<W> {
-    free: usize,
-    most_per_view: usize,
-    running: HashMap<ReaderId, usize>,
-    waiting: BTreeMap<ReaderId, VecDeque<W>>,
-    /// The view that was last taken from the queue.
-    last: ReaderId,
+    /// The fuel that is left of this round.
+    credit: u64,
+    /// Each waiter, with the fuel that it is expected to spend.
+    waiting: BTreeMap<Work, VecDeque<(u64, W)>>,
+    /// The queue that was last taken from.
+    last: Work,
+    /// The fills that have started and not ended, for each view and in all.
+    flights: HashMap<ReaderId, usize>,
+    all_flights: usize,
 }
 
 impl<W> FairQueue<W> {
-    fn new(free: usize, most_per_view: usize) -> Self {
-        FairQueue {
-            free,
-            most_per_view,
-            running: HashMap::default(),
-            waiting: BTreeMap::new(),
-            last: ReaderId(0),
-        }
+    fn new() -> Self {
+        let (waiting, flights, all_flights) = Default::default();
+        FairQueue { credit: ROUND_FUEL, waiting, last: Work::Slice(None), flights, all_flights }
     }
 
-    fn has_room_for(&self, view: ReaderId) -> bool {
-        self.free > 0 && self.running.get(&view).is_none_or(|&count| count < self.most_per_view)
+    fn has_room_for(&self, work: Work) -> bool {
+        let Work::Fill(view) = work else { return true };
+        self.all_flights < MAX_FLIGHTS
+            && self.flights.get(&view).is_none_or(|&count| count < MAX_FLIGHTS_PER_VIEW)
     }
 
-    /// Starts a turn of `view`, if it need not wait.
-    fn try_start(&mut self, view: ReaderId) -> bool {
-        let has_room = self.has_room_for(view);
-        if has_room {
-            self.free -= 1;
-            *self.running.entry(view).or_default() += 1;
-        }
-        has_room
+    /// Lets `work` through, if it fits in what is left of this round and overtakes none of its kind.
+    fn try_start(&mut self, work: Work, fuel: u64) -> bool {
+        let fits =
+            fuel <= self.credit && self.has_room_for(work) && !self.waiting.contains_key(&work);
+        self.credit -= if fits { fuel } else { 0 };
+        fits
     }
 
-    fn wait(&mut self, view: ReaderId, waiter: W) {
-        assert!(!self.has_room_for(view), "nobody waits while there is room");
-        self.waiting.entry(view).or_default().push_back(waiter);
+    fn wait(&mut self, work: Work, fuel: u64, waiter: W) {
+        self.waiting.entry(work).or_default().push_back((fuel, waiter));
     }
 
-    /// Ends a turn of `view`. Gives the waiter whose turn has started in its place, if any.
-    fn finish(&mut self, view: ReaderId) -> Option<(ReaderId, W)> {
-        self.free += 1;
-        let count = self.running.get_mut(&view).expect("it had a turn");
-        *count -= 1;
-        if *count == 0 {
-            self.running.remove(&view);
-        }
-        let in_rotation = self
-            .waiting
-            .range((Excluded(self.last), Unbounded))
-            .chain(self.waiting.range(..=self.last));
-        let next = in_rotation.map(|(&view, _)| view).find(|&view| self.has_room_for(view))?;
-        let queue = self.waiting.get_mut(&next)?;
-        let waiter = queue.pop_front()?;
+    /// Begins a round, and gives the waiters that it lets through.
+    fn round(&mut self) -> Vec<W> {
+        self.credit = ROUND_FUEL;
+        std::iter::from_fn(|| self.next()).collect()
+    }
+
+    fn next(&mut self) -> Option<W> {
+        let (later, earlier) = ((Excluded(self.last), Unbounded), ..=self.last);
+        let in_rotation = self.waiting.range(later).chain(self.waiting.range(earlier));
+        let mut in_rotation = in_rotation.map(|(&work, _)| work).take_while(|_| self.credit > 0);
+        self.last = in_rotation.find(|&work| self.has_room_for(work))?;
+        let queue = self.waiting.get_mut(&self.last).expect("it was found");
+        let (fuel, waiter) = queue.pop_front().expect("no queue is empty");
         if queue.is_empty() {
-            self.waiting.remove(&next);
+            self.waiting.remove(&self.last);
         }
-        self.last = next;
-        self.try_start(next).then_some((next, waiter))
+        self.credit = self.credit.saturating_sub(fuel);
+        Some(waiter)
+    }
+
+    fn begin_flight(&mut self, view: ReaderId) {
+        *self.flights.entry(view).or_default() += 1;
+        self.all_flights += 1;
+    }
+
+    fn end_flight(&mut self, view: ReaderId) {
+        let count = self.flights.get_mut(&view).expect("it had begun");
+        (*count, self.all_flights) = (*count - 1, self.all_flights - 1);
+        if *count == 0 {
+            self.flights.remove(&view);
+        }
     }
 }
 
-/// Clones share everything.
-#[derive(Clone)]
-pub struct Scheduler(Arc<Mutex<FairQueue<oneshot::Sender<Turn>>>>);
+pub struct Scheduler {
+    queue: Mutex<FairQueue<oneshot::Sender<()>>>,
+    /// Is told when another round may be of use.
+    wanted: Notify,
+}
 
-/// Lasts until it is dropped.
-pub struct Turn(Option<(Scheduler, ReaderId)>);
+/// Counts a fill against its view's share, until it is dropped.
+pub struct InFlight(Arc<Scheduler>, ReaderId);
 
 impl Scheduler {
-    pub fn new(turns: usize, most_per_view: usize) -> Scheduler {
-        Scheduler(Arc::new(Mutex::new(FairQueue::new(turns, most_per_view))))
+    /// Starts one that gives out a round at a time for each of so many threads.
+    pub fn start(threads: usize) -> Arc<Scheduler> {
+        let queue = Mutex::new(FairQueue::new());
+        let scheduler = Arc::new(Scheduler { queue, wanted: Notify::new() });
+        (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
+        scheduler
     }
 
-    /// A turn for `view`, or else where it will come.
-    pub fn ask(&self, view: ReaderId) -> Result<Turn, oneshot::Receiver<Turn>> {
-        let mut queue = self.0.lock();
-        if queue.try_start(view) {
-            return Ok(Turn(Some((self.clone(), view))));
+    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything.
+    pub fn ask(&self, work: Work, fuel: u64) -> Option<oneshot::Receiver<()>> {
+        let mut queue = self.queue.lock();
+        if queue.try_start(work, fuel) {
+            return None;
         }
         let (sender, receiver) = oneshot::channel();
-        queue.wait(view, sender);
-        Err(receiver)
+        queue.wait(work, fuel, sender);
+        drop(queue);
+        self.wanted.notify_one();
+        Some(receiver)
     }
-}
 
-impl Drop for Turn {
-    fn drop(&mut self) {
-        while let Some((scheduler, view)) = self.0.take() {
-            let next = scheduler.0.lock().finish(view);
-            // A waiter that has given up has its turn ended here.
-            if let Some(Err(mut unwanted)) =
-                next.map(|(view, waiter)| waiter.send(Turn(Some((scheduler, view)))))
-            {
-                self.0 = unwanted.0.take();
+    /// Notes that a fill of `view` has outlasted its turn.
+    pub fn begin_flight(self: &Arc<Self>, view: ReaderId) -> InFlight {
+        self.queue.lock().begin_flight(view);
+        InFlight(self.clone(), view)
+    }
+
+    async fn give_rounds(self: Arc<Self>) {
+        loop {
+            // The runtime comes back to a task that yields only once it has looked at its sockets.
+            tokio::task::yield_now().await;
+            let waiters = self.queue.lock().round();
+            if waiters.is_empty() {
+                self.wanted.notified().await;
             }
+            waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         }
     }
 }
 
-/// Law 12: however many reads of one view are waiting, another's is next.
-#[test]
-fn a_view_waits_for_one_turn_of_each_other_and_not_for_their_queues() {
-    let ([busy, quiet], mut queue) = ([1, 2].map(ReaderId), FairQueue::new(3, 2));
-    assert_eq!([busy; 3].map(|view| queue.try_start(view)), [true, true, false]);
-    (0..1000).for_each(|read| queue.wait(busy, read));
-    assert_eq!([quiet; 2].map(|view| queue.try_start(view)), [true, false]);
-    queue.wait(quiet, -1);
-    assert_eq!(queue.finish(busy), Some((busy, 0)));
-    assert_eq!(queue.finish(busy), Some((quiet, -1)));
-    assert_eq!([quiet; 2].map(|view| queue.finish(view)), [Some((busy, 1)), None]);
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        let mut queue = self.0.queue.lock();
+        queue.end_flight(self.1);
+        if !queue.waiting.is_empty() {
+            self.0.wanted.notify_one();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUSY: ReaderId = ReaderId(1);
+    const QUIET: ReaderId = ReaderId(2);
+
+    /// Law 12: however many reads of one view are waiting, a round is short and another view's is next.
+    #[test]
+    fn a_view_waits_for_one_turn_of_each_other_and_not_for_their_queues() {
+        let (mut queue, half) = (FairQueue::new(), ROUND_FUEL / 2);
+        assert_eq!(
+            [half; 3].map(|fuel| queue.try_start(Work::Fill(BUSY), fuel)),
+            [true, true, false]
+        );
+        (0..1000).for_each(|read| queue.wait(Work::Fill(BUSY), half, read));
+        assert_eq!(queue.round(), [0, 1]);
+        queue.wait(Work::Fill(QUIET), 1, -1);
+        assert_eq!(queue.round(), [-1, 2, 3]);
+        queue.wait(Work::Slice(None), 4 * ROUND_FUEL, -2);
+        assert_eq!([queue.round(), queue.round()], [vec![-2], vec![4, 5]]);
+    }
+
+    #[test]
+    fn a_view_with_its_share_in_flight_starts_no_more_but_finishes_those() {
+        let mut queue = FairQueue::new();
+        (0..MAX_FLIGHTS_PER_VIEW).for_each(|_| queue.begin_flight(BUSY));
+        assert!(!queue.try_start(Work::Fill(BUSY), 1));
+        queue.wait(Work::Fill(BUSY), 1, "start");
+        queue.wait(Work::Slice(Some(BUSY)), 1, "go on");
+        assert!(queue.try_start(Work::Fill(QUIET), 1));
+        assert_eq!(queue.round(), ["go on"]);
+        queue.end_flight(BUSY);
+        assert_eq!(queue.round(), ["start"]);
+    }
 }

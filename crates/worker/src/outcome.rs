@@ -141,6 +141,16 @@ impl Rows {
         }
     }
 
+    /// Offers the next row as it is packed, if it is of a cached answer. It counts as read if `take` says so.
+    #[inline]
+    pub fn offer_packed(&mut self, take: impl FnOnce(&[u8]) -> bool) -> bool {
+        let AtHand::Packed(rows, offset, _) = &mut self.at_hand else { return false };
+        let mut next = *offset;
+        let is_taken = rows.next_at(&mut next).is_some_and(take);
+        *offset = if is_taken { next } else { *offset };
+        is_taken
+    }
+
     /// Whether every row has been read.
     pub fn is_finished(&self) -> bool {
         self.rest.is_none()

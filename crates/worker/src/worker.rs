@@ -106,6 +106,7 @@ impl Worker {
             view_memory: view_memory_bytes as usize,
             pool: shares.pool.clone(),
             cell_bytes: row_cache_bytes as usize,
+            threads,
             fills: shares.fills.clone(),
             learn: Box::new(move |reader, read| learner.learn(reader, read)),
         };

@@ -3,10 +3,10 @@
 
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::Group;
-use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
+use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
 
 use super::pushdown::{PushdownCursor, Sent};
-use super::{BoxCursor, Cursor, Next, Run, open};
+use super::{BoxCursor, Cursor, Next, Run, give, open};
 use crate::step::{Grouping, Step};
 
 pub(super) struct Groups<'a> {
@@ -92,14 +92,14 @@ impl<'a> Groups<'a> {
     }
 
     /// Takes in one more row or group, and says whether there was one at hand.
-    fn take_in(&mut self, run: &mut Run) -> Result<bool> {
+    fn take_in(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
         let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
         let row = match (self.held_back.take(), self.input.as_mut().expect("it has not ended")) {
             (Some(row), _) => {
                 self.lease = None;
                 Next::Row(row)
             }
-            (None, Input::Rows(input)) => input.next(run)?,
+            (None, Input::Rows(input)) => input.next_row(run, out)?,
             (None, Input::Partial(input, groups)) => match groups.next() {
                 Some(group) => return self.merge(group, run).map(|()| true),
                 None => match input.next_found(run)? {
@@ -141,15 +141,15 @@ fn empty(columns: Row, aggregates: &[Aggregate]) -> Group {
 }
 
 impl Cursor for Groups<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         while !run.must_yield() {
             if let Some(group) = self.complete.next() {
-                return group.finish(&self.grouping.aggregates).map(Next::Row);
+                return group.finish(&self.grouping.aggregates).map(|row| give(&row, out));
             }
             if self.input.is_none() {
                 return Ok(Next::End);
             }
-            if !self.take_in(run)? {
+            if !self.take_in(run, out)? {
                 break;
             }
         }

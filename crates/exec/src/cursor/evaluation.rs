@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use weir_expr::{Context, Expr, evaluate};
+use weir_expr::{Context, Expr, evaluate_into};
 use weir_plan::{Lookup, Prefix, Range};
 use weir_types::fuel::{self, Meter};
 use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value};
 
 use super::{BoxCursor, Next, open};
-use crate::limits::{BATCH_ROWS, ROW_FUEL, UNCHARGED_BYTES};
+use crate::limits::{BATCH_ROWS, ROW_FUEL, TYPICAL_COLUMNS, UNCHARGED_BYTES};
 use crate::scope::Scope;
 use crate::step::Step;
 use crate::{Page, effects};
@@ -32,6 +32,8 @@ pub(crate) struct Run<'a> {
     rounds: Vec<(Round, Ticket<Vec<Page>>)>,
     system_tables: Vec<(TableId, Ticket<Vec<Row>>)>,
     draws: BTreeMap<SequenceId, usize>,
+    /// Where a projection builds its row. It is empty at all other times.
+    projected: Vec<Value>,
 }
 
 impl Run<'_> {
@@ -74,21 +76,25 @@ impl Run<'_> {
         })
     }
 
-    /// What `exprs` compute from `row`, and a lease for that if it is large and new.
+    /// Replaces the row at `start` of `out` with what `exprs` compute from it. Gives a lease for that if it
+    /// is large and new.
     pub fn project(
-        &self,
+        &mut self,
         exprs: &[Expr],
-        row: &[Value],
         params: &[Value],
-    ) -> Result<(Row, Option<Lease>)> {
-        let meter = Meter::start();
-        let row = evaluate(exprs, row, &self.context(params))?;
+        (out, start): (&mut Vec<Value>, usize),
+    ) -> Result<Option<Lease>> {
+        let (meter, mut row) = (Meter::start(), std::mem::take(&mut self.projected));
+        evaluate_into(exprs, &out[start..], &self.context(params), &mut row)?;
         // Values that are only passed on have their own lease. A byte that is new has cost fuel.
         let new_bytes = match meter.spent() as usize {
             spent @ ..=UNCHARGED_BYTES => spent,
-            spent => fuel::release().map(|()| spent.min(row.heap_size()))?,
+            spent => fuel::release().map(|()| spent.min(row.iter().map(Value::heap_size).sum()))?,
         };
-        Ok((row, self.charge(new_bytes)?))
+        out.truncate(start);
+        out.append(&mut row);
+        self.projected = row;
+        self.charge(new_bytes)
     }
 
     pub fn request_range(&mut self, range: Range) -> Ticket<Prefix> {
@@ -152,34 +158,41 @@ pub(crate) struct Evaluation<'a> {
     /// Absent once it has ended.
     cursor: Option<BoxCursor<'a>>,
     run: Run<'a>,
+    /// The values of the row that is being made.
+    stack: Vec<Value>,
     /// Whether the last slice was spent.
     must_yield: bool,
 }
 
 impl<'a> Evaluation<'a> {
     pub fn new(step: &'a Step, scope: &'a Scope, params: &Row, now: i64) -> Evaluation<'a> {
-        let (ranges, rounds, system_tables, draws) = Default::default();
-        let run = Run { scope, now, meter: Meter::start(), ranges, rounds, system_tables, draws };
-        Evaluation { cursor: Some(open(step, params)), run, must_yield: false }
+        let (meter, (ranges, rounds, system_tables, draws, projected)) =
+            (Meter::start(), Default::default());
+        let run = Run { scope, now, meter, ranges, rounds, system_tables, draws, projected };
+        let (cursor, stack) = (Some(open(step, params)), Vec::with_capacity(TYPICAL_COLUMNS));
+        Evaluation { cursor, run, stack, must_yield: false }
     }
 
     /// Some more rows, unless there are none.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<Row>>> {
-        let snapshot = &self.run.scope.shared.snapshot;
-        while self.cursor.is_some() {
-            if self.must_yield {
-                snapshot.pause().await?;
-            }
-            if self.run.has_requests() {
-                Box::pin(self.run.make_requests()).await?;
-            }
-            let budget = &self.run.scope.shared.budget;
-            let rows = fuel::on_lease(budget, || self.slice())?.0?;
-            if !rows.is_empty() {
-                return Ok(Some(rows));
-            }
+        let mut rows = Vec::new();
+        while rows.is_empty() && self.advance(|row| rows.push(row.drain(..).collect())).await? {}
+        Ok(Some(rows).filter(|rows| !rows.is_empty()))
+    }
+
+    /// Runs one slice, and hands each of its rows to `take`. Says `false` if it had ended before.
+    pub async fn advance(&mut self, take: impl FnMut(&mut Vec<Value>)) -> Result<bool> {
+        let shared = &self.run.scope.shared;
+        if self.cursor.is_none() {
+            return Ok(false);
         }
-        Ok(None)
+        if self.must_yield {
+            shared.snapshot.pause().await?;
+        }
+        if self.run.has_requests() {
+            Box::pin(self.run.make_requests()).await?;
+        }
+        fuel::on_lease(&shared.budget, || self.slice(take))?.0.map(|()| true)
     }
 
     /// All its rows, whose memory goes on `lease`.
@@ -192,22 +205,25 @@ impl<'a> Evaluation<'a> {
         Ok(rows)
     }
 
-    fn slice(&mut self) -> Result<Vec<Row>> {
-        let (mut cursor, mut rows) = (self.cursor.take().expect("it has not ended"), Vec::new());
+    fn slice(&mut self, mut take: impl FnMut(&mut Vec<Value>)) -> Result<()> {
+        let (mut cursor, mut rows) = (self.cursor.take().expect("it has not ended"), 0);
         self.run.meter = Meter::start();
         // Rows that took much fuel may be large, so a batch ends with the slice.
-        while rows.len() < BATCH_ROWS && (rows.is_empty() || !self.run.is_spent()) {
-            match cursor.next(&mut self.run)? {
-                Next::Row(row) => rows.push(row),
-                Next::End => return Ok(rows),
+        while rows < BATCH_ROWS && (rows == 0 || !self.run.is_spent()) {
+            match cursor.next(&mut self.run, &mut self.stack)? {
+                Next::Row(()) => take(&mut self.stack),
+                Next::End => return Ok(()),
                 Next::Pending => {
                     assert!(self.run.is_spent() || self.run.has_requests(), "it waits for nothing");
+                    assert!(self.stack.is_empty(), "a cursor has left part of a row");
                     break;
                 }
             }
+            self.stack.clear();
+            rows += 1;
         }
-        self.must_yield = self.run.is_spent() || rows.len() == BATCH_ROWS;
+        self.must_yield = self.run.is_spent() || rows == BATCH_ROWS;
         self.cursor = Some(cursor);
-        Ok(rows)
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use weir_plan::JoinKind;
 use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
 
 use super::merge::Merge;
-use super::{BoxCursor, Cursor, Next, Run, concat, pull};
+use super::{BoxCursor, Cursor, Next, Run, give, pull};
 use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES, ROW_FUEL};
 use crate::step::{HashKey, Join, Method, Step};
 
@@ -21,12 +21,11 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
             params,
             probes: VecDeque::new(),
             lookahead: FIRST_LOOKAHEAD,
-            scratch: Vec::new(),
             lease: None,
         }),
         Method::Merge(arguments, order) => {
-            let (merge, rows) = (Merge::new(order), Vec::new());
-            Box::new(MergeJoin { join, arguments, left, params, merge, rows, lease: None })
+            let (merge, (rows, width, lease)) = (Merge::new(order), Default::default());
+            Box::new(MergeJoin { join, arguments, left, params, merge, rows, width, lease })
         }
         Method::Hash(keys) => Box::new(Hash {
             join,
@@ -45,7 +44,7 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
 fn open_right<'a>(
     join: &'a Join,
     arguments: &[Expr],
-    (left, params): (&Row, &Row),
+    (left, params): (&[Value], &Row),
     run: &Run,
 ) -> Result<BoxCursor<'a>> {
     let (context, mut failure) = (run.context(params), None);
@@ -66,45 +65,50 @@ struct Seeker {
 }
 
 /// What becomes of a left row when it has met a candidate.
-enum Meeting {
-    /// This comes out, if anything, and more candidates are wanted.
-    GoesOn(Option<Row>),
-    /// Likewise, but the left row is done with.
-    Ends(Option<Row>),
+struct Meeting {
+    /// Whether a row has come out.
+    gives: bool,
+    /// Whether the left row is done with.
+    ends: bool,
 }
 
 impl Seeker {
-    /// Meets the next candidate, or `None` if there are no more.
+    /// Meets the candidate that is on `out` from `start`, or `None` if there are no more. Leaves in its
+    /// place whatever row comes out.
     fn meet(
         &mut self,
-        join: &Join,
-        right: Option<&Row>,
-        params: &Row,
+        (join, params): (&Join, &Row),
+        start: Option<usize>,
         run: &Run,
+        out: &mut Vec<Value>,
     ) -> Result<Meeting> {
-        let Some(right) = right else {
-            let padding = std::iter::repeat_n(Value::Null, join.right_width);
-            return Ok(Meeting::Ends(match join.kind {
-                JoinKind::Left if !self.is_matched => {
-                    Some(self.row.iter().cloned().chain(padding).collect())
-                }
-                JoinKind::Anti => Some(self.row.clone()),
-                _ => None,
-            }));
+        let Some(start) = start else {
+            let gives = matches!(join.kind, JoinKind::Left | JoinKind::Anti) && !self.is_matched;
+            if gives {
+                out.extend_from_slice(&self.row);
+                pad(join, out);
+            }
+            return Ok(Meeting { gives, ends: true });
         };
-        let needs_pair = join.kind.keeps_right() || !join.residual.is_empty();
-        let pair = needs_pair.then(|| concat(&self.row, right));
-        if !join.residual.is_empty()
-            && !run.passes(&join.residual, pair.as_ref().expect("made"), params)?
-        {
-            return Ok(Meeting::GoesOn(None));
+        out.extend_from_slice(&self.row);
+        out[start..].rotate_right(self.row.len());
+        let is_match =
+            join.residual.is_empty() || run.passes(&join.residual, &out[start..], params)?;
+        self.is_matched |= is_match;
+        let gives = is_match && join.kind != JoinKind::Anti;
+        match gives {
+            true if join.kind.keeps_right() => {}
+            true => out.truncate(start + self.row.len()),
+            false => out.truncate(start),
         }
-        self.is_matched = true;
-        Ok(match join.kind {
-            JoinKind::Inner | JoinKind::Left => Meeting::GoesOn(pair),
-            JoinKind::Semi => Meeting::Ends(Some(self.row.clone())),
-            JoinKind::Anti => Meeting::Ends(None),
-        })
+        Ok(Meeting { gives, ends: is_match && !join.kind.keeps_right() })
+    }
+}
+
+/// Adds what `join` gives after a left row that has no partner.
+fn pad(join: &Join, out: &mut Vec<Value>) {
+    if join.kind.keeps_right() {
+        out.resize(out.len() + join.right_width, Value::Null);
     }
 }
 
@@ -119,8 +123,6 @@ struct Probe<'a> {
     /// An error that was met ahead of its turn stands in the queue, since its turn may never come.
     probes: VecDeque<Result<Started<'a>>>,
     lookahead: usize,
-    /// Room for the parameters of a lookup.
-    scratch: Vec<Value>,
     lease: Option<Lease>,
 }
 
@@ -128,12 +130,12 @@ struct Started<'a> {
     seeker: Seeker,
     right: BoxCursor<'a>,
     /// What `right` said when it was asked ahead of its turn.
-    said: Option<Result<Next>>,
+    said: Option<Result<Next<Row>>>,
 }
 
 impl<'a> Probe<'a> {
     /// Adds what the left side has said to the queue, and says whether that was a row or an error.
-    fn start(&mut self, said: Result<Next>, run: &Run) -> bool {
+    fn start(&mut self, said: Result<Next<Row>>, run: &Run) -> bool {
         let started = match said {
             Ok(Next::Pending) => return false,
             Ok(Next::End) => {
@@ -152,41 +154,42 @@ impl<'a> Probe<'a> {
         true
     }
 
-    fn next_left(&mut self, run: &mut Run) -> Result<Next> {
-        self.left.as_mut().map_or(Ok(Next::End), |left| left.next(run))
-    }
-
-    /// What the join makes of a `left` row, if it only looks up one row by its key, and that is at hand.
-    fn look_up(&mut self, left: &Row, run: &Run) -> Option<Option<Row>> {
+    /// Joins the left row that is on `out` from `start`, if that only looks up one row by its key, and the
+    /// row is at hand. Says whether a row comes out.
+    fn look_up(&mut self, (out, start): (&mut Vec<Value>, usize), run: &Run) -> Option<bool> {
         let Step::Scan(scan) = &self.join.right else { return None };
         (scan.is_single && self.join.residual.is_empty()).then_some(())?;
-        self.scratch.clear();
-        self.scratch.extend_from_slice(&self.params);
-        for argument in self.arguments {
-            self.scratch.push(left[argument.as_column()?].clone());
+        let (params, left) = (&self.params, &out[start..]);
+        let value = |expr: &Expr| match *expr {
+            Expr::Param(number) if number < params.len() => Some(&params[number]),
+            Expr::Param(number) => Some(&left[self.arguments[number - params.len()].as_column()?]),
+            _ => None,
+        };
+        let mut key = Key::EMPTY;
+        for (expr, _) in &scan.access.key {
+            key.push(expr.as_literal().or_else(|| value(expr)).filter(|value| !value.is_null())?);
         }
-        let prefix = scan.only_row(&self.scratch, run)?;
+        let prefix = scan.only_row(key, run)?;
         fuel::count(ROW_FUEL);
-        let own = left.iter().cloned();
-        Some(match (self.join.kind, prefix.rows.next_at(&mut 0)) {
-            (JoinKind::Inner | JoinKind::Left, Some(right)) => {
-                Some(own.chain(scan.pick(right)).collect())
+        match (self.join.kind, prefix.rows.next_at(&mut 0)) {
+            (JoinKind::Inner | JoinKind::Left, Some(right)) => scan.pick(right, out),
+            (JoinKind::Left | JoinKind::Anti, None) => pad(self.join, out),
+            (JoinKind::Semi, Some(_)) => {}
+            (JoinKind::Inner | JoinKind::Semi, None) | (JoinKind::Anti, Some(_)) => {
+                out.truncate(start);
+                return Some(false);
             }
-            (JoinKind::Left, None) => {
-                Some(own.chain(std::iter::repeat_n(Value::Null, self.join.right_width)).collect())
-            }
-            (JoinKind::Semi, Some(_)) | (JoinKind::Anti, None) => Some(left.clone()),
-            (JoinKind::Inner | JoinKind::Semi, None) | (JoinKind::Anti, Some(_)) => None,
-        })
+        }
+        Some(true)
     }
 
-    fn look_ahead(&mut self, run: &mut Run) -> Result<()> {
+    fn look_ahead(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<()> {
         let mut bytes = 0;
         for at in 1..self.lookahead {
             let (may_start, is_spent, is_past_end) =
                 (bytes < LOOKAHEAD_BYTES, run.is_spent(), at == self.probes.len());
             let mut start_next = || {
-                let said = self.next_left(run);
+                let said = self.left.as_mut().map_or(Ok(Next::End), |left| left.next_row(run, out));
                 self.start(said, run)
             };
             if is_spent || is_past_end && !(may_start && start_next()) {
@@ -195,8 +198,8 @@ impl<'a> Probe<'a> {
             let Ok(probe) = &mut self.probes[at] else { break };
             bytes += CURSOR_BYTES + probe.seeker.row.heap_size();
             if probe.said.is_none() {
-                probe.said =
-                    Some(probe.right.next(run)).filter(|said| !matches!(said, Ok(Next::Pending)));
+                probe.said = Some(probe.right.next_row(run, out))
+                    .filter(|said| !matches!(said, Ok(Next::Pending)));
             }
         }
         self.lease = None;
@@ -206,39 +209,38 @@ impl<'a> Probe<'a> {
 }
 
 impl Cursor for Probe<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
             if self.probes.is_empty() {
                 let Some(input) = &mut self.left else { return Ok(Next::End) };
-                let left = pull!(input, run);
-                match self.look_up(&left, run) {
-                    Some(Some(row)) => return Ok(Next::Row(row)),
-                    Some(None) => continue,
-                    None => _ = self.start(Ok(Next::Row(left)), run),
+                let start = pull!(input, run, out);
+                match self.look_up((out, start), run) {
+                    Some(true) => return Ok(Next::Row(())),
+                    Some(false) => continue,
+                    None => _ = self.start(Ok(Next::Row(out.drain(start..).collect())), run),
                 }
             }
-            let probe = self.probes[0].as_mut().map_err(|error| error.clone())?;
-            let right = match probe.said.take().unwrap_or_else(|| probe.right.next(run))? {
-                Next::Row(row) => Some(row),
+            let (probe, start) = (self.probes[0].as_mut().map_err(|e| e.clone())?, out.len());
+            let said = match probe.said.take().transpose()? {
+                Some(Next::Row(row)) => give(&row, out),
+                Some(_) => Next::End,
+                None => probe.right.next(run, out)?,
+            };
+            let right = match said {
+                Next::Row(()) => Some(start),
                 Next::End => None,
-                Next::Pending => {
-                    self.look_ahead(run)?;
-                    return Ok(Next::Pending);
-                }
+                Next::Pending => return self.look_ahead(run, out).map(|()| Next::Pending),
             };
-            let row = match probe.seeker.meet(self.join, right.as_ref(), &self.params, run)? {
-                Meeting::GoesOn(row) => row,
-                Meeting::Ends(row) => {
-                    // Whoever has used up all that was started ahead will probably want much more.
-                    if self.probes.len() == 2 {
-                        self.lookahead = BATCH_ROWS.min(2 * self.lookahead);
-                    }
-                    self.probes.pop_front();
-                    row
+            let meeting = probe.seeker.meet((self.join, &self.params), right, run, out)?;
+            if meeting.ends {
+                // Whoever has used up all that was started ahead will probably want much more.
+                if self.probes.len() == 2 {
+                    self.lookahead = BATCH_ROWS.min(2 * self.lookahead);
                 }
-            };
-            if let Some(row) = row {
-                return Ok(Next::Row(row));
+                self.probes.pop_front();
+            }
+            if meeting.gives {
+                return Ok(Next::Row(()));
             }
         }
     }
@@ -252,38 +254,42 @@ struct MergeJoin<'a> {
     left: Option<BoxCursor<'a>>,
     params: Row,
     merge: Merge<'a>,
-    /// The left row of each list.
-    rows: Vec<Row>,
+    /// The left row of each list, side by side, and the columns in one.
+    rows: Vec<Value>,
+    width: usize,
     lease: Option<Lease>,
 }
 
 impl Cursor for MergeJoin<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         while let Some(left) = &mut self.left {
-            match left.next(run)? {
-                Next::Row(row) => {
-                    let lease = self.lease.get_or_insert_with(|| run.lease());
-                    lease.grow(CURSOR_BYTES + row.heap_size())?;
-                    self.merge.add(open_right(
-                        self.join,
-                        self.arguments,
-                        (&row, &self.params),
-                        run,
-                    )?);
-                    self.rows.push(row);
+            let start = self.rows.len();
+            match left.next(run, &mut self.rows)? {
+                Next::Row(()) => {
+                    let row = &self.rows[start..];
+                    let bytes = size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
+                    self.lease.get_or_insert_with(|| run.lease()).grow(CURSOR_BYTES + bytes)?;
+                    let list = open_right(self.join, self.arguments, (row, &self.params), run)?;
+                    self.merge.add(list);
+                    self.width = row.len();
                 }
                 Next::End => self.left = None,
                 Next::Pending => return Ok(Next::Pending),
             }
         }
         loop {
-            let pair = match self.merge.next_with_list(run)? {
-                (Next::Row(right), list) => concat(&self.rows[list], &right),
-                (other, _) => return Ok(other),
+            let (start, residual) = (out.len(), &self.join.residual);
+            let list = match self.merge.next_list(run, out)? {
+                Next::Row(list) => list,
+                Next::End => return Ok(Next::End),
+                Next::Pending => return Ok(Next::Pending),
             };
-            if run.passes(&self.join.residual, &pair, &self.params)? {
-                return Ok(Next::Row(pair));
+            out.extend_from_slice(&self.rows[list * self.width..][..self.width]);
+            self.merge.take(out);
+            if residual.is_empty() || run.passes(residual, &out[start..], &self.params)? {
+                return Ok(Next::Row(()));
             }
+            out.truncate(start);
         }
     }
 }
@@ -315,10 +321,10 @@ impl Hash<'_> {
     }
 
     /// Reads the right side, and says whether it has come to the end.
-    fn gather(&mut self, run: &mut Run) -> Result<bool> {
+    fn gather(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<bool> {
         let one_is_enough = !self.join.kind.keeps_right() && self.join.residual.is_empty();
         while let Some(right) = &mut self.right {
-            let row = match right.next(run)? {
+            let row = match right.next_row(run, out)? {
                 Next::Row(row) => row,
                 Next::End => break,
                 Next::Pending => return Ok(false),
@@ -344,28 +350,26 @@ impl Hash<'_> {
 }
 
 impl Cursor for Hash<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
             if self.current.is_none() {
-                let row = pull!(self.left, run);
+                let start = pull!(self.left, run, out);
+                let row = Row::from_iter(out.drain(start..));
                 let key = self.key(|key| &key.left, &row, run)?;
                 self.current = Some((Seeker { row, is_matched: false }, key, 0));
             }
-            if !self.gather(run)? || run.must_yield() {
+            if !self.gather(run, out)? || run.must_yield() {
                 return Ok(Next::Pending);
             }
             let (seeker, key, met) = self.current.as_mut().expect("it was set above");
             let right = key.as_ref().and_then(|key| self.partners.get(key)?.get(*met));
             *met += 1;
-            let row = match seeker.meet(self.join, right, &self.params, run)? {
-                Meeting::GoesOn(row) => row,
-                Meeting::Ends(row) => {
-                    self.current = None;
-                    row
-                }
-            };
-            if let Some(row) = row {
-                return Ok(Next::Row(row));
+            let start = right.map(|_| out.len());
+            out.extend_from_slice(right.map_or(&[], |row| row));
+            let meeting = seeker.meet((self.join, &self.params), start, run, out)?;
+            self.current.take_if(|_| meeting.ends);
+            if meeting.gives {
+                return Ok(Next::Row(()));
             }
         }
     }

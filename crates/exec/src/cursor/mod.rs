@@ -5,6 +5,9 @@
 //! [`Pending`](Next::Pending), as does one whose slice of fuel is spent. Its parent may go on to other
 //! inputs, so that their requests share a round trip. The [`Evaluation`] then makes the requests, or
 //! lets other tasks run, and asks again.
+//!
+//! A cursor gives a row by pushing its values on a stack that its caller lends it. So a join adds columns
+//! where the row lies, a filter pops it, and only a step that must hold a row allocates one.
 
 mod aggregate;
 mod evaluation;
@@ -14,7 +17,7 @@ mod pushdown;
 mod scan;
 mod sort;
 
-use weir_expr::{Expr, evaluate};
+use weir_expr::{Expr, evaluate_into};
 use weir_plan::TableFunction;
 use weir_types::{Lease, Result, Row, Value};
 
@@ -24,27 +27,41 @@ use crate::limits::BATCH_ROWS;
 use crate::step::Step;
 
 /// What a cursor has to say. After [`End`](Next::End) or an error it is not asked again.
-pub(crate) enum Next {
-    Row(Row),
+pub(crate) enum Next<T = ()> {
+    Row(T),
     End,
     /// It must be asked again, once the run's requests are answered and a new slice has begun.
     Pending,
 }
 
 pub(crate) trait Cursor: Send {
-    fn next(&mut self, run: &mut Run) -> Result<Next>;
+    /// Pushes the values of the next row on `out`. If it says anything else, `out` is as it was. After an
+    /// error there may be values on it that mean nothing.
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next>;
+
+    /// The next row, for a step that is to hold it.
+    fn next_row(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next<Row>> {
+        let start = out.len();
+        Ok(match self.next(run, out).inspect_err(|_| out.truncate(start))? {
+            Next::Row(()) => Next::Row(out.drain(start..).collect()),
+            Next::End => Next::End,
+            Next::Pending => Next::Pending,
+        })
+    }
 }
 
 pub(crate) type BoxCursor<'a> = Box<dyn Cursor + 'a>;
 
-/// The next row of a cursor. If there is none, the caller returns what the cursor said instead.
+/// Pushes the next row of a cursor on `out`, and gives the place where it starts. If there is none, the
+/// caller returns what the cursor said instead.
 macro_rules! pull {
-    ($cursor:expr, $run:expr) => {
-        match $cursor.next($run)? {
-            Next::Row(row) => row,
+    ($cursor:expr, $run:expr, $out:expr) => {{
+        let start = $out.len();
+        match $cursor.next($run, $out)? {
+            Next::Row(()) => start,
             other => return Ok(other),
         }
-    };
+    }};
 }
 use pull;
 
@@ -95,9 +112,10 @@ fn draws(expr: &Expr) -> bool {
         && expr.contains(&|node| matches!(node, Expr::NextValue(_)))
 }
 
-/// `left ++ right`.
-fn concat(left: &[Value], right: &[Value]) -> Row {
-    left.iter().chain(right).cloned().collect()
+/// Gives a row that a step has held.
+fn give(row: &[Value], out: &mut Vec<Value>) -> Next {
+    out.extend_from_slice(row);
+    Next::Row(())
 }
 
 struct System {
@@ -107,13 +125,15 @@ struct System {
 }
 
 impl Cursor for System {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         if self.rows.is_none() {
             let ticket = self.ticket.get_or_insert_with(|| run.request_system_rows(self.table));
             self.rows = ticket.get().cloned().map(Vec::into_iter);
         }
         match &mut self.rows {
-            Some(rows) if !run.must_yield() => Ok(rows.next().map_or(Next::End, Next::Row)),
+            Some(rows) if !run.must_yield() => {
+                Ok(rows.next().map_or(Next::End, |row| give(&row, out)))
+            }
             _ => Ok(Next::Pending),
         }
     }
@@ -125,14 +145,14 @@ struct Values<'a> {
 }
 
 impl Cursor for Values<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         let Some(exprs) = self.rows.as_slice().first() else { return Ok(Next::End) };
         if run.must_yield() || exprs.iter().any(draws) && !run.has_stock(exprs, 1, self.rows.len())
         {
             return Ok(Next::Pending);
         }
         self.rows.next();
-        evaluate(exprs, &[], &run.context(&self.params)).map(Next::Row)
+        evaluate_into(exprs, &[], &run.context(&self.params), out).map(Next::Row)
     }
 }
 
@@ -143,12 +163,13 @@ struct Filter<'a> {
 }
 
 impl Cursor for Filter<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
-            let row = pull!(self.input, run);
-            if run.passes(self.tests, &row, &self.params)? {
-                return Ok(Next::Row(row));
+            let start = pull!(self.input, run, out);
+            if run.passes(self.tests, &out[start..], &self.params)? {
+                return Ok(Next::Row(()));
             }
+            out.truncate(start);
         }
     }
 }
@@ -162,12 +183,11 @@ struct Project<'a> {
 }
 
 impl Cursor for Project<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         self.lease = None;
-        let row = pull!(self.input, run);
-        let (row, lease) = run.project(self.exprs, &row, &self.params)?;
-        self.lease = lease;
-        Ok(Next::Row(row))
+        let start = pull!(self.input, run, out);
+        self.lease = run.project(self.exprs, &self.params, (out, start))?;
+        Ok(Next::Row(()))
     }
 }
 
@@ -183,7 +203,7 @@ struct Drawing<'a> {
 }
 
 impl Cursor for Drawing<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         if self.rows.is_empty() {
             (self.is_stocked, self.lease) = (false, Some(run.lease()));
         }
@@ -191,7 +211,7 @@ impl Cursor for Drawing<'_> {
             && self.rows.len() < BATCH_ROWS
             && let Some(input) = &mut self.input
         {
-            match input.next(run)? {
+            match input.next_row(run, out)? {
                 Next::Row(row) => {
                     self.lease.as_mut().expect("set above").hold(std::slice::from_ref(&row))?;
                     self.rows.push_back(row);
@@ -208,7 +228,7 @@ impl Cursor for Drawing<'_> {
             return Ok(Next::Pending);
         }
         let row = self.rows.pop_front().expect("there is one");
-        evaluate(self.exprs, &row, &run.context(&self.params)).map(Next::Row)
+        evaluate_into(self.exprs, &row, &run.context(&self.params), out).map(Next::Row)
     }
 }
 
@@ -220,9 +240,9 @@ struct Chain<'a> {
 }
 
 impl Cursor for Chain<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
-            match self.current.as_mut().map_or(Ok(Next::End), |current| current.next(run))? {
+            match self.current.as_mut().map_or(Ok(Next::End), |current| current.next(run, out))? {
                 Next::End => match self.inputs.next() {
                     Some(input) => self.current = Some(open(input, &self.params)),
                     None => return Ok(Next::End),
@@ -244,7 +264,7 @@ struct FlatMap<'a> {
 }
 
 impl Cursor for FlatMap<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
             if run.must_yield() {
                 return Ok(Next::Pending);
@@ -252,10 +272,12 @@ impl Cursor for FlatMap<'_> {
             if let Some((row, added)) = &mut self.current
                 && let Some(values) = added.next()
             {
-                return Ok(Next::Row(concat(row, &values)));
+                out.extend(row.iter().cloned().chain(values));
+                return Ok(Next::Row(()));
             }
             self.current = None;
-            let row = pull!(self.input, run);
+            let start = pull!(self.input, run, out);
+            let row = Row::from_iter(out.drain(start..));
             let added = self.function.rows(&row, &run.context(&self.params))?;
             self.current = Some((row, Box::new(added)));
         }

@@ -12,7 +12,7 @@ use weir_plan::{Found, Lookup, Reduce, Selection, Target};
 use weir_types::{Lease, PackedRow, Result, Row, ShardId, Value};
 
 use super::scan::key_of;
-use super::{Cursor, Next, Run, Ticket};
+use super::{Cursor, Next, Run, Ticket, give};
 use crate::Page;
 use crate::limits::{
     FIRST_SHARDS, MAX_FIRST_ROWS, MAX_PAGES, MAX_SENT_BYTES, MAX_TINY_PAGES, ROUND_BYTES,
@@ -146,26 +146,28 @@ impl<'a> PushdownCursor<'a> {
     }
 
     /// What the projection makes of a whole row of the table.
-    fn project(&self, mut row: Row, run: &Run) -> Result<Next> {
+    fn project(&self, mut row: Row, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         fit(&mut row, &run.scope.table(self.pushdown.access.table)?.columns);
-        Ok(Next::Row(run.project(&self.pushdown.project, &row, &self.params)?.0))
+        let start = out.len();
+        out.extend_from_slice(&row);
+        run.project(&self.pushdown.project, &self.params, (out, start)).map(|_| Next::Row(()))
     }
 }
 
 impl Cursor for PushdownCursor<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         let table = self.pushdown.access.table;
         while !run.must_yield() {
             match self.rows.next() {
-                Some(row) if self.own.is_none() => return Ok(Next::Row(row)),
+                Some(row) if self.own.is_none() => return Ok(give(&row, out)),
                 Some(row) if run.scope.hides(table, PackedRow::pack(&row).as_bytes()) => {}
-                Some(row) => return self.project(row, run),
+                Some(row) => return self.project(row, run, out),
                 None => match self.next_found(run)? {
                     Sent::Some(found) => self.rows = found.rows.into_iter(),
                     Sent::Pending => break,
                     Sent::End => {
                         let own = self.own.as_mut().and_then(Vec::pop);
-                        return own.map_or(Ok(Next::End), |row| self.project(row, run));
+                        return own.map_or(Ok(Next::End), |row| self.project(row, run, out));
                     }
                 },
             }

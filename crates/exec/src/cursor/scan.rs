@@ -109,17 +109,17 @@ impl<'a> ScanCursor<'a> {
 }
 
 impl Scan {
-    /// Its columns of a packed row.
-    pub(super) fn pick(&self, row: &[u8]) -> impl Iterator<Item = Value> {
-        PackedRow::pick(row, &self.columns, &self.order.missing)
+    /// Pushes its columns of a packed row.
+    pub(super) fn pick(&self, row: &[u8], out: &mut Vec<Value>) {
+        PackedRow::pick(row, &self.columns, &self.order.missing, out);
     }
 
-    /// All its rows, if it has at most one and that can be told without waiting. This spares a cursor.
-    pub(super) fn only_row(&self, params: &[Value], run: &Run) -> Option<Prefix> {
+    /// All its rows at `key`, if it has at most one and that can be told without waiting. This spares a cursor.
+    pub(super) fn only_row(&self, key: Key, run: &Run) -> Option<Prefix> {
         let Access { table, index, .. } = self.access;
         (self.is_single && run.scope.is_stored(table) && !run.scope.overlay.touches(table))
             .then_some(())?;
-        let range = Range::head(index, key_of(&self.access, run, params).ok()??, self.first_rows);
+        let range = Range::head(index, key, self.first_rows);
         let prefix =
             run.scope.shared.snapshot.at_hand(&range).filter(|prefix| prefix.is_complete)?;
         run.scope.record_read(&self.access, &range.key).then_some(prefix)
@@ -224,7 +224,7 @@ impl Reading {
 }
 
 impl Cursor for ScanCursor<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         if self.reading.is_none() {
             if run.must_yield() {
                 return Ok(Next::Pending);
@@ -235,15 +235,16 @@ impl Cursor for ScanCursor<'_> {
         let Some(has_row) = reading.seek(scan, run)? else { return Ok(Next::Pending) };
         let mut next = reading.offset;
         let stored = reading.prefix.rows.next_at(&mut next).filter(|_| has_row);
-        let pick = |row: &[u8]| Next::Row(scan.pick(row).collect());
         let comes_first = |(key, _): &(Key, PackedRow)| {
             stored.is_none_or(|stored| (*key < scan.order.key(stored)) != scan.reverse)
         };
         if let Some((_, row)) = reading.own.as_mut().and_then(|own| own.next_if(comes_first)) {
-            return Ok(pick(row.as_bytes()));
+            scan.pick(row.as_bytes(), out);
+            return Ok(Next::Row(()));
         }
-        let Some(row) = stored.map(pick) else { return Ok(Next::End) };
+        let Some(row) = stored else { return Ok(Next::End) };
+        scan.pick(row, out);
         (reading.last_offset, reading.offset) = (reading.offset, next);
-        Ok(row)
+        Ok(Next::Row(()))
     }
 }

@@ -11,7 +11,7 @@ use weir_expr::{Context, Expr, compare_rows};
 use weir_plan::{Numbering, total_order};
 use weir_types::{Error, Key, Lease, Result, Row, SqlState, Value, fuel};
 
-use super::{BoxCursor, Cursor, Next, Run, concat, open, pull};
+use super::{BoxCursor, Cursor, Next, Run, give, open, pull};
 use crate::limits::{ROW_FUEL, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
 
@@ -131,18 +131,18 @@ impl Partition {
 }
 
 impl Cursor for Sorter<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         let presorted = &self.sort.limit.order[..self.sort.presorted];
         while !run.must_yield() {
             if let Some(row) = self.sorted.as_mut().and_then(Iterator::next) {
-                return Ok(Next::Row(row));
+                return Ok(give(&row, out));
             }
             if self.sorted.take().is_some() {
                 self.lease = None;
             }
             let next = match (self.held_back.take(), &mut self.input) {
                 (Some(row), _) => Next::Row(row),
-                (None, Some(input)) => input.next(run)?,
+                (None, Some(input)) => input.next_row(run, out)?,
                 (None, None) => return Ok(Next::End),
             };
             match next {
@@ -170,9 +170,10 @@ pub(super) struct Limiter<'a> {
     params: Row,
     /// The offset and the end, once they have been computed.
     edges: Option<(usize, Option<usize>)>,
-    /// The last row that was skipped or kept, and its row number, rank and dense rank.
-    previous: Option<Row>,
+    /// The row number, rank and dense rank of the last row that was skipped or kept.
     numbers: [usize; 3],
+    /// That row, if partitions or ties matter.
+    previous: Option<Vec<Value>>,
 }
 
 impl<'a> Limiter<'a> {
@@ -182,7 +183,7 @@ impl<'a> Limiter<'a> {
 }
 
 impl Cursor for Limiter<'_> {
-    fn next(&mut self, run: &mut Run) -> Result<Next> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         let Limit { partition, order, with_ties, numbering, .. } = self.limit;
         if self.edges.is_none() {
             let context = run.context(&self.params);
@@ -195,18 +196,21 @@ impl Cursor for Limiter<'_> {
             if end == Some(0) || is_full(self.numbers[0]) && partition.is_empty() && !with_ties {
                 return Ok(Next::End);
             }
-            let row = pull!(self.input, run);
-            let is_apart =
-                |previous: &Row| partition.iter().any(|&c| previous[c].sql_cmp(&row[c]).is_ne());
+            let start = pull!(self.input, run, out);
+            let row = &out[start..];
+            let is_apart = |previous: &Vec<Value>| {
+                partition.iter().any(|&c| previous[c].sql_cmp(&row[c]).is_ne())
+            };
             if self.previous.as_ref().is_some_and(is_apart) {
                 (self.previous, self.numbers) = (None, [0; 3]);
             }
             let is_tied =
-                self.previous.as_ref().is_some_and(|p| compare_rows(order, p, &row).is_eq());
+                self.previous.as_ref().is_some_and(|p| compare_rows(order, p, row).is_eq());
             let [number, rank, dense_rank] = &mut self.numbers;
             let taken =
                 if *numbering == Some(Numbering::DenseRank) { *dense_rank } else { *number };
             if is_full(taken) && !(*with_ties && is_tied) {
+                out.truncate(start);
                 if partition.is_empty() {
                     return Ok(Next::End);
                 }
@@ -216,15 +220,20 @@ impl Cursor for Limiter<'_> {
             if !is_tied {
                 (*rank, *dense_rank) = (*number, *dense_rank + 1);
             }
-            self.previous = Some(row.clone());
-            let appended = match numbering {
-                _ if *number <= offset => continue,
-                None => return Ok(Next::Row(row)),
-                Some(Numbering::RowNumber) => *number,
-                Some(Numbering::Rank) => *rank,
-                Some(Numbering::DenseRank) => *dense_rank,
-            };
-            return Ok(Next::Row(concat(&row, &[Value::Int(appended as i64)])));
+            let ranks = matches!(numbering, Some(Numbering::Rank | Numbering::DenseRank));
+            if ranks || *with_ties || !partition.is_empty() {
+                row.clone_into(self.previous.get_or_insert_default());
+            }
+            if *number <= offset {
+                out.truncate(start);
+                continue;
+            }
+            out.extend(numbering.map(|numbering| match numbering {
+                Numbering::RowNumber => Value::Int(*number as i64),
+                Numbering::Rank => Value::Int(*rank as i64),
+                Numbering::DenseRank => Value::Int(*dense_rank as i64),
+            }));
+            return Ok(Next::Row(()));
         }
     }
 }

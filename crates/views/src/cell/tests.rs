@@ -1,6 +1,7 @@
 //! A cell against a model of its rows: it stays a true prefix, its versions end when they must, and it is given up unread.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -8,6 +9,7 @@ use weir_expr::SortKey;
 use weir_types::{PackedRow, Value};
 
 use super::*;
+use crate::version::Versions;
 
 /// Rows of an id and a score, sorted by the score and then the id.
 fn order() -> RowOrder {
@@ -42,11 +44,13 @@ fn apply(
 
 #[test]
 fn a_cell_is_always_a_true_prefix() {
+    let versions = Arc::new(Versions::default());
     for seed in 0..200 {
         let (mut rng, mut table) = (StdRng::seed_from_u64(seed), BTreeMap::new());
         let (part, wanted) =
             (if seed % 2 == 0 { Part::First } else { Part::Last }, rng.random_range(1..10));
-        let mut cell = Cell::new(CellId::ANY, first(&table, part, wanted), Position(0), wanted);
+        let mut cell =
+            Cell::new(versions.begin(), first(&table, part, wanted), Position(0), wanted);
         for at in 1..200 {
             let (id, after) =
                 (rng.random_range(0..16), rng.random_bool(0.7).then(|| rng.random_range(0..6)));
@@ -58,7 +62,8 @@ fn a_cell_is_always_a_true_prefix() {
             let version = apply(&mut cell, part, (id, before, after), at)
                 .then(|| cell.read(Position(at), wanted));
             let Some(Version { prefix, .. }) = version.flatten() else {
-                cell = Cell::new(CellId::ANY, first(&table, part, wanted), Position(at), wanted);
+                cell =
+                    Cell::new(versions.begin(), first(&table, part, wanted), Position(at), wanted);
                 continue;
             };
             let truth = first(&table, part, prefix.rows.len());
@@ -70,27 +75,31 @@ fn a_cell_is_always_a_true_prefix() {
 
 #[test]
 fn a_version_ends_only_when_the_head_changes_or_is_evicted() {
+    let versions = Arc::new(Versions::default());
     let table = BTreeMap::from([(1, 10), (2, 20), (3, 30)]);
-    let mut cell = Cell::new(CellId::ANY, first(&table, Part::First, 2), Position(5), 2);
+    let mut cell = Cell::new(versions.begin(), first(&table, Part::First, 2), Position(5), 2);
     assert!(cell.read(Position(4), 2).is_none() && cell.read(Position(5), 3).is_none());
     let old = cell.read(Position(5), 2).unwrap();
-    let end = |version: &Version| version.dependency.as_ref().unwrap().end();
+    let is_current = |version: &Version| versions.are_current(&[version.dependency.unwrap()]);
 
     apply(&mut cell, Part::First, (3, Some(30), Some(25)), 6);
-    assert_eq!(end(&old), Position(u64::MAX));
+    assert!(is_current(&old));
     apply(&mut cell, Part::First, (3, Some(25), Some(15)), 7);
-    assert_eq!(end(&old), Position(7));
+    assert!(!is_current(&old));
 
     let (prior, new) = (cell.read(Position(6), 2).unwrap(), cell.read(Position(7), 2).unwrap());
     assert!(prior.prefix == old.prefix && prior.dependency.is_none() && new.prefix != old.prefix);
+    assert!(is_current(&new));
     drop(cell);
-    assert!(end(&new) <= new.since);
+    assert!(!is_current(&new));
 }
 
 /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
 #[test]
 fn a_cell_that_nobody_reads_is_given_up() {
-    let mut cell = Cell::new(CellId::ANY, first(&BTreeMap::new(), Part::First, 2), Position(0), 2);
+    let versions = Arc::new(Versions::default());
+    let mut cell =
+        Cell::new(versions.begin(), first(&BTreeMap::new(), Part::First, 2), Position(0), 2);
     let insert = |cell: &mut Cell, at: u64| {
         apply(cell, Part::First, (at as i64, None, Some(-(at as i64))), at)
     };
