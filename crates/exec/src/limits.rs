@@ -6,6 +6,8 @@ use weir_types::fuel;
 pub const BATCH_ROWS: usize = 1024;
 /// What handling a row costs a cursor, apart from its expressions.
 pub const ROW_FUEL: u64 = 128;
+/// What asking the store for some rows costs.
+pub const REQUEST_FUEL: u64 = 4096;
 /// What a cursor may hold without a lease. Each takes about [`CURSOR_BYTES`] besides.
 pub const UNCHARGED_BYTES: usize = 16 << 10;
 pub const CURSOR_BYTES: usize = 1024;
@@ -23,6 +25,10 @@ pub const HEAD_GROWTH: usize = 4;
 pub const MAX_HEAD_ROWS: usize = 1024;
 /// The most rows that it asks for at a time after that.
 pub const PAGE_ROWS: usize = 4096;
+
+/// After so many lookups of single rows in one list, this many of its first rows are read instead.
+pub const MIN_SIBLINGS: usize = 3;
+pub const SIBLING_ROWS: usize = 256;
 
 /// How many probes a join starts together at first, and what the rows that wait for theirs may take.
 pub const FIRST_LOOKAHEAD: usize = 24;

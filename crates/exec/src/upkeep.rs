@@ -76,20 +76,22 @@ impl Transaction {
         corrections: Option<Corrections>,
         backfilled: &[IndexId],
     ) -> Result<Consequences> {
-        let (Shared { stored, budget, .. }, is_write) =
-            (&*self.scope.shared, corrections.is_none());
+        let (budget, is_write) = (&self.scope.shared.budget, corrections.is_none());
         let mut known =
             Known { facts: BTreeMap::new(), bytes: 0, lease: budget.lease(), was_refused: false };
         match self.work_out(changes, corrections, backfilled, &mut known).await {
             // A build can wait for memory. A write must not fail for what only its views need.
-            Err(_) if is_write && known.was_refused => {
-                let above = changes.iter().flat_map(|change| stored.derived_from(change.table));
-                let unfit = Vec::from_iter(BTreeSet::from_iter(above.copied()));
-                let (derived, reads) = Default::default();
-                Ok(Consequences { derived, reads, unfit, lease: budget.lease() })
-            }
+            Err(_) if is_write && known.was_refused => Ok(self.suspension(changes)),
             outcome => outcome,
         }
+    }
+
+    /// Suspends the stored tables that `changes` are beneath, rather than follow them.
+    pub fn suspension(&self, changes: &[Change]) -> Consequences {
+        let Shared { stored, budget, .. } = &*self.scope.shared;
+        let above = changes.iter().flat_map(|change| stored.derived_from(change.table));
+        let (unfit, (derived, reads)) = (BTreeSet::from_iter(above.copied()), Default::default());
+        Consequences { derived, reads, unfit: Vec::from_iter(unfit), lease: budget.lease() }
     }
 
     async fn work_out(

@@ -269,6 +269,13 @@ impl PackedRows {
         Some(&rest[..length])
     }
 
+    /// Where each row starts.
+    pub fn offsets(&self) -> Vec<usize> {
+        let mut next = 0;
+        let start = |_| (next, self.next_at(&mut next)).0;
+        (0..self.count).map(start).collect()
+    }
+
     /// Each row.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut offset = 0;

@@ -21,7 +21,7 @@ use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, Result, Tab
 use crate::cache::{Cache, Weigh};
 use crate::cell::{Cell, Delta, Part, Version};
 use crate::limits::{
-    CELL_FUEL, MAX_CATCH_UP_STEPS, MAX_HEAD_BYTES, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
+    CELL_FUEL, MAX_CATCH_UP_STEPS, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED,
 };
 use crate::metrics::Metrics;
 use crate::version::Versions;
@@ -91,13 +91,19 @@ pub struct Cells {
     applied: watch::Sender<Arc<Step>>,
     position: AtomicU64,
     time: AtomicI64,
+    max_head_bytes: usize,
     stream: Stream,
     shards: Shards,
     metrics: Arc<Metrics>,
 }
 
 impl Cells {
-    pub fn new(stream: Stream, shards: Shards, metrics: Arc<Metrics>, bytes: usize) -> Cells {
+    pub fn new(
+        stream: Stream,
+        shards: Shards,
+        metrics: Arc<Metrics>,
+        (bytes, max_head_bytes): (usize, usize),
+    ) -> Cells {
         let head = stream.head();
         let (applying, position, time) =
             (head.position.0.into(), head.position.0.into(), head.entry.time.into());
@@ -111,6 +117,7 @@ impl Cells {
             applied,
             position,
             time,
+            max_head_bytes,
             stream,
             shards,
             metrics,
@@ -147,7 +154,8 @@ impl Cells {
         };
         let prefixes = self.shards.ranges((at, &step.state), ranges, Priority::Miss).await?;
         let version = |(range, prefix): (&Range, Prefix)| {
-            let cached = CellId::of(range).filter(|_| prefix.rows.heap_size() <= MAX_HEAD_BYTES);
+            let cached =
+                CellId::of(range).filter(|_| prefix.rows.heap_size() <= self.max_head_bytes);
             let cached = cached.and_then(|id| self.install(id, (prefix.clone(), range.rows), step));
             let dependency =
                 cached.unwrap_or_else(|| self.watch(range.index, &range.key, step)).dependency;

@@ -4,6 +4,8 @@
 //! goes on in a task of its own, and other reads of the same answer wait for that.
 
 use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
@@ -19,26 +21,26 @@ use weir_log::Step;
 use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Key, Position, Result, SqlState, Value};
+use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value};
 
 use crate::answers::{Cached, Name};
 use crate::cell::Version;
-use crate::limits::{
-    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES,
-    MAX_FLIGHTS,
-};
+use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, MAX_FLIGHTS, MAX_UNBROKEN_FUEL};
 use crate::version::Dependency;
-use crate::{Answer, ReadError, ViewQuery, Views};
+use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
 
 /// Where the outcome of a fill that is under way will be.
 pub type Flight = watch::Receiver<Option<Outcome>>;
 
+/// The rows of an answer, unless they are too many to cache, and what was used for them.
+type Computed = (Result<Option<PackedRows>>, Used);
+
 /// The cells at one step, as one fill reads them.
 struct Recorder {
     views: Views,
-    query: Arc<ViewQuery>,
+    reader: ReaderId,
     step: Arc<Step>,
     used: Mutex<Used>,
 }
@@ -48,25 +50,30 @@ struct Used {
     /// Where the youngest version began.
     since: Position,
     dependencies: Vec<Dependency>,
+    max_dependencies: usize,
     /// Whether some version had ended already.
     is_outdated: bool,
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     whole: BTreeSet<IndexId>,
     rows: usize,
-    /// What the store's work counts for.
+    /// What has been spent on it, here and at the store.
     fuel: u64,
 }
 
 impl Used {
-    fn new() -> Used {
-        Used { dependencies: Vec::with_capacity(MAX_DEPENDENCIES / 32), ..Used::default() }
+    fn new(max_dependencies: usize) -> Used {
+        Used {
+            dependencies: Vec::with_capacity(max_dependencies / 32),
+            max_dependencies,
+            ..Used::default()
+        }
     }
 
     fn add(&mut self, index: IndexId, Version { prefix, since, dependency }: Version) -> Prefix {
         (self.since, self.rows) = (self.since.max(since), self.rows + prefix.rows.len());
         match dependency {
             None => self.is_outdated = true,
-            Some(dependency) if self.dependencies.len() < MAX_DEPENDENCIES => {
+            Some(dependency) if self.dependencies.len() < self.max_dependencies => {
                 self.dependencies.push(dependency)
             }
             Some(_) => _ = self.whole.insert(index),
@@ -122,7 +129,7 @@ impl Snapshot for Recorder {
 
     async fn pause(&self) -> Result<()> {
         self.views.0.shards.keep(self.step.position);
-        self.views.pause(Some(self.query.reader)).await;
+        self.views.pause(Some(self.reader)).await;
         Ok(())
     }
 
@@ -174,7 +181,7 @@ impl Views {
         Err(flight)
     }
 
-    async fn fill(self, query: Arc<ViewQuery>, params: Box<[Value]>, name: Name) -> Outcome {
+    async fn fill(self, query: Arc<ViewQuery>, params: Row, name: Name) -> Outcome {
         let parts = &*self.0;
         let step = parts.cells.reach(Position(0)).await;
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
@@ -182,22 +189,8 @@ impl Views {
         }
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (views, used) = (self.clone(), Mutex::new(Used::new()));
-        let recorder = Arc::new(Recorder { views, query: query.clone(), step: step.clone(), used });
-        let (context, mut fuel) = (Context::new(&params, step.entry.time), 0);
-        let most = MAX_ANSWER_BYTES.min(parts.config.fills.limit() / 16);
-        let mut run = std::pin::pin!(query.program.run(
-            recorder.clone(),
-            (&parts.config.fills, most),
-            &context
-        ));
-        let rows = std::future::poll_fn(|context| {
-            let meter = Meter::start();
-            let poll = run.poll_unpin(context);
-            fuel += meter.spent();
-            poll
-        });
-        let rows = match rows.await.transpose() {
+        let (rows, mut used) = self.compute_somewhere(&query, params, &step).await;
+        let rows = match rows.transpose() {
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
                 return Err(ReadError::TooLarge);
@@ -210,8 +203,7 @@ impl Views {
             }
             rows => rows,
         };
-        let mut used = std::mem::take(&mut *recorder.used.lock());
-        let (fuel, usual) = (FILL_FUEL + fuel + used.fuel, query.usual_fuel.load(Relaxed));
+        let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         self.learn(&query, used.rows, rows.iter().flatten().map(|rows| rows.len()).sum());
         for index in std::mem::take(&mut used.whole) {
@@ -231,8 +223,7 @@ impl Views {
             is_outdated: is_timed || used.is_outdated,
             has_served: false,
             computed_at,
-            grace_ends: computed_at
-                .saturating_add((fuel / 1000).saturating_mul(GRACE_FACTOR) as i64),
+            grace_ends: computed_at.saturating_add(parts.config.keeping.grace_micros(fuel)),
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);
@@ -243,6 +234,47 @@ impl Views {
             parts.metrics.evictions.inc_by((expected - section.len()) as u64);
         }
         answer
+    }
+
+    /// Computes the rows on this thread, unless that would hold it for too long.
+    async fn compute_somewhere(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: Row,
+        step: &Arc<Step>,
+    ) -> Computed {
+        let compute = || self.clone().compute(query.clone(), params.clone(), step.clone());
+        if !query.is_set_aside.load(Relaxed) {
+            let mut work = pin!(compute());
+            let attempt = poll_fn(|context| {
+                let poll = fuel::attempt(MAX_UNBROKEN_FUEL, || work.poll_unpin(context));
+                poll.map_or(Poll::Ready(None), |poll| poll.map(Some))
+            });
+            if let Some(computed) = attempt.await {
+                return computed;
+            }
+        }
+        self.0.metrics.set_aside.inc();
+        let (rows, used) = Box::pin(self.0.scheduler.aside(compute().boxed())).await;
+        query.is_set_aside.store(used.fuel >= MAX_UNBROKEN_FUEL, Relaxed);
+        (rows, used)
+    }
+
+    async fn compute(self, query: Arc<ViewQuery>, params: Row, step: Arc<Step>) -> Computed {
+        let Config { fills, keeping, .. } = &self.0.config;
+        let (context, mut spent) = (Context::new(&params, step.entry.time), 0);
+        let used = Mutex::new(Used::new(keeping.max_dependencies()));
+        let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
+        let most = keeping.max_answer_bytes().min(fills.limit() / 16);
+        let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
+        // A meter is the thread's, so it is read around each poll.
+        let rows = poll_fn(|context| {
+            let (meter, poll) = (Meter::start(), run.poll_unpin(context));
+            spent += meter.spent();
+            poll
+        });
+        let (rows, used) = (rows.await, std::mem::take(&mut *recorder.used.lock()));
+        (rows, Used { fuel: used.fuel + spent, ..used })
     }
 
     /// Asks for what would serve `query` better, if it has `read` far more rows than it `kept`.

@@ -14,6 +14,7 @@ mod cache;
 mod cell;
 mod cells;
 mod fill;
+mod keeping;
 mod limits;
 mod metrics;
 mod query;
@@ -42,6 +43,7 @@ use crate::answers::{Cached, Name, Verdict};
 use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
+pub use crate::keeping::Keeping;
 use crate::limits::{
     ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, REGROWTH_DELAY, RESIZE_INTERVAL,
 };
@@ -58,6 +60,8 @@ pub struct Config {
     pub pool: Memory,
     /// What cells have besides.
     pub cell_bytes: usize,
+    /// How keys are kept.
+    pub keeping: Keeping,
     /// How many threads run the worker's tasks.
     pub threads: usize,
     /// For the rows of answers that are being computed.
@@ -131,11 +135,11 @@ impl Views {
                 stream,
                 shards.clone(),
                 metrics.clone(),
-                config.cell_bytes + config.view_memory / 2,
+                (config.cell_bytes + config.view_memory / 2, config.keeping.max_head_bytes()),
             ),
             answers: Cache::new(config.view_memory / 2),
             flights: Mutex::default(),
-            scheduler: Scheduler::start(config.threads),
+            scheduler: Scheduler::start(host.clone(), config.threads),
             shards,
             metrics,
             config,
@@ -282,6 +286,11 @@ impl Views {
         if let Some(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
             let _ = turn.await;
         }
+    }
+
+    /// How keys are kept.
+    pub fn keeping(&self) -> Keeping {
+        self.0.config.keeping
     }
 
     /// Where sessions tell of their reads.

@@ -13,6 +13,7 @@ pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub shed: Counter,
+    pub set_aside: Counter,
     pub evictions: Counter,
     pub upqueries: Counter,
     pub cells_sought: Counter,
@@ -29,6 +30,10 @@ impl Metrics {
             hits: host.metric("view_hits", "Reads whose answer was cached"),
             misses: host.metric("view_misses", "Answers computed"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
+            set_aside: host.metric(
+                "view_fills_set_aside",
+                "Answers too costly to compute on a thread that serves clients",
+            ),
             evictions: host.metric("view_evictions", "Answers evicted to make room for others"),
             upqueries: host.metric("upqueries", "Lookups in the store for what no cell had"),
             cells_sought: host

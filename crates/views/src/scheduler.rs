@@ -4,15 +4,20 @@
 //! the runtime reads its sockets and runs whatever is ready. So however many misses are waiting, a hit or the
 //! stream waits for one round, and a miss of a quiet view for one turn of each busy one.
 //!
+//! Work that cannot be cut into slices, such as one row's costly expression, is done aside on other threads.
+//!
 //! Whoever is let through holds nothing, so one who is slow to go on delays nobody. [`FairQueue`] decides, and
 //! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
+use std::task::{Context, Poll, Wake};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use weir_net::Host;
 use weir_types::{HashMap, ReaderId};
 
 use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
@@ -100,6 +105,18 @@ pub struct Scheduler {
     queue: Mutex<FairQueue<oneshot::Sender<()>>>,
     /// Is told when another round may be of use.
     wanted: Notify,
+    /// One for each thread that may be working aside.
+    aside: Arc<Semaphore>,
+    host: Host,
+}
+
+/// Wakes work that is being done aside.
+struct Alarm(Notify);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
 }
 
 /// Counts a fill against its view's share, until it is dropped.
@@ -107,9 +124,9 @@ pub struct InFlight(Arc<Scheduler>, ReaderId);
 
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
-    pub fn start(threads: usize) -> Arc<Scheduler> {
-        let queue = Mutex::new(FairQueue::new());
-        let scheduler = Arc::new(Scheduler { queue, wanted: Notify::new() });
+    pub fn start(host: Host, threads: usize) -> Arc<Scheduler> {
+        let (queue, aside) = (Mutex::new(FairQueue::new()), Arc::new(Semaphore::new(threads)));
+        let scheduler = Arc::new(Scheduler { queue, wanted: Notify::new(), aside, host });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -131,6 +148,23 @@ impl Scheduler {
     pub fn begin_flight(self: &Arc<Self>, view: ReaderId) -> InFlight {
         self.queue.lock().begin_flight(view);
         InFlight(self.clone(), view)
+    }
+
+    /// Does `work` on threads that serve no client. It has one only while it computes, and not while it waits.
+    pub async fn aside<T: Send + 'static>(&self, mut work: BoxFuture<'static, T>) -> T {
+        let alarm = Arc::new(Alarm(Notify::new()));
+        loop {
+            let (permit, waker) = (self.aside.clone().acquire_owned().await, alarm.clone().into());
+            let step = self.host.blocking(move || {
+                let _permit = permit;
+                (work.as_mut().poll(&mut Context::from_waker(&waker)), work)
+            });
+            work = match step.await {
+                (Poll::Ready(result), _) => return result,
+                (Poll::Pending, work) => work,
+            };
+            alarm.0.notified().await;
+        }
     }
 
     async fn give_rounds(self: Arc<Self>) {

@@ -174,6 +174,7 @@ impl Node {
             view_memory_bytes: memory.views,
             row_cache_bytes: memory.rows,
             threads,
+            keeping: forced_keeping()?,
         };
         let worker = Worker::start(host, endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
@@ -183,6 +184,12 @@ impl Node {
         tokio::spawn(weir_postgres::serve(sql, worker.clone(), self.max_connections));
         Ok(Role::Worker(worker))
     }
+}
+
+/// The way of keeping keys that a test has forced on every node that it starts, if it has.
+fn forced_keeping() -> Result<weir_worker::Keeping> {
+    let name = std::env::var("WEIR_TEST_KEEPING").ok();
+    name.map_or(Ok(Default::default()), |name| name.parse().map_err(anyhow::Error::msg))
 }
 
 /// Sets up what belongs to the whole process: its allocator, ways to end and open files.

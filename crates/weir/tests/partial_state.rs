@@ -172,6 +172,55 @@ fn a_range_of_a_large_key_reads_only_its_own_rows() {
 }
 
 #[test]
+fn a_page_asks_for_its_viewers_marks_as_one_list() {
+    let (cluster, mut client) = start(options());
+    client
+        .batch_execute(
+            "CREATE TABLE shelves (account_id bigint, story_id bigint, PRIMARY KEY (account_id, story_id));
+             INSERT INTO shelves SELECT a, n * 10 FROM generate_series(1, 3) a, generate_series(1, 50) n;
+             INSERT INTO votes SELECT 2, n * 4 FROM generate_series(1, 100) n;
+             INSERT INTO votes SELECT 3, n FROM generate_series(1, 400) n;
+             CREATE MATERIALIZED VIEW shelf WITH (key = 'account_id') AS
+             SELECT s.account_id, s.story_id, v.story_id IS NOT NULL AS has_voted
+             FROM shelves s LEFT JOIN votes v USING (account_id, story_id)",
+        )
+        .unwrap();
+    let voted = |client: &mut Client, account: i64| {
+        let rows = client.query("SELECT has_voted FROM shelf WHERE account_id = $1", &[&account]);
+        rows.unwrap().iter().filter(|row| row.get(0)).count()
+    };
+    // The third has more votes than are read as a list, so half of its stories are looked up one by one.
+    for (account, votes, most) in [(1, 0, 4), (2, 20, 4), (3, 40, 29)] {
+        let [upqueries] =
+            cost(&cluster, [UPQUERIES], || assert_eq!(voted(&mut client, account), votes));
+        assert!(upqueries <= most, "{upqueries} upqueries for account {account}");
+    }
+    client.batch_execute("INSERT INTO votes VALUES (1, 300), (3, 500)").unwrap();
+    assert_eq!([1, 3].map(|account| voted(&mut client, account)), [1, 41]);
+}
+
+/// Law 12.
+#[test]
+fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
+    const SET_ASIDE: &str = "weir_view_fills_set_aside_total";
+    let (cluster, mut client) = start(options());
+    client
+        .batch_execute(
+            "INSERT INTO stories VALUES (1, 'a'), (8000000, 'a');
+             CREATE MATERIALIZED VIEW echo WITH (key = 'id') AS
+             SELECT id, length(repeat(title, id::int)) AS length FROM stories",
+        )
+        .unwrap();
+    for (id, set_aside) in [(1_i64, 0), (8_000_000, 1)] {
+        let read = || {
+            let row = client.query_one("SELECT length FROM echo WHERE id = $1", &[&id]).unwrap();
+            assert_eq!(i64::from(row.get::<_, i32>(0)), id);
+        };
+        assert_eq!(cost(&cluster, [SET_ASIDE], read), [set_aside]);
+    }
+}
+
+#[test]
 fn sibling_views_share_their_cells_and_outlive_each_other() {
     let (cluster, mut client) = start(options());
     add_story(&mut client, 1, "weirs", 3);

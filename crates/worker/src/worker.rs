@@ -45,6 +45,8 @@ pub struct Config {
     pub row_cache_bytes: u64,
     /// How many threads the node's runtime has.
     pub threads: usize,
+    /// How the keys of views are kept. Only tests choose.
+    pub keeping: crate::Keeping,
 }
 
 /// A node that serves SQL. Clones share everything.
@@ -79,8 +81,15 @@ impl Worker {
         engine: Arc<dyn Engine>,
         config: Config,
     ) -> Result<Worker, EngineError> {
-        let Config { voters, zone, memory_bytes, view_memory_bytes, row_cache_bytes, threads } =
-            config;
+        let Config {
+            voters,
+            zone,
+            memory_bytes,
+            view_memory_bytes,
+            row_cache_bytes,
+            threads,
+            keeping,
+        } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
         let following = StreamConfig { voters, zone, window_bytes: shares.window_bytes };
@@ -106,6 +115,7 @@ impl Worker {
             view_memory: view_memory_bytes as usize,
             pool: shares.pool.clone(),
             cell_bytes: row_cache_bytes as usize,
+            keeping,
             threads,
             fills: shares.fills.clone(),
             learn: Box::new(move |reader, read| learner.learn(reader, read)),

@@ -177,6 +177,7 @@ async fn start_worker(
         view_memory_bytes: MEMORY_BYTES / 4,
         row_cache_bytes: MEMORY_BYTES / 16,
         threads: 1,
+        keeping: Default::default(),
     };
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;

@@ -32,6 +32,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, ValueEnum, value_parser};
 use tracing_subscriber::fmt::format::Writer;
+use weir_worker::Keeping;
 
 use crate::faults::Fault;
 use crate::network::Name;
@@ -56,6 +57,9 @@ struct Flags {
     /// Does only these faults, rather than a mix drawn from the seed.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or suspended.
+    #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers", "scene"])]
+    keeping: Keeping,
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.
     #[arg(long, conflicts_with = "faults")]
     drill: bool,
@@ -114,7 +118,7 @@ impl Flags {
         } else if self.drill {
             drill::run(seed)
         } else {
-            run::run(seed, &self.faults, self.checker_only)
+            run::run(seed, &self.faults, self.keeping, self.checker_only)
         }?;
         println!("seed {seed}: {summary}");
         Ok(())
@@ -126,6 +130,8 @@ impl Flags {
         let flags = faults.map(|fault| format!("--faults={}", fault.get_name()));
         let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
+        let forced = Keeping::ALL[1..].iter().filter(|(_, way)| *way == self.keeping);
+        let flags = flags.chain(forced.map(|(name, _)| format!("--keeping={name}")));
         let size = |workers| [format!("--workers={workers}"), format!("--zones={}", self.zones)];
         let flags = flags.chain(self.workers.into_iter().flat_map(size));
         let scene = self.scene.as_ref().and_then(Scene::to_possible_value);

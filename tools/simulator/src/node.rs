@@ -181,6 +181,7 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
                 view_memory_bytes: shape.view_memory_bytes,
                 row_cache_bytes: shape.view_memory_bytes,
                 threads: shape.lanes,
+                keeping: shape.keeping,
             };
             engine.limit_pages(shape.rows_per_page);
             let sql = host.listen(&name.sql_address()).await?;

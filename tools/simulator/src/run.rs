@@ -22,8 +22,13 @@ const CALM_WRITES: u64 = 30;
 const ROUND_MS: Millis = 5000;
 
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
-pub fn run(seed: u64, faults: &[Fault], checker_only: bool) -> Result<String> {
-    let mut world = World::new(seed, |shape| shape);
+pub fn run(
+    seed: u64,
+    faults: &[Fault],
+    keeping: weir_worker::Keeping,
+    checker_only: bool,
+) -> Result<String> {
+    let mut world = World::new(seed, |shape| crate::shape::Shape { keeping, ..shape });
     world.editions = (!checker_only).then(Editions::default);
     tracing::info!("{:?}", world.shape);
     world.create_cluster()?;

@@ -5,6 +5,7 @@ use std::{num::NonZero, time::Duration};
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use weir_cluster::Setting;
 use weir_net::Address;
+use weir_worker::Keeping;
 
 use crate::network::{Millis, Name};
 
@@ -18,6 +19,7 @@ pub struct Shape {
     pub lanes: usize,
     /// Mostly so little that keys are evicted all the time.
     pub view_memory_bytes: u64,
+    pub keeping: Keeping,
     /// Sometimes so little that the leader forgets what it needs to check a write.
     pub voter_memory_bytes: u64,
     /// Sometimes so little that the stream's window is a second or two long.
@@ -39,6 +41,7 @@ impl Shape {
             voters: one_of(random, &[3, 3, 5]),
             workers: one_of(random, &[3, 3, 4, 4, 5, 6, 7, 9, 10, 11, 12]),
             zones: one_of(random, &[1, 2, 3, 3, 4]),
+            keeping: Keeping::Usual,
             lanes: random.random_range(1..=3),
             view_memory_bytes: one_of(random, &[1, 8 << 10, 32 << 10, 64 << 10, 16 << 20]),
             voter_memory_bytes: one_of(random, &[256 << 10, 64 << 20, 64 << 20]),
@@ -59,6 +62,7 @@ impl Shape {
             workers,
             zones,
             lanes: 1,
+            keeping: Keeping::Usual,
             view_memory_bytes: 16 << 20,
             voter_memory_bytes: 64 << 20,
             worker_memory_bytes: 64 << 20,

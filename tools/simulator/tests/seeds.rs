@@ -21,6 +21,13 @@ fn a_sample_passes() {
 }
 
 #[test]
+fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
+    for (way, _) in &weir_worker::Keeping::ALL[1..] {
+        simulate(&["0..2", "--keeping", way]);
+    }
+}
+
+#[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
     // In these, a backfill once stayed at its least share.

@@ -9,8 +9,9 @@ use weir_plan::{Lookup, Prefix, Range};
 use weir_types::fuel::{self, Meter};
 use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value};
 
+use super::siblings::Siblings;
 use super::{BoxCursor, Next, open};
-use crate::limits::{BATCH_ROWS, ROW_FUEL, TYPICAL_COLUMNS, UNCHARGED_BYTES};
+use crate::limits::{BATCH_ROWS, REQUEST_FUEL, ROW_FUEL, TYPICAL_COLUMNS, UNCHARGED_BYTES};
 use crate::scope::Scope;
 use crate::step::Step;
 use crate::{Page, effects};
@@ -25,13 +26,15 @@ type Round = Vec<(Lookup, Option<Bytes>)>;
 pub(crate) struct Run<'a> {
     pub scope: &'a Scope,
     now: i64,
-    /// The fuel of this slice.
+    /// The fuel of this slice: what was spent before its last round of requests, and since.
+    spent: u64,
     meter: Meter,
     /// Equal ranges are asked for once.
     ranges: HashMap<Range, Ticket<Prefix>>,
     rounds: Vec<(Round, Ticket<Vec<Page>>)>,
     system_tables: Vec<(TableId, Ticket<Vec<Row>>)>,
     draws: BTreeMap<SequenceId, usize>,
+    pub(super) siblings: Vec<Siblings>,
     /// Where a projection builds its row. It is empty at all other times.
     projected: Vec<Value>,
 }
@@ -46,7 +49,7 @@ impl Run<'_> {
 
     /// Whether the slice is spent. Otherwise a cursor that is pending waits for a request.
     pub fn is_spent(&self) -> bool {
-        self.meter.spent() >= fuel::SLICE
+        self.spent + self.meter.spent() >= fuel::SLICE
     }
 
     pub fn context<'c>(&'c self, params: &'c [Value]) -> Context<'c> {
@@ -160,17 +163,26 @@ pub(crate) struct Evaluation<'a> {
     run: Run<'a>,
     /// The values of the row that is being made.
     stack: Vec<Value>,
-    /// Whether the last slice was spent.
-    must_yield: bool,
 }
 
 impl<'a> Evaluation<'a> {
     pub fn new(step: &'a Step, scope: &'a Scope, params: &Row, now: i64) -> Evaluation<'a> {
-        let (meter, (ranges, rounds, system_tables, draws, projected)) =
+        let (meter, (ranges, rounds, system_tables, draws, siblings, projected)) =
             (Meter::start(), Default::default());
-        let run = Run { scope, now, meter, ranges, rounds, system_tables, draws, projected };
+        let run = Run {
+            scope,
+            now,
+            spent: 0,
+            meter,
+            ranges,
+            rounds,
+            system_tables,
+            draws,
+            siblings,
+            projected,
+        };
         let (cursor, stack) = (Some(open(step, params)), Vec::with_capacity(TYPICAL_COLUMNS));
-        Evaluation { cursor, run, stack, must_yield: false }
+        Evaluation { cursor, run, stack }
     }
 
     /// Some more rows, unless there are none.
@@ -186,11 +198,14 @@ impl<'a> Evaluation<'a> {
         if self.cursor.is_none() {
             return Ok(false);
         }
-        if self.must_yield {
-            shared.snapshot.pause().await?;
-        }
         if self.run.has_requests() {
+            // They may all be answered from this worker's disk, with no wait that would let others run.
+            self.run.spent += REQUEST_FUEL * (self.run.ranges.len() + self.run.rounds.len()) as u64;
             Box::pin(self.run.make_requests()).await?;
+        }
+        if self.run.spent >= fuel::SLICE {
+            shared.snapshot.pause().await?;
+            self.run.spent = 0;
         }
         fuel::on_lease(&shared.budget, || self.slice(take))?.0.map(|()| true)
     }
@@ -222,7 +237,7 @@ impl<'a> Evaluation<'a> {
             self.stack.clear();
             rows += 1;
         }
-        self.must_yield = self.run.is_spent() || rows == BATCH_ROWS;
+        self.run.spent += if rows == BATCH_ROWS { fuel::SLICE } else { self.run.meter.spent() };
         self.cursor = Some(cursor);
         Ok(())
     }

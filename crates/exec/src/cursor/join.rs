@@ -156,7 +156,7 @@ impl<'a> Probe<'a> {
 
     /// Joins the left row that is on `out` from `start`, if that only looks up one row by its key, and the
     /// row is at hand. Says whether a row comes out.
-    fn look_up(&mut self, (out, start): (&mut Vec<Value>, usize), run: &Run) -> Option<bool> {
+    fn look_up(&mut self, (out, start): (&mut Vec<Value>, usize), run: &mut Run) -> Option<bool> {
         let Step::Scan(scan) = &self.join.right else { return None };
         (scan.is_single && self.join.residual.is_empty()).then_some(())?;
         let (params, left) = (&self.params, &out[start..]);

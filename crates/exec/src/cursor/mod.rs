@@ -15,6 +15,7 @@ mod join;
 mod merge;
 mod pushdown;
 mod scan;
+mod siblings;
 mod sort;
 
 use weir_expr::{Expr, evaluate_into};

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::iter::Peekable;
+use std::task::Poll;
 
 use weir_expr::Expr;
 use weir_plan::{Prefix, Range};
@@ -27,7 +28,7 @@ type OwnRows = Peekable<std::vec::IntoIter<(Key, PackedRow)>>;
 struct Reading {
     /// What was last asked for.
     range: Range,
-    ticket: Option<Ticket<Prefix>>,
+    wait: Wait,
     /// What came, how far it has been read, and where its last row that was read starts.
     prefix: Prefix,
     offset: usize,
@@ -39,6 +40,14 @@ struct Reading {
     has_entered: bool,
     /// The transaction's own rows that are yet to be given, if it has written to the table.
     own: Option<Box<OwnRows>>,
+}
+
+/// What must come before reading can go on.
+enum Wait {
+    Nothing,
+    Rows(Ticket<Prefix>),
+    /// The list of its [siblings](super::siblings), which may or may not have its row.
+    Siblings,
 }
 
 impl<'a> ScanCursor<'a> {
@@ -69,7 +78,7 @@ impl<'a> ScanCursor<'a> {
             Range { index: access.index, key, reverse: *reverse, bounds: None, rows: *first_rows };
         let mut reading = Reading {
             range,
-            ticket: None,
+            wait: Wait::Nothing,
             prefix: Prefix { is_complete: true, ..Prefix::default() },
             offset: 0,
             last_offset: 0,
@@ -80,7 +89,7 @@ impl<'a> ScanCursor<'a> {
         };
         // A table that the transaction itself made has no other rows.
         if run.scope.record_read(access, &reading.range.key) {
-            reading.ask(run)?;
+            reading.ask(self.scan, run)?;
         }
         Ok(Some(reading))
     }
@@ -115,14 +124,18 @@ impl Scan {
     }
 
     /// All its rows at `key`, if it has at most one and that can be told without waiting. This spares a cursor.
-    pub(super) fn only_row(&self, key: Key, run: &Run) -> Option<Prefix> {
+    pub(super) fn only_row(&self, key: Key, run: &mut Run) -> Option<Prefix> {
         let Access { table, index, .. } = self.access;
         (self.is_single && run.scope.is_stored(table) && !run.scope.overlay.touches(table))
             .then_some(())?;
         let range = Range::head(index, key, self.first_rows);
-        let prefix =
-            run.scope.shared.snapshot.at_hand(&range).filter(|prefix| prefix.is_complete)?;
-        run.scope.record_read(&self.access, &range.key).then_some(prefix)
+        // A cursor meets any error or wait again, and knows what to do.
+        let prefix = match run.among_siblings(self, &range.key).ok()? {
+            Some(Poll::Ready(prefix)) => prefix,
+            Some(Poll::Pending) => return None,
+            None => run.scope.shared.snapshot.at_hand(&range)?,
+        };
+        (prefix.is_complete && run.scope.record_read(&self.access, &range.key)).then_some(prefix)
     }
 }
 
@@ -144,16 +157,24 @@ pub(super) fn key_of(access: &Access, run: &Run, params: &[Value]) -> Result<Opt
 
 impl Reading {
     /// Asks for `self.range`.
-    fn ask(&mut self, run: &mut Run) -> Result<()> {
-        match run.scope.shared.snapshot.at_hand(&self.range) {
+    fn ask(&mut self, scan: &Scan, run: &mut Run) -> Result<()> {
+        let prefix = match run.among_siblings(scan, &self.range.key)? {
+            Some(Poll::Ready(prefix)) => Some(prefix),
+            Some(Poll::Pending) => {
+                self.wait = Wait::Siblings;
+                return Ok(());
+            }
+            None => run.scope.shared.snapshot.at_hand(&self.range),
+        };
+        match prefix {
             Some(prefix) => return self.receive(prefix, run),
-            None => self.ticket = Some(run.request_range(self.range.clone())),
+            None => self.wait = Wait::Rows(run.request_range(self.range.clone())),
         }
         Ok(())
     }
 
     fn receive(&mut self, prefix: Prefix, run: &Run) -> Result<()> {
-        self._lease = None;
+        (self.wait, self._lease) = (Wait::Nothing, None);
         self._lease =
             run.charge(prefix.rows.heap_size() + self.range.key.heap_size())?.map(Box::new);
         // A longer head starts with the same bytes as the shorter one, so reading goes on where it was.
@@ -182,17 +203,22 @@ impl Reading {
                 self.range.rows = rows.min(PAGE_ROWS);
             }
         }
-        self.ask(run)
+        self.ask(scan, run)
     }
 
     /// Moves up to the next row of the snapshot that is within the span. Says whether there is one, or
     /// `None` if that cannot be told yet.
     fn seek(&mut self, scan: &Scan, run: &mut Run) -> Result<Option<bool>> {
         loop {
-            if let Some(ticket) = &self.ticket {
-                let Some(prefix) = ticket.get().cloned() else { return Ok(None) };
-                self.ticket = None;
-                self.receive(prefix, run)?;
+            if let Wait::Siblings = self.wait {
+                self.ask(scan, run)?;
+            }
+            match &self.wait {
+                Wait::Nothing => {}
+                Wait::Rows(ticket) if let Some(prefix) = ticket.get() => {
+                    self.receive(prefix.clone(), run)?;
+                }
+                Wait::Rows(_) | Wait::Siblings => return Ok(None),
             }
             if run.must_yield() {
                 return Ok(None);

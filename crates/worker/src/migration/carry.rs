@@ -28,6 +28,7 @@ use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
 use super::{Draft, concurrent_change};
+use crate::Keeping;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::workspace::Workspace;
@@ -231,9 +232,11 @@ impl Committing {
             // The last attempt's rows are gone.
             self.consequences = None;
             let backfilled = state.backfilled();
-            let consequences =
-                Box::pin(self.transaction().consequences(&submission.changes, None, &backfilled))
-                    .await?;
+            let (transaction, changes) = (self.transaction(), &submission.changes);
+            let consequences = match self.workspace.worker().views().keeping() {
+                Keeping::Suspended => transaction.suspension(changes),
+                _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
+            };
             self.consequences = Some(super::build::attach(&mut submission, consequences));
         }
         Ok(Readiness::Ready(submission))

@@ -1,0 +1,64 @@
+//! The ways in which a key can be kept, so that tests can force each of them.
+
+use crate::limits::{
+    GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, MAX_HEAD_BYTES, REFRESH_MICROS,
+};
+
+/// A way of keeping keys. Usually each key is kept in the way that its size and cost call for. Tests force
+/// the rarer ways on all keys, since every one must give the same answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Keeping {
+    /// As each key calls for.
+    #[default]
+    Usual,
+    /// No answer with rows is cached, as if it were over the limit.
+    Streamed,
+    /// No head with rows becomes a cell, as if it were over the limit.
+    Fetched,
+    /// Answers depend on whole tables, as if they had too many cells.
+    Coarse,
+    /// Every answer has a grace of seconds, as if it were very costly.
+    Costly,
+    /// Every write suspends the stored tables above it, as if they could not follow.
+    Suspended,
+}
+
+impl Keeping {
+    /// Each way, with its name.
+    pub const ALL: [(&str, Keeping); 6] = [
+        ("usual", Self::Usual),
+        ("streamed", Self::Streamed),
+        ("fetched", Self::Fetched),
+        ("coarse", Self::Coarse),
+        ("costly", Self::Costly),
+        ("suspended", Self::Suspended),
+    ];
+
+    pub(crate) fn max_answer_bytes(self) -> usize {
+        if self == Self::Streamed { 0 } else { MAX_ANSWER_BYTES }
+    }
+
+    pub(crate) fn max_head_bytes(self) -> usize {
+        if self == Self::Fetched { 0 } else { MAX_HEAD_BYTES }
+    }
+
+    pub(crate) fn max_dependencies(self) -> usize {
+        if self == Self::Coarse { 0 } else { MAX_DEPENDENCIES }
+    }
+
+    /// The grace of an answer that took so much `fuel`.
+    pub(crate) fn grace_micros(self, fuel: u64) -> i64 {
+        let earned = (fuel / 1000).saturating_mul(GRACE_FACTOR) as i64;
+        if self == Self::Costly { earned.max(8 * REFRESH_MICROS) } else { earned }
+    }
+}
+
+impl std::str::FromStr for Keeping {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Keeping, String> {
+        let found = Self::ALL.into_iter().find(|(known, _)| *known == name);
+        let names = || Self::ALL.map(|(name, _)| name).join(", ");
+        found.map(|(_, way)| way).ok_or_else(|| format!("the ways of keeping keys are {}", names()))
+    }
+}
