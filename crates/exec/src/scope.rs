@@ -24,8 +24,8 @@ pub(crate) struct Shared {
     /// The indexes that have all their rows, though they are not ready.
     pub backfilled: Vec<IndexId>,
     pub budget: Budget,
-    /// Whether `reads` are wanted. They are not for an answer that is to be cached.
-    records_reads: bool,
+    /// Whether `reads` are wanted. They are not if no write can follow.
+    pub records_reads: bool,
     pub reads: Mutex<Reads>,
     pub stock: Mutex<Stock>,
     pub fuel_since_yield: AtomicU64,

@@ -68,6 +68,11 @@ impl Transaction {
         }
     }
 
+    /// Spares it from recording what it reads. It must be called before its first statement.
+    pub fn will_not_write(&mut self) {
+        Arc::get_mut(&mut self.scope.shared).expect("no statement has run").records_reads = false;
+    }
+
     /// The visible columns of a query, in order. Of `context`, here and everywhere, only the parameters
     /// and the time are used.
     ///

@@ -22,9 +22,11 @@ fn a_sample_passes() {
 
 #[test]
 fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
-    for (way, _) in &weir_worker::Keeping::ALL[1..] {
-        simulate(&["0..2", "--keeping", way]);
-    }
+    std::thread::scope(|scope| {
+        for (way, _) in &weir_worker::Keeping::ALL[1..] {
+            scope.spawn(|| simulate(&["0..2", "--keeping", way]));
+        }
+    });
 }
 
 #[test]

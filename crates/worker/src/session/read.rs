@@ -16,13 +16,16 @@ use weir_plan::{Catalog, Plan};
 use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_types::{Position, Result, Value};
-use weir_views::{Answer, ViewQuery};
+use weir_views::{Answer, ReadError, ViewQuery};
 
 use super::{Company, Session};
 use crate::outcome::Rows;
 use crate::settings::Consistency;
 use crate::statement::{Binding, Prepared, plan_of};
 use crate::workspace::{Purpose, Workspace};
+
+/// How often a read is planned again because the catalog has changed, before it is computed from a snapshot.
+const MAX_REPLANS: u32 = 8;
 
 /// What is known about the log since the client's input last arrived.
 pub(super) struct Horizon {
@@ -178,6 +181,7 @@ impl Session {
         let fresh = self.prove_freshness(locking).await?;
         let (floor, own_time) = (self.floor_for(fresh), self.worker.now());
         let now = self.time_of_read(own_time);
+        let mut replans = 0..MAX_REPLANS;
         // Each turn but the last follows a change of the catalog.
         loop {
             let step = self.worker.reach(floor).await?;
@@ -193,7 +197,15 @@ impl Session {
             if let Some(read) = &binding.view_read
                 && self.batch_admits(&binding, company)
             {
-                match self.read_view(read, params, floor).await? {
+                let outcome = self.ask_views(read, params, floor).await;
+                // Were each reader to compute it alone, a migration would multiply the work of a costly key.
+                if outcome == Err(ReadError::Outdated)
+                    && self.batch.is_none()
+                    && replans.next().is_some()
+                {
+                    continue;
+                }
+                match answer_of(outcome)? {
                     // It is too new to go with the earlier answers of its batch.
                     Some(answer)
                         if floor.max(answer.since) > self.ceiling()
@@ -219,7 +231,9 @@ impl Session {
                 workspace.query(&binding, &Context::new(params, now))?
             } else {
                 self.floor = self.floor.max(step.position);
-                self.workspace(step, Purpose::Reading).query(&binding, &context)?
+                let mut workspace = self.workspace(step, Purpose::Reading);
+                workspace.transaction.will_not_write();
+                workspace.query(&binding, &context)?
             };
             return Ok(Rows::streamed(rows));
         }
@@ -243,14 +257,21 @@ impl Session {
         params: &[Value],
         floor: Position,
     ) -> Result<Option<Answer>> {
+        answer_of(self.ask_views(read, params, floor).await)
+    }
+
+    async fn ask_views(
+        &mut self,
+        read: &Arc<ViewQuery>,
+        params: &[Value],
+        floor: Position,
+    ) -> Result<Answer, ReadError> {
         let views = self.worker.views();
         self.sampler.note(views.meter(), read.reader, || read.key(params));
-        let result = match self.ahead.take(views, read, params, floor).await {
+        match self.ahead.take(views, read, params, floor).await {
             Some(result) => result,
             None => views.read(read, params, floor).await,
-        };
-        // If the catalog has changed, it was still the query's at the step that the caller holds.
-        result.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
+        }
     }
 
     /// A workspace for a query that reads no table.
@@ -263,6 +284,12 @@ impl Session {
         workspace.transaction.draw_for(&self.last_values);
         workspace
     }
+}
+
+/// The answer, unless it is to be computed from a snapshot. If the catalog has changed, it was still the
+/// query's at the step that the caller holds.
+fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
+    outcome.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
 }
 
 fn draws_from_a_sequence(binding: &Binding) -> bool {
