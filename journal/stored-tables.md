@@ -132,9 +132,24 @@ about 33 index entries, on each of three replicas. Six of those tables are whole
 We profiled all nodes while that site was only written to, and while its views were created.
 
 - The gateway derived all the changes again after each round of lookups, up to five times. It now goes on from the tables that were waiting.
-- A ranking's row is asked for with its count, and a new row's partners with that row. So a like takes two rounds of lookups where it took three.
+- A ranking's row is asked for with its count, and a new row's partners with that row. So a like takes two rounds of lookups where it took three,
+  which matters only where the rows are on another worker.
 - The leader derived everything again if any row was outdated, and a count of all votes always is. It now redoes only the tables above the outdated rows.
 - `count(id)` and `count(*)` had a table each, and so had what was joined to them. They now share one.
+
+The two versions then ran side by side, on four cores each of one overloaded machine, once. Times there are about twice those of a quiet one, and differences of a tenth may be chance.
+
+| Processor time of all nodes, unless it says otherwise | Before | After |
+|---|---|---|
+| creating the 300 views, s | 521 | 418 |
+| the same by the clock, s | 168 | 142 |
+| the same, millions of rows read from the store | 23.6 | 15.5 |
+| a write of that site, at 800 a second, µs | 3,660 | 3,240 |
+| a write under `count`; `ranked`; `ranked-merge`, at scale 0.1 and 4,000 a second, µs | 367; 503; 522 | 360; 492; 512 |
+| creating those three at scale 1, on three cores, by the clock, s | 19; 27; 33 | 15; 24; 31 |
+
+So the gain is a fifth of a build, a tenth of a write under many views, and nothing under one. At these rates much of a write's cost is its entry's, and compactions.
+Against the cost of applying the entries, which did not change, deriving fell from 1.6 times to 0.7 in the site's profile.
 
 We had expected planning on each write to matter. It is 3% of a write, under 300 views or under one ranking. Sibling rankings were already shared, and an entry already changed each
 stored row once. What is left is mostly RocksDB: its writes, lookups and compactions are about a third of a write, and half of a build.
@@ -143,7 +158,7 @@ So the next gain must come from fewer rows. **A join that only feeds an aggregat
 spare nearly half of the site's stored rows, and over half of its 9.6 million index entries. It was not built, because such an aggregate could no longer be built a shard at a time from one index.
 
 One table of the easy site is suspended by its ordinary traffic: flags joined to profiles, when the account that has raised over 256 flags changes its profile. It is rebuilt, and suspended again,
-at growing intervals. A worker now logs each suspension.
+at growing intervals. The hard site has one more, which is made while it runs, and which we did not identify. A worker now logs each suspension.
 
 ## What it does not do
 
