@@ -94,7 +94,7 @@ that the migration changed. A writer with DDL was always excused, and could also
 Any other is excused only if it fits before the migration, the migration fits after it, and a *later* transaction may have read its rows. Or if all that keeps it from
 following the migration is a new constraint, broken by rows that it went on to change.
 
-The first 1,030 histories under those rules had three failures, and the next 1,400 had one.
+The first 1,030 histories under those rules had three failures, and the next 1,800 or so had one. After the last of these fixes, 879 had none (`c082703`, `--audit-odds 4`).
 
 | Seed | Cause | |
 |---|---|---|
