@@ -147,7 +147,8 @@ deterministic. This never makes a read staler than its floor allows.
 ## What is worse than before
 
 - **A view that reads `now()`** is computed on a miss and is true at one position. The first design kept such windows incrementally. A short list costs
-  little, but a ranking of the last hour's votes reads that hour's votes. The way out is a stored table whose edge is moved by entries in the log.
+  little, but a ranking of the last hour's votes reads that hour's votes. The way out is a stored table whose edge is moved by entries in the log,
+  which has [since been built](windows-of-time.md) for counts and sums.
 - **An aggregate over a many-to-many join, or a key that leads to no index,** is also computed on a miss. A notice says so.
 - A hit unpacks its rows again, which makes a pipelined hit on a page nearly four times as dear. We had feared the lock below, and the profile does not show it.
 - All hits on one answer take one lock. The first design kept a copy for each thread.

@@ -166,4 +166,6 @@ pub enum Command {
     KeepUp(TableId, Upkeep),
     /// Follows the `Declare` or `Publish` of a transaction that changed the schema, and read rows.
     Rival(Rival),
+    /// Moves the window time on to this. It comes with the changes that follow for stored tables.
+    MoveWindows(i64),
 }

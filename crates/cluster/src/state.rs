@@ -38,6 +38,8 @@ pub struct ClusterState {
     pub rivals: Arc<Rivals>,
     /// Settings of the whole cluster.
     pub settings: Settings,
+    /// The `now()` for which stored windows are exact. While there are any, it follows the log's time in steps.
+    pub window_time: i64,
     aborts: VecDeque<(MigrationId, Error)>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
     restarts: Arc<BTreeMap<SequenceId, u64>>,
@@ -130,6 +132,7 @@ impl ClusterState {
             Command::KeepUp(table, Upkeep::Rebuild) => {
                 expect(self.can_build(*table), "a source is being indexed")
             }
+            Command::MoveWindows(to) => expect(*to > self.window_time, "the windows have moved"),
             Command::Restart { .. } | Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => {
                 Ok(())
             }
@@ -184,6 +187,12 @@ impl ClusterState {
             running.migration.undo.contains(&Edit::Remove(weir_plan::ObjectId::Table(table)))
         };
         self.migrations.values().filter(makes).all(|running| running.is_backfilled())
+    }
+
+    /// The log's time after which stored windows lag too far to be read, unless they have moved by then.
+    pub fn windows_expire_at(&self) -> i64 {
+        let bound = i64::try_from(self.settings.max_staleness.as_micros()).unwrap_or(i64::MAX);
+        self.window_time.saturating_add(bound)
     }
 
     /// Moves to the state after `entry`.
@@ -253,6 +262,7 @@ impl ClusterState {
                     self.catalog = Arc::new(catalog);
                 }
             }
+            Command::MoveWindows(to) => self.window_time = *to,
             Command::Rival(rival) => {
                 Arc::make_mut(&mut self.rivals).add(self.catalog.version(), rival.clone());
             }

@@ -12,9 +12,10 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use weir_expr::{Accumulator, Aggregate, AggregateFunction, Context, evaluate};
-use weir_plan::{Fact, Group, Groups, Question};
+use weir_plan::{Fact, Group, Groups, Question, WindowTime};
 use weir_types::{Change, Key, Result, Row, Value};
 
+use crate::window::Edges;
 use crate::{Delta, Operator, unpack};
 
 /// The last column of a stored row: how many rows its group has, the accumulators of its linear
@@ -35,6 +36,7 @@ impl Operator<'_, '_> {
         &mut self,
         groups: &Groups,
         corrections: &[Change],
+        time: &WindowTime,
     ) -> Option<BTreeMap<Key, Delta>> {
         let linear = accumulated(groups);
         let mut differences = BTreeMap::new();
@@ -43,6 +45,27 @@ impl Operator<'_, '_> {
             extremes: vec![Default::default(); groups.aggregates.len()],
             is_correction: false,
         };
+        let mut count = |row: &Row, diff: i64| -> Result<()> {
+            let Some(key) = key_of(groups, row)? else { return Ok(()) };
+            let difference =
+                differences.entry(Key::of(key.iter())).or_insert_with(|| nothing(key.clone()));
+            difference.add(groups, &linear, (&key, row), diff)
+        };
+        // First the window moves over the rows that the source had. Its changes then count by the new edge.
+        let edges = groups.window.as_ref().map(|window| Edges::of(window, (time.from, time.to)));
+        let edges = edges.transpose().ok()?;
+        if let Some(edges) = &edges {
+            let source = self.catalog.table(groups.source)?;
+            for change in time.crossing.iter().filter(|change| change.table == source.id) {
+                let (before, after) = unpack(source, change);
+                for (row, diff) in sides(&before, &after) {
+                    match edges.gain(&row[edges.column()]) {
+                        0 => {}
+                        gain => count(row, diff * gain).ok()?,
+                    }
+                }
+            }
+        }
         let derivation = self.table.derivation.as_ref()?;
         let read = LazyCell::new(|| derivation.columns_of(groups.source));
         for (_, (before, after)) in self.changes_of(groups.source) {
@@ -51,12 +74,10 @@ impl Operator<'_, '_> {
             {
                 continue;
             }
-            for (row, diff) in [(before, -1), (after, 1)] {
-                let Some(row) = row else { continue };
-                let Some(key) = key_of(groups, row).ok()? else { continue };
-                let difference =
-                    differences.entry(Key::of(key.iter())).or_insert_with(|| nothing(key.clone()));
-                difference.add(groups, &linear, (&key, row), diff).ok()?;
+            for (row, diff) in sides(before, after) {
+                if edges.as_ref().is_none_or(|edges| edges.ends_within(&row[edges.column()])) {
+                    count(row, diff).ok()?;
+                }
             }
         }
         for change in corrections {
@@ -135,6 +156,14 @@ impl Difference {
         }
         Ok(())
     }
+}
+
+/// The rows of a change, with -1 for the one that goes and 1 for the one that comes.
+fn sides<'r>(
+    before: &'r Option<Row>,
+    after: &'r Option<Row>,
+) -> impl Iterator<Item = (&'r Row, i64)> {
+    before.iter().map(|row| (row, -1)).chain(after.iter().map(|row| (row, 1)))
 }
 
 /// The key of the group that `row` counts for, if it counts.

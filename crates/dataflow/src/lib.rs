@@ -10,15 +10,17 @@
 
 mod groups;
 mod join;
+mod window;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table};
+use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table, WindowTime};
 use weir_types::{Change, HashMap, Key, PackedRow, Row, TableId, fuel};
 
 pub use crate::groups::{accumulated, group_row, is_same_group};
 pub use crate::join::{MAX_REFERRERS, join_row};
+pub use crate::window::crossing;
 
 /// A transaction may change this many rows of a stored table for each row of its own, and [`SPARE_ROWS`] more.
 const ROWS_PER_CHANGE: usize = 16;
@@ -50,11 +52,11 @@ type Delta = (Option<Row>, Option<Row>);
 /// The changed rows of each table, by primary key.
 type Deltas = BTreeMap<TableId, BTreeMap<Key, Delta>>;
 
-/// The changes to stored tables that follow from `changes` and `corrections`, the latter included.
-/// Suspended tables are left alone, as are those to `skip`.
+/// The changes to stored tables that follow from some changes, corrections and a move of the window time, the
+/// corrections included. Suspended tables are left alone, as are those to `skip`.
 pub fn derive(
     catalog: &Catalog,
-    own: (&[Change], Option<&Corrections>),
+    own: (&[Change], Option<&Corrections>, &WindowTime),
     skip: &[TableId],
     facts: &mut Facts,
 ) -> Result<Vec<Change>, Stop> {
@@ -67,6 +69,7 @@ pub fn derive(
 pub struct Flow<'a> {
     catalog: &'a Catalog,
     corrections: Option<&'a Corrections>,
+    time: &'a WindowTime,
     own_rows: usize,
     /// The stored tables that have yet to take in the changes of their sources.
     due: BTreeSet<TableId>,
@@ -87,7 +90,7 @@ impl<'a> Flow<'a> {
     /// One that has derived nothing yet.
     pub fn new(
         catalog: &'a Catalog,
-        (changes, corrections): (&[Change], Option<&'a Corrections>),
+        (changes, corrections, time): (&[Change], Option<&'a Corrections>, &'a WindowTime),
     ) -> Self {
         let mut deltas = Deltas::new();
         for change in changes.iter().filter(|change| !catalog.derived_from(change.table).is_empty())
@@ -101,16 +104,19 @@ impl<'a> Flow<'a> {
         let above = |table: &TableId| catalog.derived_from(*table).iter().copied();
         let mut due: BTreeSet<TableId> = deltas.keys().flat_map(above).collect();
         due.extend(corrections.map(|corrections| corrections.table));
-        let own =
-            || changes.iter().chain(corrections.iter().flat_map(|corrections| &corrections.rows));
+        if time.is_move() {
+            due.extend(catalog.windows().map(|(id, ..)| id));
+        }
+        let corrected = corrections.map_or(&[][..], |corrections| &corrections.rows);
+        let own = || changes.iter().chain(corrected).chain(&time.crossing);
         let old_rows = OldRows { rows: HashMap::default(), bytes: own().map(bytes_of).sum() };
         let own_rows = own().count();
-        Flow { catalog, corrections, own_rows, due, deltas, old_rows, derived: Vec::new() }
+        Flow { catalog, corrections, time, own_rows, due, deltas, old_rows, derived: Vec::new() }
     }
 
     /// Derives all that it can. It may go on after [`Stop::Unanswered`], if `facts` keeps to its answers.
     pub fn advance(&mut self, skip: &[TableId], facts: &mut Facts) -> Result<(), Stop> {
-        let Flow { catalog, corrections, own_rows, due, deltas, old_rows, derived } = self;
+        let Flow { catalog, corrections, time, own_rows, due, deltas, old_rows, derived } = self;
         let mut waiting = BTreeSet::new();
         // A stored table is younger than its sources, so the order of ids is one in which changes flow.
         while let Some(id) = due.pop_first() {
@@ -131,7 +137,7 @@ impl<'a> Flow<'a> {
                 Operator { catalog, table, deltas, facts, old_rows, is_waiting: false };
             // An operator cannot pause, so all of its rows together get the fuel of one.
             let outcome = fuel::for_row(|| match derivation {
-                Derivation::Groups(groups) => operator.groups(groups, corrections),
+                Derivation::Groups(groups) => operator.groups(groups, corrections, time),
                 Derivation::Join(join) => operator.join(join, corrections),
             });
             if operator.is_waiting {

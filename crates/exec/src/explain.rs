@@ -263,8 +263,11 @@ pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
                 Some(column) => column_name(groups.source, column, catalog).to_owned(),
                 None => expr.to_string(),
             });
-            let (source, filter) =
-                (table_name(groups.source, catalog), clause("where", &groups.filter));
+            let within = groups.window.iter().map(|window| window.test(window.edge.clone()));
+            let (source, filter) = (
+                table_name(groups.source, catalog),
+                clause("where", within.chain(groups.filter.clone())),
+            );
             format!(
                 "groups of {source}{filter}{}{}",
                 clause("by", key),

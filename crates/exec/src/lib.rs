@@ -26,6 +26,7 @@ mod step;
 mod transaction;
 mod upkeep;
 mod violation;
+mod windows;
 mod write;
 
 pub use chain::Chain;

@@ -91,6 +91,10 @@ pub const MAX_INLINED_NODES: usize = 256;
 /// The bytes, or the fuel, of all the constants in a test. It is less than a row may hold or spend.
 pub const MAX_TEST_CONSTANTS: u64 = 96 << 20;
 
+/// The most rows that may cross the edge of one window in one move, and the most that those of all may take.
+pub const MAX_CROSSING_ROWS: usize = 16 << 10;
+pub const MAX_CROSSING_BYTES: usize = 8 << 20;
+
 const _: () = assert!(ROW_FUEL * SORTED_RUN_ROWS as u64 <= fuel::SLICE);
 const _: () = assert!(MAX_BLOCK_JOINS + 2 * MAX_VARIANTS + 1 < u128::BITS as usize);
 const _: () = assert!(FIRST_ROWS < MAX_HEAD_ROWS && MAX_HEAD_ROWS <= PAGE_ROWS);

@@ -27,6 +27,7 @@ pub struct MemorySnapshot {
     /// The rows of each index that has been read since its table last changed.
     sorted: Arc<Mutex<BTreeMap<IndexId, Arc<Entries>>>>,
     shared: Arc<Counters>,
+    window_time: i64,
     /// Makes the rows of system tables, which are otherwise empty.
     pub system_rows: Option<SystemRows>,
 }
@@ -151,6 +152,7 @@ impl MemorySnapshot {
     pub fn take_in(&mut self, Consequences { mut derived, unfit, .. }: Consequences) {
         derived.changes.retain(|change| self.catalog.table(change.table).is_some());
         self.apply(&derived.changes);
+        self.window_time = derived.time.to;
         unfit
             .into_iter()
             .for_each(|id| Arc::make_mut(&mut self.catalog).keep_up(id, Upkeep::Suspend));
@@ -190,6 +192,10 @@ impl MemorySnapshot {
 impl Snapshot for MemorySnapshot {
     fn shard_count(&self) -> u16 {
         SHARDS
+    }
+
+    fn window_time(&self) -> i64 {
+        self.window_time
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

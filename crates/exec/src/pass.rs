@@ -14,6 +14,7 @@ use weir_plan::{Derivation, Group, Groups, Index, Lookup, Reduce, Selection, Tab
 use weir_types::{Change, IndexId, Key, PackedRow, Result, Row, ShardId, TableId, Value};
 
 use crate::Transaction;
+use crate::cursor::in_turn;
 use crate::limits::{MERGE_BYTES, MERGE_PAGES};
 use crate::scope::{Pager, Shared};
 use crate::slices::pace;
@@ -86,7 +87,8 @@ impl Transaction {
                 (keys(&table), keys(source))
             }
             Derivation::Groups(groups) => {
-                let (first, counting) = (groups.key[0].as_column(), counting(groups));
+                let counting = counting(groups, shared.snapshot.window_time())?;
+                let first = groups.key[0].as_column();
                 let is_fit = |index: &&Arc<Index>| {
                     Some(index.columns[0]) == first
                         && (index.ready || backfilled.contains(&index.id))
@@ -221,8 +223,8 @@ fn size_of_both((row, group): &Both) -> usize {
     size_of::<(Place, Both)>() + 2 * held.sum::<usize>()
 }
 
-/// Has the store fold rows of the source into `groups`, with their linear aggregates.
-fn counting(groups: &Groups) -> Selection {
+/// Has the store fold rows of the source into `groups`, with their linear aggregates, at this window `time`.
+fn counting(groups: &Groups, time: i64) -> Result<Selection> {
     let linear = accumulated(groups);
     let mut read = Vec::from_iter(linear.iter().flat_map(|aggregate| aggregate.columns()));
     read.sort_unstable();
@@ -231,5 +233,7 @@ fn counting(groups: &Groups) -> Selection {
     let moved = |column| groups.key.len() + read.partition_point(|&known| known < column);
     let aggregates = linear.iter().map(|aggregate| aggregate.map_columns(moved)).collect();
     let reduce = Reduce::Aggregate { group: (0..groups.key.len()).collect(), aggregates };
-    Selection { filter: groups.filter.clone(), project: Some(project.collect()), reduce }
+    let within = groups.window.as_ref().map(|w| w.edge_at(time).map(|e| w.test(Expr::Literal(e))));
+    let filter = in_turn(within.transpose()?.into_iter().chain(groups.filter.clone()).collect());
+    Ok(Selection { filter, project: Some(project.collect()), reduce })
 }

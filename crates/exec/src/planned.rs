@@ -15,6 +15,7 @@ use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Planner, bound};
 use crate::scope::{Scope, Shared};
+use crate::step::Step;
 use crate::{RowStream, Snapshot};
 
 /// A query of views, planned once for all values of its parameters. Its rows depend only on those and
@@ -25,6 +26,7 @@ pub struct Program {
     /// How many of its columns are visible.
     pub(crate) width: usize,
     fingerprint: [u8; 16],
+    reads_windows: bool,
 }
 
 impl Program {
@@ -41,7 +43,10 @@ impl Program {
         let (width, mut hasher) = (query.columns.len(), Fingerprinter(Sha256::new()));
         (&compiled, width).hash(&mut hasher);
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
-        Some(Program { compiled: Arc::new(compiled), catalog: catalog.clone(), width, fingerprint })
+        let is_windowed = |step: &Step| step.access().is_some_and(|a| catalog.is_windowed(a.table));
+        let reads_windows = compiled.step.all().any(is_windowed);
+        let (compiled, catalog) = (Arc::new(compiled), catalog.clone());
+        Some(Program { compiled, catalog, width, fingerprint, reads_windows })
     }
 
     /// The catalog that it was planned for.
@@ -56,7 +61,12 @@ impl Program {
         PackedRow::append(&params[..self.compiled.params], out);
     }
 
-    /// Whether one of its views reads the time.
+    /// Whether it reads a stored window of time. It must then be run with the window time as its `now()`.
+    pub fn reads_windows(&self) -> bool {
+        self.reads_windows
+    }
+
+    /// Whether one of its views reads the time, other than through a stored window.
     pub fn reads_clock(&self) -> bool {
         self.compiled.constants.iter().any(|constant| constant.is_of_view)
     }

@@ -11,6 +11,9 @@ pub trait Snapshot: Send + Sync {
     /// How many shards each index has.
     fn shard_count(&self) -> u16;
 
+    /// The `now()` for which its stored windows are exact.
+    fn window_time(&self) -> i64;
+
     /// The first rows of a range, if they can be had without waiting.
     fn at_hand(&self, _range: &Range) -> Option<Prefix> {
         None

@@ -82,7 +82,7 @@ impl Transaction {
     }
 
     /// Plans a [`query`](Self::query), which can then be run any number of times. It needs no planning if
-    /// it has a `program`, and the transaction has written nothing that that reads.
+    /// it has a `program`, unless that reads what the transaction has written, or goes by the window time.
     pub fn plan(
         &self,
         query: &Query,
@@ -94,6 +94,7 @@ impl Transaction {
             [&scope.catalog, &scope.shared.stored]
                 .iter()
                 .all(|ours| Arc::ptr_eq(ours, program.catalog()))
+                && !program.reads_windows()
                 && (scope.overlay.is_empty()
                     || !program.tables().into_iter().any(|t| scope.overlay.touches(t)))
         };

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use weir_dataflow::{Flow, MAX_REFERRERS, Stop, bytes_of};
 use weir_expr::{Context, Expr};
-use weir_plan::{Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top};
+use weir_plan::{
+    Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top, WindowTime,
+};
 use weir_types::{Change, Error, IndexId, Key, Lease, PackedRow, Result, SqlState, TableId};
 
 use crate::Transaction;
@@ -76,12 +78,34 @@ impl Transaction {
         corrections: Option<Corrections>,
         backfilled: &[IndexId],
     ) -> Result<Consequences> {
-        let (budget, is_write) = (&self.scope.shared.budget, corrections.is_none());
+        let time = WindowTime::at(self.scope.shared.snapshot.window_time());
+        self.derive((changes, corrections, time), Vec::new(), backfilled).await
+    }
+
+    /// Likewise for a move of the `time` as well, and with some tables known to be `unfit`.
+    pub(crate) async fn derive(
+        &self,
+        (changes, corrections, time): (&[Change], Option<Corrections>, WindowTime),
+        unfit: Vec<TableId>,
+        backfilled: &[IndexId],
+    ) -> Result<Consequences> {
+        let (Shared { stored, budget, .. }, is_build) =
+            (&*self.scope.shared, corrections.is_some());
         let mut known =
             Known { facts: BTreeMap::new(), bytes: 0, lease: budget.lease(), was_refused: false };
-        match self.work_out(changes, corrections, backfilled, &mut known).await {
-            // A build can wait for memory. A write must not fail for what only its views need.
-            Err(_) if is_write && known.was_refused => Ok(self.suspension(changes)),
+        let times = WindowTime { crossing: Vec::new(), ..time };
+        match self.work_out((changes, corrections, time), unfit, backfilled, &mut known).await {
+            // A build can wait for memory. A write must not fail for what only its views need, and the
+            // window time must not stop.
+            Err(_) if !is_build && known.was_refused => {
+                let mut suspension = self.suspension(changes);
+                let windows = stored.windows().map(|(id, ..)| id);
+                suspension
+                    .unfit
+                    .extend(windows.filter(|&id| times.is_move() && stored.is_maintained(id)));
+                suspension.derived.time = times;
+                Ok(suspension)
+            }
             outcome => outcome,
         }
     }
@@ -96,15 +120,15 @@ impl Transaction {
 
     async fn work_out(
         &self,
-        changes: &[Change],
-        mut corrections: Option<Corrections>,
+        (changes, mut corrections, time): (&[Change], Option<Corrections>, WindowTime),
+        mut unfit: Vec<TableId>,
         backfilled: &[IndexId],
         known: &mut Known,
     ) -> Result<Consequences> {
-        let (catalog, mut unfit) = (&self.scope.shared.stored, Vec::new());
+        let catalog = &self.scope.shared.stored;
         loop {
             known.facts.values_mut().for_each(|answer| answer.is_used = false);
-            let flow = Flow::new(catalog, (changes, corrections.as_ref()));
+            let flow = Flow::new(catalog, (changes, corrections.as_ref(), &time));
             let Some(changes) = self.complete(flow, &mut unfit, backfilled, known).await? else {
                 continue;
             };
@@ -121,7 +145,7 @@ impl Transaction {
                     reads.append(&mut answer.reads);
                 }
             }
-            let derived = Derived { corrections, facts, changes };
+            let derived = Derived { corrections, time, facts, changes };
             return Ok(Consequences { derived, reads, unfit, lease });
         }
     }

@@ -11,6 +11,7 @@ use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
 
 use crate::{
     ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, Staleness, Table, Upkeep, View,
+    Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
@@ -176,6 +177,8 @@ struct Directory {
     readers: BTreeMap<ReaderId, ViewId>,
     /// The stored tables that read each table, oldest first.
     derived: BTreeMap<TableId, Vec<TableId>>,
+    /// Those that have a window of time.
+    windows: Vec<TableId>,
 }
 
 impl Directory {
@@ -197,6 +200,8 @@ impl Directory {
                     for source in BTreeSet::from_iter(sources) {
                         directory.derived.entry(source).or_default().push(table.id);
                     }
+                    let window = table.derivation.as_ref().and_then(|d| d.window());
+                    directory.windows.extend(window.map(|_| table.id));
                 }
                 Object::Sequence(_) => {}
             }
@@ -300,6 +305,20 @@ impl Catalog {
     /// The stored tables that read `table`, oldest first.
     pub fn derived_from(&self, table: TableId) -> &[TableId] {
         self.directory.derived.get(&table).map_or(&[], Vec::as_slice)
+    }
+
+    /// The stored tables that have a window of time, each with its source.
+    pub fn windows(&self) -> impl Iterator<Item = (TableId, TableId, &Window)> {
+        self.directory.windows.iter().filter_map(|&id| {
+            let (source, window) = self.table(id)?.derivation.as_ref()?.window()?;
+            Some((id, source, window))
+        })
+    }
+
+    /// Whether the rows of a table depend on the window time.
+    pub fn is_windowed(&self, table: TableId) -> bool {
+        let windows = &self.directory.windows;
+        !windows.is_empty() && self.beneath(table).iter().any(|id| windows.contains(id))
     }
 
     /// Every table that SQL knows of, oldest first.

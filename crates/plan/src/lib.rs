@@ -35,7 +35,7 @@ pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Fact, Groups, Part, Question, Staleness, StoredJoin,
-    Upkeep,
+    Upkeep, Window, WindowTime,
 };
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use write::{

@@ -5,8 +5,10 @@
 //! unless the catalog calls it [stale](Staleness).
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{Aggregate, AggregateFunction, Expr};
-use weir_types::{Change, IndexId, Key, Notice, PackedRow, Position, ShardId, TableId, Value};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Context, Expr};
+use weir_types::{
+    Change, IndexId, Key, Notice, PackedRow, Position, Result, ShardId, TableId, Value,
+};
 
 use crate::{Catalog, Object};
 
@@ -25,8 +27,10 @@ pub enum Derivation {
 pub struct Groups {
     /// The table whose rows are grouped. Every expression here sees one of those.
     pub source: TableId,
-    /// Which rows count.
+    /// Which rows count, of those that are within the window.
     pub filter: Option<Expr>,
+    /// Absent if rows count however old they are. With one, no aggregate is a `min` or a `max`.
+    pub window: Option<Window>,
     /// What the rows of a group share. There is at least one, if only a constant.
     pub key: Vec<Expr>,
     /// Each is linear, or else the `min` or `max` of a column.
@@ -42,6 +46,64 @@ impl Groups {
     /// The columns of the source that the key starts with.
     pub fn key_columns(&self) -> Vec<usize> {
         self.key.iter().map_while(Expr::as_column).collect()
+    }
+}
+
+/// A test of a row against the time, such as `created_at > now() - interval '1 day'`.
+///
+/// Its `now()` is the cluster's *window time*, which follows the log's in steps. The edge need not always
+/// rise with the time: a month before noon on 31 March is earlier than a month before the evening of the 30th.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    /// The column of the source that is tested.
+    pub column: usize,
+    /// Whether a row that is exactly at the edge is within. Any that is above it is.
+    pub includes_edge: bool,
+    /// It reads the time and nothing else.
+    pub edge: Expr,
+}
+
+impl Window {
+    /// Where the edge is at `time`.
+    pub fn edge_at(&self, time: i64) -> Result<Value> {
+        self.edge.eval(&[], &Context::new(&[], time))
+    }
+
+    /// Whether a row with `value` in the column is within, when the edge is at `edge`.
+    pub fn contains(&self, value: &Value, edge: &Value) -> bool {
+        !value.is_null() && !edge.is_null() && self.comparison().holds(value.sql_cmp(edge))
+    }
+
+    /// The same, as a test of a row.
+    pub fn test(&self, edge: Expr) -> Expr {
+        Expr::Column(self.column).compare(self.comparison(), edge)
+    }
+
+    fn comparison(&self) -> Comparison {
+        if self.includes_edge { Comparison::Ge } else { Comparison::Gt }
+    }
+}
+
+/// The window time before a submission and after it. Only a *move* changes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowTime {
+    /// Before.
+    pub from: i64,
+    /// After.
+    pub to: i64,
+    /// Changes that add up to all the rows which cross the edge of a window in between, and perhaps others.
+    pub crossing: Vec<Change>,
+}
+
+impl WindowTime {
+    /// That of a submission which leaves it at `time`.
+    pub fn at(time: i64) -> WindowTime {
+        WindowTime { from: time, to: time, crossing: Vec::new() }
+    }
+
+    /// Whether it changes.
+    pub fn is_move(&self) -> bool {
+        self.from != self.to
     }
 }
 
@@ -123,7 +185,14 @@ impl Derivation {
                 parts.flat_map(|part| part.filter.iter().chain(&part.columns)).collect()
             }
         };
-        exprs.into_iter().flat_map(Expr::columns).collect()
+        let timed = self.window().filter(|(of, _)| *of == source).map(|(_, window)| window.column);
+        exprs.into_iter().flat_map(Expr::columns).chain(timed).collect()
+    }
+
+    /// Its window, if it has one, and the table whose rows that tests.
+    pub fn window(&self) -> Option<(TableId, &Window)> {
+        let Derivation::Groups(groups) = self else { return None };
+        Some((groups.source, groups.window.as_ref()?))
     }
 }
 
@@ -207,6 +276,8 @@ pub struct Corrections {
 pub struct Derived {
     /// What a build asks for.
     pub corrections: Option<Corrections>,
+    /// The window time at the snapshot, and where the submission moves it to.
+    pub time: WindowTime,
     /// What was looked up, at the snapshot.
     pub facts: Vec<(Question, Fact)>,
     /// The changes that follow.

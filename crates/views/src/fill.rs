@@ -88,6 +88,10 @@ impl Snapshot for Recorder {
         self.step.state.placement.shard_count()
     }
 
+    fn window_time(&self) -> i64 {
+        self.step.state.window_time
+    }
+
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         let version = self.views.0.cells.get(range, self.step.position)?;
         Some(self.used.lock().add(range.index, version))
@@ -142,6 +146,14 @@ impl Snapshot for Recorder {
     }
 }
 
+/// The `now()` of `query` at `step`, and the log's time after which that is too long ago.
+fn clock_of(query: &ViewQuery, step: &Step) -> (i64, i64) {
+    match query.program.reads_windows() {
+        true => (step.state.window_time, step.state.windows_expire_at()),
+        false => (step.entry.time, i64::MAX),
+    }
+}
+
 impl Views {
     /// Starts to compute an answer at the latest position of the cells. Gives its outcome if that takes no
     /// waiting. Otherwise it goes on for as long as anyone has its flight.
@@ -187,6 +199,10 @@ impl Views {
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
+        let (_, expires_at) = clock_of(&query, &step);
+        if step.entry.time > expires_at {
+            return Err(ReadError::WindowsLag);
+        }
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
         let (rows, mut used) = self.compute_somewhere(&query, params, &step).await;
@@ -223,7 +239,9 @@ impl Views {
             is_outdated: is_timed || used.is_outdated,
             has_served: false,
             computed_at,
-            grace_ends: computed_at.saturating_add(parts.config.keeping.grace_micros(fuel)),
+            grace_ends: computed_at
+                .saturating_add(parts.config.keeping.grace_micros(fuel))
+                .min(expires_at),
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);
@@ -262,7 +280,7 @@ impl Views {
 
     async fn compute(self, query: Arc<ViewQuery>, params: Row, step: Arc<Step>) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
-        let (context, mut spent) = (Context::new(&params, step.entry.time), 0);
+        let (context, mut spent) = (Context::new(&params, clock_of(&query, &step).0), 0);
         let used = Mutex::new(Used::new(keeping.max_dependencies()));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);

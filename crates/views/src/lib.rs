@@ -89,6 +89,8 @@ pub enum ReadError {
     TooLarge,
     /// The catalog has changed since the query was planned. Do likewise, or plan it again.
     Outdated,
+    /// It reads stored windows, which are too far behind the log's time. Compute it from a snapshot.
+    WindowsLag,
     /// Its view has more misses than can be filled.
     Shed,
     /// There is no answer to be had for now.
@@ -99,7 +101,7 @@ impl ReadError {
     /// What to tell the client, unless the answer may be computed from a snapshot instead.
     pub fn refusal(self) -> Option<Error> {
         match self {
-            Self::TooLarge | Self::Outdated => None,
+            Self::TooLarge | Self::Outdated | Self::WindowsLag => None,
             Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
             Self::Unavailable(error) => Some(error),
         }
@@ -162,7 +164,7 @@ impl Views {
             name.clear();
             name.shrink_to(ENTRY_BYTES);
             query.program.name(params, name);
-            self.judge(name, floor)
+            self.judge(query, name, floor)
         });
         self.accept(verdict, query, params)?.ok()
     }
@@ -179,7 +181,7 @@ impl Views {
         let mut has_turn = false;
         // Only a fill that had begun before the call can be too early.
         loop {
-            if let Some(outcome) = self.accept(self.judge(&name, floor), query, params) {
+            if let Some(outcome) = self.accept(self.judge(query, &name, floor), query, params) {
                 return outcome;
             }
             if !std::mem::replace(&mut has_turn, true) && self.wait_for_turn(query, &name).await? {
@@ -212,7 +214,11 @@ impl Views {
         })
     }
 
-    fn judge(&self, name: &[u8], floor: Position) -> Verdict {
+    fn judge(&self, query: &ViewQuery, name: &[u8], floor: Position) -> Verdict {
+        // The cells of a window that has stopped moving do not change, so an answer would seem to stay true.
+        if query.program.reads_windows() && self.0.cells.windows_lag() {
+            return Verdict::Miss;
+        }
         let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
         let cached = section.get_mut(name);
         cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))
@@ -246,7 +252,7 @@ impl Views {
             let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
             tokio::spawn(async move {
                 if views.wait_for_turn(&query, &name).await.is_ok()
-                    && matches!(views.judge(&name, Position(0)), Verdict::Aging(_))
+                    && matches!(views.judge(&query, &name, Position(0)), Verdict::Aging(_))
                     && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
                 {
                     let _ = flight.changed().await;

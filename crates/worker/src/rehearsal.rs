@@ -58,6 +58,10 @@ impl Snapshot for Rehearsal {
         self.shard_count
     }
 
+    fn window_time(&self) -> i64 {
+        0
+    }
+
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         if ranges.len() <= MAX_KEYS {
             self.asked.lock().extend(ranges.into_iter().filter(|range| !range.key.is_empty()));

@@ -15,7 +15,7 @@ use weir_views::Views;
 use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
-use crate::migration::{Migrations, Traffic};
+use crate::migration::{Migrations, Traffic, suspend_if_outrun};
 use crate::pins::Pins;
 use crate::sequences::Sequences;
 use crate::session::Recalled;
@@ -336,11 +336,12 @@ impl Worker {
     /// is fit for running it again.
     pub(crate) async fn contend(
         &self,
-        submission: Submission,
+        mut submission: Submission,
         run: Duration,
         retry: Retry,
         losses: &mut Losses,
     ) -> Result<Position, Refusal> {
+        suspend_if_outrun(&mut submission, (losses, run), &self.stream().head().state.catalog);
         losses
             .contend(submission, (run, retry), self.stream(), |submission| self.submit(submission))
             .await

@@ -260,6 +260,10 @@ impl Snapshot for StoreAt {
         self.step.state.placement.shard_count()
     }
 
+    fn window_time(&self) -> i64 {
+        self.step.state.window_time
+    }
+
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         let foreseen = self.foreseen.get().and_then(|rows| rows.answer(range));
         foreseen.or_else(|| self.worker.views().cell(range, self.step.position))

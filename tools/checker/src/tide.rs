@@ -17,14 +17,16 @@ const MARKS: i64 = 60;
 const AFLOAT: &str = "FROM marks WHERE due > now() - interval '1 second'";
 const RESET: &str = "UPDATE marks SET due = now() + (id - 15) * interval '100 milliseconds'";
 /// Each gives runs of marks, as the first, the last and how many.
-const READS: [&str; 3] = [
+const READS: [&str; 4] = [
     "SELECT id, id, 1 FROM afloat",
     "SELECT id, id, 1 FROM afloat_by_shore WHERE shore = 0",
     "SELECT first, last, n FROM afloat_in_all WHERE shore = 0",
+    // The count is a stored window, and the ends are found in the table.
+    "SELECT coalesce(min(id), 61), coalesce(max(id), 60), (SELECT n FROM afloat_count) FROM afloat",
 ];
 
 /// The statements that create it. Each may be run again.
-pub fn schema() -> [String; 5] {
+pub fn schema() -> [String; 6] {
     let create = "CREATE MATERIALIZED VIEW IF NOT EXISTS";
     let totals = "shore, min(id) AS first, max(id) AS last, count(*) AS n";
     [
@@ -37,6 +39,7 @@ pub fn schema() -> [String; 5] {
         format!("{create} afloat AS SELECT id {AFLOAT}"),
         format!("{create} afloat_by_shore WITH (key = 'shore') AS SELECT shore, id {AFLOAT}"),
         format!("{create} afloat_in_all AS SELECT {totals} {AFLOAT} GROUP BY shore"),
+        format!("{create} afloat_count AS SELECT count(*) AS n {AFLOAT}"),
     ]
 }
 

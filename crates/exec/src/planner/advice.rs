@@ -157,7 +157,9 @@ fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
                 pinned(groups.source, &key).aggregate(Vec::new(), vec![of.clone()])
             };
             let first = key.get(..1).map(|first| pinned(groups.source, first));
-            extremes.map(extreme).chain(first).collect()
+            let leaving = groups.window.iter().map(|window| window.test(Expr::Param(0)));
+            let leaving = leaving.map(|test| rows(groups.source).filter(test));
+            extremes.map(extreme).chain(first).chain(leaving).collect()
         }
         Some(Derivation::Join(join)) => {
             let referrers = |nth| join.referrers_in(table.id, nth, catalog);

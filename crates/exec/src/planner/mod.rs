@@ -48,9 +48,12 @@ pub(crate) struct Planner<'a> {
     /// Whether the statement reads a view, and whether it may read stored tables for that.
     reads_views: bool,
     uses_stored: bool,
+    /// Whether those may be windows of time. Only a cached answer can go by their clock.
+    uses_windows: bool,
     has_volatile: bool,
     /// The parameters in scope: the statement's, then `constants`, then those of the joins above.
     params: usize,
+    first_constant: usize,
     constants: Vec<Constant>,
     /// The parameters that a view is filtered by, but not keyed by.
     broad_params: BTreeSet<usize>,
@@ -62,7 +65,7 @@ pub(crate) struct Planner<'a> {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Constant {
     pub expr: Expr,
-    /// Whether it is a view's, and so reads the view's clock rather than the statement's.
+    /// Whether a view uses it, and so it reads the view's clock rather than the statement's.
     pub is_of_view: bool,
 }
 
@@ -83,8 +86,10 @@ impl<'a> Planner<'a> {
             advisor: None,
             reads_views: false,
             uses_stored: true,
+            uses_windows: scope.is_none(),
             has_volatile: false,
             params: 0,
+            first_constant: 0,
             constants: Vec::new(),
             broad_params: BTreeSet::new(),
             tries_left: MAX_OPERATORS_TRIED,
@@ -101,6 +106,7 @@ impl<'a> Planner<'a> {
             self.reads_views |= matches!(operator, Plan::View { .. });
             for expr in operator.exprs() {
                 self.has_volatile |= expr.is_volatile();
+                self.uses_windows &= !self.has_volatile && !expr.uses_now();
                 expr.visit(&mut |node| {
                     if let Expr::Param(number) = node {
                         self.params = self.params.max(number + 1);
@@ -108,12 +114,16 @@ impl<'a> Planner<'a> {
                 });
             }
         }
-        let params = self.params;
+        self.first_constant = self.params;
         self.prepare(&mut plan)?;
         let want = Want { order: order.to_vec(), ..Want::default() };
         let planned = self.plan(&plan, Vec::new(), &want)?;
         let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
-        Ok(Compiled { step, params, constants: std::mem::take(&mut self.constants) })
+        Ok(Compiled {
+            step,
+            params: self.first_constant,
+            constants: std::mem::take(&mut self.constants),
+        })
     }
 
     /// The rows of `plan` that pass `tests`, none of which can fail.

@@ -1,5 +1,7 @@
 //! Gets a plan ready: settles its ties, takes its constants out, and puts views' definitions in.
 
+use std::collections::BTreeSet;
+
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
 use weir_types::{Error, HashMap, Result, SqlState, Value};
@@ -14,8 +16,25 @@ impl Planner<'_> {
         if self.reads_views {
             self.hoist(plan, false);
             self.expand(plan, Place::default(), 0, &mut 0)?;
+            self.forget_unread_times(plan);
         }
         Ok(())
+    }
+
+    /// Unmarks the views' constants that stored windows have taken over. An answer that has no others does not
+    /// change with the time, but only with its rows.
+    fn forget_unread_times(&mut self, plan: &Plan) {
+        let mut read = BTreeSet::new();
+        for expr in plan.operators().flat_map(Plan::exprs) {
+            expr.visit(&mut |node| {
+                if let Expr::Param(number) = node {
+                    read.insert(*number);
+                }
+            });
+        }
+        for (number, constant) in (self.first_constant..).zip(&mut self.constants) {
+            constant.is_of_view &= read.contains(&number);
+        }
     }
 
     /// Makes each limit keep the same rows however it is planned: ties are broken by a column that tells

@@ -1,6 +1,6 @@
 //! Views agree with recomputation, whatever is written and however far their stored tables are built.
 //!
-//! A run interleaves transactions, new views, suspensions and the steps of builds. It reads every view
+//! A run interleaves transactions, new views, suspensions, moves of the window time and the steps of builds. It reads every view
 //! whole, by every key and by the page. `WEIR_SEEDS=a..b` chooses the runs.
 
 use std::ops::Range;
@@ -18,12 +18,13 @@ use weir_plan::{
     Catalog, Corrections, Edit, LearnedRead, OutputColumn, Plan, Query, Reader, Staleness, Top,
     Upkeep, View,
 };
+use weir_sql::Statement;
 use weir_types::{
     Change, PackedRow, Position, ReaderId, Result, Row, ShardId, SqlState, TableId, Type, Value,
     ViewId,
 };
 
-use crate::database::Database;
+use crate::database::{Database, bind};
 use crate::generate::{Generator, VALUES};
 use crate::reference::{self, Data};
 
@@ -225,6 +226,23 @@ impl Run {
         self.build = Some(build);
     }
 
+    fn has_windows(&self) -> bool {
+        self.catalog().windows().next().is_some()
+    }
+
+    fn perhaps_move_windows(&mut self) {
+        if self.has_windows() && self.random.one_in(3) {
+            let to = self.database.snapshot.window_time() + 1 + self.random.below(3) as i64;
+            let consequences =
+                block_on(self.database.snapshot.begin().move_windows(to, &[])).unwrap();
+            // A join may be unfit, if too many of its rows refer to one count.
+            let follows =
+                self.catalog().windows().all(|(id, ..)| !consequences.unfit.contains(&id));
+            assert!(follows || self.random.fallible, "seed {}", self.seed);
+            self.database.snapshot.take_in(consequences);
+        }
+    }
+
     /// Commits a few transactions, with builds going on between them, and then checks every view.
     fn step(&mut self) {
         let stored = self.catalog().stored_tables().map(|table| table.id).collect_vec();
@@ -234,7 +252,10 @@ impl Run {
         }
         for _ in 0..4 {
             let most = if self.random.one_in(3) { 4 } else { 15 * stored.len() + 1 };
-            (0..self.random.below(most)).for_each(|_| self.build_a_little());
+            for _ in 0..self.random.below(most) {
+                self.build_a_little();
+                self.perhaps_move_windows();
+            }
             let mut open = self.database.begin();
             for _ in 0..1 + self.random.below(3) {
                 _ = open.run(&self.write());
@@ -249,6 +270,7 @@ impl Run {
 
     fn check(&mut self, transaction: &Transaction) {
         let (catalog, time) = (self.catalog(), self.random.below(12) as i64);
+        let time = if self.has_windows() { self.database.snapshot.window_time() } else { time };
         let rows = catalog.tables().map(|table| {
             let all = Plan::Table { id: table.id, width: table.columns.len() };
             (
@@ -449,6 +471,79 @@ fn usual_views() {
         }
         if seed % 2 == 0 {
             run.learn();
+        }
+        (0..10).for_each(|_| run.step());
+        run
+    });
+}
+
+/// The edge of a window that goes round among the rows' values, so that rows enter it as well as leave.
+const EDGE: &str = "extract(microseconds FROM now())::bigint % 5 - 1";
+
+#[test]
+fn random_windows() {
+    fn add_windows(plan: &mut Plan, edge: &Expr, random: &mut Generator) {
+        plan.children_mut().into_iter().for_each(|input| add_windows(input, edge, random));
+        if matches!(plan, Plan::Table { .. }) && !random.one_in(3) {
+            let comparison = if random.one_in(2) { Comparison::Gt } else { Comparison::Ge };
+            let test = Expr::Column(random.below(plan.width())).compare(comparison, edge.clone());
+            *plan = plan.clone().filter(test);
+        }
+    }
+    let Ok(Statement::Query { query, .. }) = bind(&format!("SELECT {EDGE}"), &Catalog::default())
+    else {
+        panic!("it is a query")
+    };
+    let edge = query.plan.operators().flat_map(Plan::exprs).find(|expr| expr.uses_now()).unwrap();
+    for_seeds(0..12, |seed| {
+        let mut run = Run::new(seed, TABLES);
+        for _ in 0..3 {
+            // Few random plans have an aggregate that can be stored, so this is looked for.
+            let before = run.database.snapshot.clone();
+            while run.catalog().windows().count() == before.catalog().windows().count() {
+                let mut plan = run.random.view();
+                add_windows(&mut plan, edge, &mut run.random);
+                run.database.snapshot = before.clone();
+                run.add_view(plan);
+            }
+        }
+        (0..6).for_each(|_| run.step());
+        run
+    });
+}
+
+#[test]
+fn usual_windows() {
+    let recent = format!("(SELECT * FROM s WHERE d > {EDGE})");
+    let views = [
+        format!("SELECT b, count(*) AS n, sum(c), now() FROM {recent} s GROUP BY b"),
+        format!("SELECT b, count(*) AS n FROM s WHERE c <> 1 AND {EDGE} <= d GROUP BY b"),
+        format!("SELECT b, count(DISTINCT c) AS n FROM {recent} s GROUP BY b"),
+        format!("SELECT 1 AS b, count(*) AS n FROM {recent} s"),
+        format!("SELECT r.b, count(*) AS n, sum(r.c * s.c) FROM {recent} s JOIN r ON r.a = s.b GROUP BY r.b"),
+        format!(
+            "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY b ORDER BY n DESC, a) FROM (
+               SELECT r.b, r.a, count(s.a) AS n FROM r LEFT JOIN {recent} s ON s.b = r.a GROUP BY r.a, r.b
+             ) counted) ranked WHERE row_number <= 2"
+        ),
+        format!("SELECT b, count(*) AS n, max(c) FROM {recent} s GROUP BY b"),
+        format!("SELECT b, a FROM r WHERE EXISTS (SELECT FROM {recent} s WHERE s.b = r.c) ORDER BY d, a"),
+        format!(
+            "SELECT r.b, r.a, n FROM r JOIN (SELECT b, count(*) AS n FROM {recent} s GROUP BY b) s ON s.b = r.c
+             ORDER BY n DESC, r.a"
+        ),
+        // A move changes both the edge of the outer window and its source.
+        format!(
+            "SELECT b, count(*) AS n FROM (SELECT b, c, count(*) AS n FROM {recent} s GROUP BY b, c) pairs
+             WHERE n > {EDGE} GROUP BY b"
+        ),
+    ];
+    for_seeds(0..8, |seed| {
+        let mut run = Run::new(seed, TABLES);
+        (run.random.fallible, run.random.has_ties) = (false, false);
+        for (nth, view) in views.iter().enumerate() {
+            let sql = format!("CREATE MATERIALIZED VIEW v{nth} WITH (key = 'b') AS {view}");
+            run.database.run(&sql).unwrap();
         }
         (0..10).for_each(|_| run.step());
         run

@@ -11,3 +11,4 @@ mod recheck;
 mod reference;
 mod shapes;
 mod views;
+mod windows;

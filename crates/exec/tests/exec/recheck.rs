@@ -20,6 +20,10 @@ impl Snapshot for Unfilled {
         self.0.shard_count()
     }
 
+    fn window_time(&self) -> i64 {
+        0
+    }
+
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         let mut prefixes = self.0.ranges(ranges.clone()).await?;
         for (range, prefix) in ranges.iter().zip(&mut prefixes) {

@@ -18,6 +18,7 @@ use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known};
+use super::windows::Recent;
 use crate::encoded::Encoded;
 use crate::protocol::{Envelope, Refusal, Verdict};
 
@@ -50,6 +51,7 @@ pub struct Checker {
     reservations: Reservations,
     latest: LatestRows,
     builds: Builds,
+    recent: Recent,
 }
 
 /// An entry being filled.
@@ -77,6 +79,7 @@ impl Checker {
             reservations: Reservations::default(),
             latest: LatestRows::default(),
             builds: Builds::new(position),
+            recent: Recent::new(position),
         }
     }
 
@@ -188,6 +191,8 @@ impl Batch<'_> {
         }
         self.checker.latest.record(&submission.changes, &state.catalog);
         self.checker.latest.record(&derived.changes, &state.catalog);
+        self.checker.recent.record(&submission.changes, self.span.last, &state.catalog);
+        self.checker.recent.record(&derived.changes, self.span.last, &state.catalog);
         self.checker.builds.record(derived.corrections.as_ref(), self.span.last, &state.catalog);
         self.stored.extend(derived.changes, &state.catalog);
         self.checker.state = state;
@@ -199,11 +204,12 @@ impl Batch<'_> {
     /// Makes sure that the submission's changes to stored tables follow from their latest rows. If they
     /// cannot be worked out again here, gives the position to retry from.
     fn rederive(&self, submission: &mut Submission, is_amended: bool) -> Result<(), Position> {
-        let Checker { state, latest, builds, .. } = &*self.checker;
+        let Checker { state, latest, builds, recent, .. } = &*self.checker;
         let (catalog, snapshot) = (&*state.catalog, submission.snapshot);
         let is_source = |change: &Change| !catalog.derived_from(change.table).is_empty();
         let corrections = submission.derived.corrections.as_ref();
-        if corrections.is_none() && !submission.changes.iter().any(is_source) {
+        let is_move = submission.derived.time.is_move();
+        if corrections.is_none() && !is_move && !submission.changes.iter().any(is_source) {
             submission.derived.changes.clear();
             return Ok(());
         }
@@ -217,6 +223,11 @@ impl Batch<'_> {
         {
             return Err(now);
         }
+        // A move has listed rows only for the windows that its snapshot had.
+        if is_move && is_outdated {
+            return Err(now);
+        }
+        let has_crossed = recent.catch_up(submission, state).ok_or(now)?;
         let written = |table, token| {
             let last = |token| self.after(snapshot).find_map(|span| span.written(table, token));
             // `TRUNCATE` and bulk loads replace every row without a change for each.
@@ -224,7 +235,7 @@ impl Batch<'_> {
             last.max(Some(self.history.writes_known_after())).filter(|&at| at > snapshot)
         };
         let known = Known { catalog, latest, written: &written, is_amended };
-        known.redo(submission, is_amended || is_outdated).ok_or(now)
+        known.redo(submission, is_amended || is_outdated || has_crossed).ok_or(now)
     }
 
     /// The last write after the snapshot to anything that the submission depends on. That includes

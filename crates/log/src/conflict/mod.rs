@@ -15,6 +15,7 @@ mod span;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod windows;
 
 pub use checker::{Checker, Proposal};
 pub use history::History;

@@ -76,27 +76,32 @@ impl Known<'_> {
                 _ => true,
             }),
         };
-        let suspended = commands.iter().filter_map(|command| match command {
-            Command::KeepUp(table, Upkeep::Suspend) => Some(*table),
-            _ => None,
-        });
-        let (mut inputs, mut skip) = (changes.clone(), Vec::from_iter(suspended));
+        let (mut inputs, mut skip) = (changes.clone(), suspended_by(commands));
         // A hot count is outdated for nearly every writer, and the many other stored tables seldom are.
         // Their changes stand, and are taken as given.
-        if !must && derived.corrections.is_none() {
+        if !must && derived.corrections.is_none() && !derived.time.is_move() {
             let stands = |table: &TableId| !affected.contains(table);
             inputs.extend(derived.changes.iter().filter(|change| stands(&change.table)).cloned());
             let changed = BTreeSet::from_iter(inputs.iter().map(|change| change.table));
             let due = changed.into_iter().flat_map(|table| self.catalog.derived_from(table));
             skip.extend(due.copied().filter(stands));
         }
-        let own = (&inputs[..], derived.corrections.as_ref());
+        let own = (&inputs[..], derived.corrections.as_ref(), &derived.time);
         // The leader must not be held up by a costly expression.
         let redo = || weir_dataflow::derive(self.catalog, own, &skip, &mut facts).ok();
         let redone = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
         derived.changes = inputs.drain(changes.len()..).chain(redone).collect();
         Some(())
     }
+}
+
+/// The stored tables that a submission with these `commands` suspends.
+pub fn suspended_by(commands: &[Command]) -> Vec<TableId> {
+    let suspended = commands.iter().filter_map(|command| match command {
+        Command::KeepUp(table, Upkeep::Suspend) => Some(*table),
+        _ => None,
+    });
+    suspended.collect()
 }
 
 /// Who last corrected each shard of each stored table that is being built, and where.

@@ -2,6 +2,7 @@
 
 mod stored;
 mod transactions;
+mod windows;
 
 use std::io::Write;
 use std::process::Command;

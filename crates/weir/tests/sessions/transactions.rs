@@ -120,6 +120,24 @@ fn finding_out_what_a_view_showed_has_no_effect_and_fails_no_write() {
 }
 
 #[test]
+fn a_batch_that_begins_with_a_stored_window_goes_by_the_window_time() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE TABLE leases (id int PRIMARY KEY, until timestamptz)");
+    a.must(
+        "CREATE MATERIALIZED VIEW live AS SELECT now(), count(*) FROM leases WHERE until > now()",
+    );
+    a.must("CREATE MATERIALIZED VIEW clock AS SELECT now()");
+    let reads = ["SELECT now FROM live WHERE count = 0", "SELECT now FROM clock", "SELECT now()"];
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [2, 0, 1]].repeat(3) {
+        // This takes the log's time past the window time.
+        a.must(INCREMENT);
+        let [x, y, z] = order.map(|nth| run(reads[nth]));
+        let reply = a.exchange(&[x, y, z, run(INCREMENT), run(reads[0]), sync()], 1);
+        assert!(matches!(rows(&reply)[..], [w, x, y, z] if [w; 3] == [x, y, z]), "{reply}");
+    }
+}
+
+#[test]
 fn a_transaction_has_one_clock() {
     let (cluster, mut a, mut b) = counters();
     a.must("CREATE TABLE leases (id int PRIMARY KEY, until timestamptz)");

@@ -74,6 +74,16 @@ impl Migrations {
             "a stored table is suspended, so its views are computed on each miss until it is built again"
         );
         sleep(pause).await;
+        self.begin(table).await
+    }
+
+    pub(super) async fn begin(&self, table: TableId) -> Result<()> {
+        // The window time stands still while there is no window. One that was built for that time would have
+        // to lose all the rows that have left it since.
+        let head = self.0.stream.head();
+        if head.state.catalog.windows().any(|(id, ..)| id == table) {
+            self.until(|step| step.state.window_time >= head.entry.time).await?;
+        }
         self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await
     }
 

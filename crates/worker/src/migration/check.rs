@@ -181,6 +181,10 @@ impl Snapshot for Background {
         self.step.state.placement.shard_count()
     }
 
+    fn window_time(&self) -> i64 {
+        self.step.state.window_time
+    }
+
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
         let (shards, Step { position, state, .. }) = (&self.migrations.0.shards, &*self.step);
         shards

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Command, MigrationId};
 use weir_net::Address;
-use weir_plan::{Staleness, Upkeep};
+use weir_plan::Staleness;
 use weir_types::{IndexId, Result, TableId};
 
 use super::{Migrations, concurrent_change, cut_off, footprint};
@@ -36,6 +36,8 @@ enum Job {
     Resume(TableId),
     /// Sees through the build that began at this version of the catalog.
     Build(TableId, u64),
+    /// Keeps the window time close behind the log's.
+    MoveWindows,
 }
 
 impl Migrations {
@@ -71,9 +73,10 @@ impl Migrations {
                     self.submit(Command::Abort(id, cut_off())).await
                 }
                 Job::Sweep(_) => self.sweep().await,
-                Job::Begin(table) => self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await,
+                Job::Begin(table) => self.begin(table).await,
                 Job::Resume(table) => self.resume(table).await,
                 Job::Build(table, began) => self.build(table, began).await,
+                Job::MoveWindows => self.move_windows().await,
             };
             let error = match outcome {
                 // The table may be stale again by the time that the driver looks, and the job then the same.
@@ -103,6 +106,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let Some(me) = placement.worker_at(address) else { return jobs };
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
+    jobs.extend((leads && state.catalog.windows().next().is_some()).then_some(Job::MoveWindows));
     for (&table, staleness) in state.catalog.stale().iter().filter(|_| leads) {
         // A table is built from sources that are exact, or it would have to follow their corrections.
         let is_next = |id: &TableId| *id == table || !state.catalog.stale().contains_key(id);

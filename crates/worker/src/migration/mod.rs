@@ -25,6 +25,7 @@ mod renewal;
 mod staging;
 #[cfg(test)]
 pub(crate) mod tests;
+mod windows;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub(crate) use self::pace::Traffic;
 pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
+pub(crate) use self::windows::suspend_if_outrun;
 use crate::interrupt::{Guard, canceled};
 use crate::pins::Pins;
 use crate::room::Hall;

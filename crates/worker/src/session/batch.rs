@@ -9,6 +9,7 @@
 //!
 //! A transaction has one clock. A view with a window of time answers by the log's, so that becomes the
 //! batch's `now()` if such a view is read first. Otherwise the view is computed by the worker's clock.
+//! The window time, by which a view answers if it reads a stored window, is a third clock of the same kind.
 
 use std::sync::Arc;
 
@@ -42,17 +43,19 @@ pub(super) struct ReadBatch {
 enum Clock {
     Unread,
     Log,
+    Windows,
     Worker,
 }
 
 impl Clock {
     /// The clock after a view has answered `binding`, unless the batch would then have two.
     fn after_view(self, binding: &Binding) -> Option<Clock> {
-        match (self, binding.view_read.as_ref().is_some_and(|read| read.program.reads_clock())) {
-            (clock, false) => Some(clock),
-            (Clock::Unread | Clock::Log, true) => Some(Clock::Log),
-            (Clock::Worker, true) => None,
-        }
+        let wanted = match binding.view_read.as_ref().map(|read| &read.program) {
+            Some(program) if program.reads_windows() => Clock::Windows,
+            Some(program) if program.reads_clock() => Clock::Log,
+            _ => return Some(self),
+        };
+        (self == Clock::Unread || self == wanted).then_some(wanted)
     }
 }
 
@@ -157,8 +160,10 @@ impl Session {
         let batch = self.batch.as_mut().expect("a batch is open");
         (batch.since, batch.upto) = (step.position, step.position);
         batch.workspace = Some(workspace);
-        if batch.clock == Clock::Log {
-            batch.now = step.entry.time;
+        match batch.clock {
+            Clock::Log => batch.now = step.entry.time,
+            Clock::Windows => batch.now = step.state.window_time,
+            Clock::Unread | Clock::Worker => {}
         }
         Ok(())
     }

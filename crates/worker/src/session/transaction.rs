@@ -321,7 +321,7 @@ impl Session {
         if !data.has_written()
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
-            && !read.program.reads_clock()
+            && !(read.program.reads_clock() || read.program.reads_windows())
             && let Some(answer) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {

@@ -186,37 +186,22 @@ impl Planner<'_> {
         if !aggregates.iter().filter(|of| Groups::is_extreme(of)).all(is_indexable) {
             return self.with_stored_extremes(mapped, group, aggregates);
         }
-        let mut wanted = aggregates.to_vec();
-        for aggregate in &mut wanted {
-            aggregate
-                .exprs_mut()
-                .try_for_each(|expr| mapped.compose(expr).map(|new| *expr = new))?;
-            (aggregate.order, aggregate.distinct) =
-                (Vec::new(), aggregate.distinct && !aggregate.is_linear());
-            // A column of a primary key is never NULL, so its count can share a table with `count(*)`.
-            if let (AggregateFunction::Count, [Expr::Column(column)]) =
-                (&aggregate.function, &aggregate.args[..])
-                && let Some(source) = self.catalog.table(mapped.table)
-                && source.derivation.is_none()
-                && self.catalog.primary_key(source).columns.contains(column)
-            {
-                aggregate.args.clear();
-            }
-            if Groups::is_extreme(aggregate) {
-                self.follows_writes_alone(mapped.table).then_some(())?;
-                aggregate.distinct = false;
-            } else if !aggregate.is_linear() {
-                return None;
-            }
-        }
-        // A test of the time can only be left to the reader, and only if a group passes or fails as a whole.
+        let wanted = self.as_stored(aggregates, &mapped)?;
+        // A test of the time is left to the reader, if a group passes or fails as a whole.
         let (mut tests, timed): (Vec<_>, Vec<_>) = mapped.tests.into_iter().partition(is_storable);
         let of_source = &self.catalog.table(mapped.table)?.columns;
         timed.iter().all(|test| treats_equals_alike(test, of_source)).then_some(())?;
         let (timed, stuck) =
             carry(timed, |column| keys.iter().position(|key| key.as_column() == Some(column)));
+        // One other may be a window. The next `min` or `max` is a read, so looking for one whenever a row left
+        // would conflict with the group's writers.
+        let window = match &stuck[..] {
+            [] => None,
+            [test] if !wanted.iter().any(Groups::is_extreme) => Some(self.as_window(test)?),
+            _ => return None,
+        };
         let mut exprs = key.iter().chain(wanted.iter().flat_map(Aggregate::exprs));
-        if !stuck.is_empty() || !exprs.all(is_storable) || group.is_empty() && !timed.is_empty() {
+        if !exprs.all(is_storable) || group.is_empty() && !timed.is_empty() {
             return None;
         }
         drop(exprs);
@@ -233,13 +218,14 @@ impl Planner<'_> {
             of_keys
                 .chain(of_values)
                 .collect::<Option<Vec<_>>>()
-                .filter(|_| has_key && groups.filter == filter)
+                .filter(|_| has_key && groups.filter == filter && groups.window == window)
         };
         let (id, places) = self.find_stored(source, fits).or_else(|| {
             let aggregates = wanted.iter().unique().cloned().collect();
             let groups = Derivation::Groups(Groups {
                 source,
                 filter: filter.clone(),
+                window: window.clone(),
                 key: key.clone(),
                 aggregates,
             });
@@ -273,6 +259,34 @@ impl Planner<'_> {
         let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
         let mapped = self.stored_columns(mapped, &read.collect_vec())?;
         self.stored_groups(mapped, group, &aggregates)
+    }
+
+    /// `aggregates` of the `mapped` rows as ones of their table, if all are of a kind that can be stored.
+    fn as_stored(&self, aggregates: &[Aggregate], mapped: &Mapped) -> Option<Vec<Aggregate>> {
+        let mut wanted = aggregates.to_vec();
+        for aggregate in &mut wanted {
+            aggregate
+                .exprs_mut()
+                .try_for_each(|expr| mapped.compose(expr).map(|new| *expr = new))?;
+            (aggregate.order, aggregate.distinct) =
+                (Vec::new(), aggregate.distinct && !aggregate.is_linear());
+            // A column of a primary key is never NULL, so its count can share a table with `count(*)`.
+            if let (AggregateFunction::Count, [Expr::Column(column)]) =
+                (&aggregate.function, &aggregate.args[..])
+                && let Some(source) = self.catalog.table(mapped.table)
+                && source.derivation.is_none()
+                && self.catalog.primary_key(source).columns.contains(column)
+            {
+                aggregate.args.clear();
+            }
+            if Groups::is_extreme(aggregate) {
+                self.follows_writes_alone(mapped.table).then_some(())?;
+                aggregate.distinct = false;
+            } else if !aggregate.is_linear() {
+                return None;
+            }
+        }
+        Some(wanted)
     }
 
     /// Whether a transaction's changes to a table are the same whatever others have written. The log could

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use weir_expr::{Aggregate, AggregateFunction};
 use weir_plan::{
     Corrections, Derivation, Derived, Fact, Group, Groups, Part, Question, Staleness, StoredJoin,
-    Upkeep,
+    Upkeep, Window, WindowTime,
 };
 use weir_types::{Row, ShardId};
 
@@ -20,9 +20,30 @@ const JOINED: TableId = TableId(20_110);
 const JOINED_BY_STORY: IndexId = IndexId(20_112);
 /// `(story, max(weight), state)` of the votes.
 const GREATEST: TableId = TableId(20_120);
+/// `(story, count(*), state)` of the votes whose weight is above [`edge_at`] the window time.
+const WINDOW: TableId = TableId(20_130);
+
+/// It goes round, so that rows enter the window as well as leave it.
+fn edge_at(time: i64) -> i64 {
+    time % 4 - 1
+}
+
+fn window() -> Window {
+    let branch = |time| {
+        (Expr::Now.equals(Expr::Literal(Value::Timestamp(time))), Expr::literal(edge_at(time)))
+    };
+    let edge = Expr::Case { branches: (0..64).map(branch).collect(), otherwise: Expr::NULL.into() };
+    Window { column: 2, includes_edge: false, edge }
+}
 
 fn by_story(aggregate: Aggregate) -> Groups {
-    Groups { source: VOTES, filter: None, key: vec![Expr::Column(1)], aggregates: vec![aggregate] }
+    Groups {
+        source: VOTES,
+        filter: None,
+        window: None,
+        key: vec![Expr::Column(1)],
+        aggregates: vec![aggregate],
+    }
 }
 
 /// The edits that make a stored table.
@@ -32,6 +53,10 @@ fn definition(id: TableId) -> Vec<Edit> {
     let (derivation, key, width) = match id {
         COUNTS => (Derivation::Groups(by_story(Aggregate::count_rows())), &[0][..], 3),
         GREATEST => (Derivation::Groups(by_story(max)), &[0][..], 3),
+        WINDOW => {
+            let groups = Groups { window: Some(window()), ..by_story(Aggregate::count_rows()) };
+            (Derivation::Groups(groups), &[0][..], 3)
+        }
         _ => {
             let parts = vec![
                 part(VOTES, vec![], vec![Expr::Column(0), Expr::Column(1)]),
@@ -91,9 +116,16 @@ impl Log {
         self.rows(id).values().map(|row| row[..width].to_vec()).collect()
     }
 
-    /// What they should show.
+    /// The committed votes that count for a stored table.
+    fn votes_of(&self, id: TableId) -> BTreeMap<Key, Row> {
+        let (mut votes, edge) = (self.rows(VOTES), edge_at(self.state.window_time));
+        votes.retain(|_, vote| id != WINDOW || vote[2] > Value::Int(edge));
+        votes
+    }
+
+    /// What its rows should show.
     fn computed(&self, id: TableId) -> Vec<Vec<Value>> {
-        let (votes, others) = (self.rows(VOTES), self.rows(OTHER));
+        let (votes, others) = (self.votes_of(id), self.rows(OTHER));
         if id == JOINED {
             let joined = |vote: &Row| match others.get(&vote.key(&[1])) {
                 Some(other) => [&vote[..2], &[true.into(), other[2].clone()]].concat(),
@@ -106,7 +138,7 @@ impl Log {
             weights.entry(vote[1].clone()).or_default().push(vote[2].clone());
         }
         let value = |weights: Vec<Value>| match id {
-            COUNTS => Value::Int(weights.len() as i64),
+            COUNTS | WINDOW => Value::Int(weights.len() as i64),
             _ => weights.into_iter().max().unwrap(),
         };
         weights.into_iter().map(|(story, weights)| vec![story, value(weights)]).collect()
@@ -114,6 +146,32 @@ impl Log {
 
     /// A transaction on the present snapshot, as a gateway sends it.
     fn derive(&mut self, changes: Vec<Change>, corrections: Option<Corrections>) -> Submission {
+        self.derive_over(WindowTime::at(self.state.window_time), changes, corrections)
+    }
+
+    /// A move of the window time by one microsecond, on the present snapshot.
+    fn next_move(&mut self) -> Submission {
+        let (from, to) = (self.state.window_time, self.state.window_time + 1);
+        let crosses = |vote: &Row| {
+            (vote[2] > Value::Int(edge_at(from))) != (vote[2] > Value::Int(edge_at(to)))
+        };
+        let listed =
+            |vote: Row| Change { table: VOTES, before: None, after: Some(PackedRow::pack(&vote)) };
+        let votes =
+            self.rows(VOTES).into_values().filter(|_| self.state.catalog.is_maintained(WINDOW));
+        let time = WindowTime { from, to, crossing: votes.filter(crosses).map(listed).collect() };
+        Submission {
+            commands: vec![Command::MoveWindows(to)],
+            ..self.derive_over(time, vec![], None)
+        }
+    }
+
+    fn derive_over(
+        &mut self,
+        time: WindowTime,
+        changes: Vec<Change>,
+        corrections: Option<Corrections>,
+    ) -> Submission {
         let catalog = self.state.catalog.clone();
         let own_row = |change: &Change| {
             let primary = catalog.primary_key(catalog.table(change.table).unwrap());
@@ -146,9 +204,10 @@ impl Log {
             facts.insert(question.clone(), fact.clone());
             Some(fact)
         };
-        let own = (&changes[..], corrections.as_ref());
+        let own = (&changes[..], corrections.as_ref(), &time);
         let derived = weir_dataflow::derive(&catalog, own, &[], &mut answer).unwrap();
-        let derived = Derived { corrections, facts: facts.into_iter().collect(), changes: derived };
+        let derived =
+            Derived { corrections, time, facts: facts.into_iter().collect(), changes: derived };
         Submission { derived, reads_any_schema: true, ..self.begin(reads, changes) }
     }
 
@@ -166,7 +225,7 @@ impl Log {
         let Staleness::Building(began) = self.state.catalog.stale()[&table] else { panic!() };
         let mut both = BTreeMap::<Key, (Option<Row>, Option<Row>)>::new();
         both.extend(self.rows(table).into_iter().map(|(key, row)| (key, (Some(row), None))));
-        let (votes, stored) = (self.rows(VOTES), self.state.catalog.table(table).unwrap());
+        let (votes, stored) = (self.votes_of(table), self.state.catalog.table(table).unwrap());
         for (key, vote) in &votes {
             let Some(Derivation::Groups(groups)) = stored.derivation.as_deref() else {
                 both.entry(key.clone()).or_default().1 = Some(vote[..2].into());
@@ -462,4 +521,128 @@ fn a_table_that_is_called_exact_is_so_in_any_interleaving() {
         }
     }
     assert!(compared > 5000 && built > 100, "only {compared} comparisons and {built} builds");
+}
+
+/// Stories 7 and 8 each have a vote that stays in the window in the next move, and 7 has one that leaves it.
+fn about_to_move() -> Log {
+    let mut log = Log::with(&[WINDOW]);
+    log.run([[1, 7, 0], [2, 7, 2], [2, 8, 2]].map(|vote| insert(VOTES, vote)).into());
+    log
+}
+
+#[test]
+fn a_move_and_any_write_both_commit_in_either_order() {
+    // The weights are of a vote that is out of the window, one that leaves it, and one that stays.
+    let versions = || [None, Some(-1), Some(0), Some(2)].into_iter();
+    let writes = versions().flat_map(|before| versions().map(move |after| (before, after)));
+    for (before, after) in writes.filter(|(before, after)| before != after) {
+        for (story, is_move_first) in [(7, false), (7, true), (8, false), (8, true)] {
+            for is_committed_between in [false, true] {
+                let mut log = about_to_move();
+                log.run(Vec::from_iter(before.map(|weight| insert(VOTES, [3, 7, weight]))));
+                let changes = [(7, before, None), (story, None, after)];
+                let changes = if story == 7 { &[(7, before, after)] } else { &changes[..] };
+                let changes = changes.iter().filter(|(_, a, b)| a != b).map(|&(story, a, b)| {
+                    let [before, after] = [a, b].map(|weight| Some(row([3, story, weight?])));
+                    Change { table: VOTES, before, after }
+                });
+                let mut both = [log.transaction(changes.collect()), log.next_move()];
+                both.rotate_left(usize::from(is_move_first));
+                let case =
+                    format!("{before:?} to {after:?} of {story}, move first: {is_move_first}");
+                for submission in &both {
+                    assert!(log.propose(&[submission])[0].is_ok(), "{case}");
+                    if is_committed_between {
+                        log.commit();
+                        assert_eq!(log.shown(WINDOW), log.computed(WINDOW), "{case}");
+                    }
+                }
+                log.commit();
+                assert_eq!(log.state.window_time, 1);
+                assert_eq!(log.shown(WINDOW), log.computed(WINDOW), "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_move_is_refused_if_the_leader_cannot_tell_what_it_has_missed() {
+    let mut log = about_to_move();
+    let [first, rival] = [(); 2].map(|()| log.next_move());
+    let further = log.derive_over(WindowTime { from: 0, to: 2, crossing: vec![] }, vec![], None);
+    let further = Submission { commands: vec![Command::MoveWindows(2)], ..further };
+    log.submit(&first).unwrap();
+    assert!(is_conflict(log.submit(&rival)) && is_conflict(log.submit(&further)));
+
+    let before_election = log.next_move();
+    log.run(vec![insert(VOTES, [3, 7, 1])]);
+    log.fail_over();
+    assert!(is_conflict(log.submit(&before_election)));
+
+    log.command(Command::KeepUp(WINDOW, Upkeep::Suspend));
+    let before_build = log.next_move();
+    log.build(WINDOW);
+    assert!(is_conflict(log.submit(&before_build)));
+
+    let before_flood = log.next_move();
+    log.run(vec![insert(VOTES, [4, 7, 1])]);
+    log.write((10..120_000).map(|user| insert(VOTES, [user, 9, -5])).collect());
+    assert!(is_conflict(log.submit(&before_flood)));
+    let afresh = log.next_move();
+    log.submit(&afresh).unwrap();
+    assert_eq!(log.shown(WINDOW), log.computed(WINDOW));
+}
+
+#[test]
+fn a_window_that_is_called_exact_is_so_in_any_interleaving() {
+    let (mut compared, mut built, mut moved) = (0, 0, 0);
+    for seed in 0..60 {
+        let (mut log, mut random) = (Log::with(&[WINDOW]), StdRng::seed_from_u64(seed));
+        let (mut in_flight, mut measured) = (Vec::<Submission>::new(), Vec::<Corrections>::new());
+        for _ in 0..300 {
+            let [user, story, weight] = [4, 2, 4].map(|below| random.random_range(0..below));
+            match (random.random_range(0..100), log.state.catalog.stale().get(&WINDOW)) {
+                (0..30, _) => {
+                    let before = log.rows(VOTES).remove(&Key::of([user, story].map(Value::Int)));
+                    let before = before.map(|row| PackedRow::pack(&row));
+                    let after = random.random_bool(0.7).then(|| row([user, story, weight]));
+                    if before != after {
+                        in_flight.push(log.transaction(vec![Change {
+                            table: VOTES,
+                            before,
+                            after,
+                        }]));
+                    }
+                }
+                (30..36, _) => in_flight.extend(increment(&mut log, VOTES, &[user, story])),
+                (36..46, _) => in_flight.push(log.next_move()),
+                (46..76, _) => {
+                    for submission in
+                        Vec::from_iter(in_flight.extract_if(.., |_| random.random_bool(0.4)))
+                    {
+                        let is_accepted = log.propose(&[&submission])[0].is_ok();
+                        moved += usize::from(is_accepted && submission.derived.time.is_move());
+                        if let Some(done) = submission.derived.corrections.filter(|_| is_accepted) {
+                            log.commit();
+                            log.command(Command::KeepUp(WINDOW, Upkeep::Built(done.began)));
+                            built += 1;
+                        }
+                    }
+                    log.commit();
+                }
+                (76, _) => log.fail_over(),
+                (77, _) => drop(log.command(Command::KeepUp(WINDOW, Upkeep::Suspend))),
+                (78..90, Some(Staleness::Building(_))) => {
+                    measured.push(log.measure(WINDOW, random.random()))
+                }
+                (78..90, Some(_)) => drop(log.begin_build(WINDOW)),
+                _ => in_flight.extend(measured.pop().map(|rows| log.derive(vec![], Some(rows)))),
+            }
+            if log.state.catalog.is_exact(WINDOW) {
+                assert_eq!(log.shown(WINDOW), log.computed(WINDOW), "seed {seed}");
+                compared += 1;
+            }
+        }
+    }
+    assert!(compared > 5000 && built > 50 && moved > 500, "only {compared}, {built} and {moved}");
 }
