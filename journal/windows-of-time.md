@@ -54,6 +54,7 @@ A write that a move has overtaken is derived again only if one of its rows has c
 
 - A move asks every shard, in one request to each of the workers that it needs, for each distinct window whose edge has moved. That has not been measured at 200 workers.
   There is one window time, so a shard that cannot be read stops all windows.
-- While the window time lags, reads of windows are one-off queries, with no cache.
+- While the window time lags, a read of a window waits for it, for up to 5 s. Only then is it a one-off query, with no cache. At first it did not wait, so a busy
+  cluster that lagged would have set every reader scanning.
 - `min` and `max` are not stored over a window: the next one is a read, and would conflict with the group's writers. Nor is an upper bound such as `at <= now()`,
   which would hide a new row from its own writer until the next move.

@@ -13,9 +13,9 @@ use weir_types::{Change, Key, Result, Row, Value};
 use crate::{Delta, Operator};
 
 /// The most stored rows that a change to one row of a table may change.
-pub const MAX_REFERRERS: usize = 256;
+pub const MAX_REFERRERS: usize = 4096;
 /// The same, for a row of a stored table. That is a count or a sum, which may change with every write.
-const MAX_REFERRERS_OF_STORED: usize = 32;
+const MAX_REFERRERS_OF_STORED: usize = 256;
 
 impl<'a> Operator<'a, '_> {
     pub(crate) fn join(

@@ -24,14 +24,12 @@ pub use crate::window::crossing;
 
 /// A transaction may change this many rows of a stored table for each row of its own, and [`SPARE_ROWS`] more.
 const ROWS_PER_CHANGE: usize = 16;
-const SPARE_ROWS: usize = 1024;
+const SPARE_ROWS: usize = 2 * MAX_REFERRERS;
 /// The most that it may change in all. Beyond this, building them again is no dearer.
 const MAX_ROWS: usize = 100_000;
 /// The most bytes of all the rows that go to the log together: its own changes, those that follow from
 /// them, and the old rows that were looked up for that.
 pub const MAX_BYTES: usize = 48 << 20;
-
-const _: () = assert!(MAX_REFERRERS < SPARE_ROWS);
 
 /// Answers a question, or gives `None` if it cannot yet.
 pub type Facts<'a> = dyn FnMut(&Question) -> Option<Fact> + 'a;

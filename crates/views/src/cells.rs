@@ -131,6 +131,12 @@ impl Cells {
         self.windows_lag.load(Acquire)
     }
 
+    /// Waits until they are not.
+    pub async fn await_windows(&self) {
+        let is_near = |step: &Arc<Step>| step.entry.time <= step.state.windows_expire_at();
+        let _ = self.applied.subscribe().wait_for(is_near).await;
+    }
+
     /// The position that it has reached, and about the log's time there.
     pub fn now(&self) -> (Position, i64) {
         (Position(self.position.load(Acquire)), self.time.load(Acquire))

@@ -176,6 +176,10 @@ impl Views {
         {
             return Err(ReadError::Unavailable(refusal("this worker is behind the log")));
         }
+        // Windows may lag because the cluster is busy, which readers must not make worse by scanning at once.
+        if query.program.reads_windows() && self.0.cells.windows_lag() {
+            let _ = timeout(MAX_LAG, self.0.cells.await_windows()).await;
+        }
         let mut name = Vec::new();
         query.program.name(params, &mut name);
         let mut has_turn = false;

@@ -56,7 +56,7 @@ pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
 /// A read that has waited this long for its turn is refused.
 pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
-/// How long a read waits for the cache to reach its floor.
+/// How long a read waits for the cache to reach its floor, and for stored windows to catch up.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);

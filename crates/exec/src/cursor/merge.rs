@@ -116,7 +116,10 @@ impl<'a> Merge<'a> {
 impl Cursor for Merge<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         Ok(match self.next_list(run, out)? {
-            Next::Row(_) => Next::Row(self.take(out)),
+            Next::Row(_) => {
+                self.take(out);
+                Next::Row(())
+            }
             Next::End => Next::End,
             Next::Pending => Next::Pending,
         })

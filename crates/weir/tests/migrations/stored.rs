@@ -400,14 +400,34 @@ fn a_write_that_they_cannot_follow_succeeds_and_suspends_them() -> Result<()> {
         client.batch_execute("DELETE FROM votes WHERE id = -1")?;
         oracle.check_until_built(&mut client, writes)?;
 
-        for karma in [1000, -1000] {
+        // Each of these changes 2,000 stored rows, which is done in step until it has become a habit.
+        let mut followed = 0;
+        while state(&mut client, "standings")? == "serving" {
+            ensure!(followed < 1000, "the table is never suspended");
+            followed += 1;
+            let karma = if followed % 2 == 0 { 1000 } else { -1000 };
             client.batch_execute(&format!("UPDATE authors SET karma = {karma} WHERE id = 0"))?;
-            ensure!(
-                state(&mut client, "standings")? != "serving",
-                "2,000 rows were changed in step"
-            );
-            oracle.check_until_built(&mut client, writes)?;
+            if followed == 1 {
+                oracle.check_now(&mut client, &["shares"])?;
+            }
         }
+        ensure!(followed > 1, "one wide change suspended the table");
+        oracle.check_until_built(&mut client, writes)?;
+
+        // No write may change this many.
+        client.batch_execute(
+            "CREATE TABLE parents (id int PRIMARY KEY, name text);
+             CREATE TABLE children (id int PRIMARY KEY, parent int, weight int, kind int);
+             INSERT INTO parents VALUES (1, 'a');
+             INSERT INTO children SELECT g, 1, 1, g FROM generate_series(1, 5000) g",
+        )?;
+        client.batch_execute(
+            "CREATE MATERIALIZED VIEW named WITH (key = 'name') AS
+             SELECT name, kind, sum(weight) AS weight FROM children JOIN parents p ON p.id = parent GROUP BY 1, 2",
+        )?;
+        client.batch_execute("UPDATE parents SET name = 'b'")?;
+        ensure!(state(&mut client, "named")? != "serving", "5,000 rows were changed in step");
+        ensure!(client.query("SELECT * FROM named WHERE name = 'b'", &[])?.len() == 5000);
         Ok(())
     })?;
     oracle.check_at_rest(&cluster)

@@ -48,6 +48,17 @@ pub(super) fn attach(submission: &mut Submission, consequences: Consequences) ->
 }
 
 impl Migrations {
+    /// Has the `consequences` of so many `own` changes suspend the tables that [cost too much](super::fan_out).
+    pub(super) fn charge_for(&self, consequences: &mut Consequences, own: usize, step: &Step) {
+        let (derived, workers) =
+            (&consequences.derived.changes, step.state.placement.workers.len());
+        consequences.unfit.extend(self.0.fan_out.lock().charge(
+            (own, derived),
+            workers,
+            Instant::now(),
+        ));
+    }
+
     /// Waits until none of `tables` is still to be built, unless that cannot be done. Gives the position.
     pub(super) async fn built(&self, tables: &[TableId]) -> Result<Position> {
         let is_settled = |step: &Step, table: TableId| {

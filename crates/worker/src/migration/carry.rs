@@ -233,10 +233,12 @@ impl Committing {
             self.consequences = None;
             let backfilled = state.backfilled();
             let (transaction, changes) = (self.transaction(), &submission.changes);
-            let consequences = match self.workspace.worker().views().keeping() {
+            let worker = self.workspace.worker();
+            let mut consequences = match worker.views().keeping() {
                 Keeping::Suspended => transaction.suspension(changes),
                 _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
             };
+            worker.migrations().charge_for(&mut consequences, changes.len(), self.workspace.step());
             self.consequences = Some(super::build::attach(&mut submission, consequences));
         }
         Ok(Readiness::Ready(submission))

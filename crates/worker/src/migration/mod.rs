@@ -16,6 +16,7 @@ mod commit;
 mod conclude;
 mod draft;
 mod driver;
+mod fan_out;
 mod footprint;
 mod load;
 mod pace;
@@ -74,6 +75,7 @@ struct Parts {
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
     rebuilds: Mutex<build::Rebuilds>,
+    fan_out: Mutex<fan_out::FanOut>,
     /// The reads that are being learned, or for which there was nothing to build.
     studied: Mutex<HashSet<(ReaderId, LearnedRead)>>,
 }
@@ -87,8 +89,9 @@ impl Migrations {
         pins: Pins,
         hall: Hall,
     ) -> Migrations {
-        let (turn, held, rebuilds, studied) = Default::default();
-        let parts = Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds, studied };
+        let (turn, held, rebuilds, fan_out, studied) = Default::default();
+        let parts =
+            Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds, fan_out, studied };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
