@@ -249,7 +249,9 @@ impl<'a> Review<'a> {
                 if let (Method::Probe(by), Step::Scan(scan), JoinKind::Inner) =
                     (&join.method, &join.right, join.kind)
                     && let ([by], [_]) = (&by[..], &scan.access.key[..])
-                    && right.iter().any(|&c| scan.columns[c] == scan.order.columns[0].column)
+                    && right
+                        .iter()
+                        .any(|&c| scan.columns.get(c) == Some(&scan.order.columns[0].column))
                 {
                     left.extend(by.as_column());
                 }

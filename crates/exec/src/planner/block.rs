@@ -172,12 +172,9 @@ impl<'p> Block<'p> {
         }
         // These stay one test, because under `AND` a false operand outweighs a failing one.
         if !risky.is_empty() {
-            self.tests.push(Test {
-                expr: Expr::and(risky),
-                after: scope,
-                owner,
-                is_leakproof: false,
-            });
+            let expr = Expr::and(risky);
+            let after = scope | self.sources_of(&expr);
+            self.tests.push(Test { expr, after, owner, is_leakproof: false });
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod database;
 mod differential;
 mod generate;
 mod isolation;
+mod learned;
 mod oracle;
 mod recheck;
 mod reference;

@@ -76,7 +76,10 @@ impl Planner<'_> {
         // Within a key the range may well be short, and then reading it is cheaper than four groups.
         (is_fit && (on.is_empty() || self.is_thorough())).then_some(())?;
 
-        let of_right = aggregates.iter().map(|of| of.map_columns(|c| c - width)).collect_vec();
+        let mut of_right = aggregates.iter().map(|of| of.map_columns(|c| c - width)).collect_vec();
+        // A group whose rows are all subtracted again does not exist, and only their count can tell.
+        let may_cancel = unequal.is_some() && kind == JoinKind::Inner && !group.is_empty();
+        let rows = may_cancel.then(|| group.len() + place(&mut of_right, Aggregate::count_rows()));
         let stages = Stages::of(&of_right)?;
         let range = Range { left, right, on, value, comparison, edge };
         let mut parts = match unequal {
@@ -91,7 +94,7 @@ impl Planner<'_> {
                     &[on, &[JoinKey { left: ours, right: theirs, null_safe: false }][..]].concat();
                 let equal =
                     self.by_buckets(&Range { left, right, on, ..range }, group, &stages.partial)?;
-                let negated = (0..aggregates.len())
+                let negated = (0..of_right.len())
                     .map(|at| Expr::literal(0_i64).minus(Expr::Column(group.len() + at)));
                 parts.push(
                     Plan::Union(equal)
@@ -107,7 +110,11 @@ impl Planner<'_> {
             );
         }
         let (merge, finish) = stages.second(group.len());
-        Some(Plan::Union(parts).aggregate((0..group.len()).collect(), merge).project(finish))
+        let groups =
+            Plan::Union(parts).aggregate((0..group.len()).collect(), merge).project(finish);
+        let Some(rows) = rows else { return Some(groups) };
+        let has_rows = Expr::Column(rows).compare(Comparison::Gt, Expr::literal(0_i64));
+        Some(groups.filter(has_rows).select(0..group.len() + aggregates.len()))
     }
 
     /// The rows of `input`, each with its number: one more than the count of the rows before it. That

@@ -258,9 +258,10 @@ impl Planner<'_> {
         for partner in &partners {
             parts.push(partner.part(block, &read, &parts[0], &mut layout)?);
         }
+        let mut join = StoredJoin { parts, computed: Vec::new() };
         let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
-        let computed =
-            computed.map(|expr| placed(expr, &layout).expect("its columns are read")).collect();
+        let computed = computed.map(|expr| placed(expr, (&join, &layout), &join));
+        join.computed = computed.collect::<Option<_>>().expect("their columns are read");
         Some(Ranking {
             root,
             key_columns: root_key.len(),
@@ -270,7 +271,7 @@ impl Planner<'_> {
             verdict,
             layout,
             tests,
-            join: StoredJoin { parts, computed },
+            join,
         })
     }
 }
@@ -337,13 +338,27 @@ fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
     storable.map(|test| test.expr.map_columns(|c| c - start)).collect()
 }
 
-/// An expression over a block's columns as one over those of a stored join, if that has them all.
-fn placed(expr: &Expr, layout: &[Option<usize>]) -> Option<Expr> {
-    let place = |column| layout.iter().position(|&known| known == Some(column));
+/// An expression over a block's columns as one over those of the parts of `join`, if they have them all.
+/// `layout` says which of the block's columns the parts of `own` keep. Two of those may be the same value.
+fn placed(
+    expr: &Expr,
+    (own, layout): (&StoredJoin, &[Option<usize>]),
+    join: &StoredJoin,
+) -> Option<Expr> {
+    let place = |column| {
+        let (nth, kept) = kept_by(own).nth(layout.iter().position(|&c| c == Some(column))?)?;
+        kept_by(join).position(|theirs| theirs == (nth, kept))
+    };
     expr.columns()
         .into_iter()
         .all(|c| place(c).is_some())
         .then(|| expr.map_columns(|c| place(c).expect("it is there")))
+}
+
+/// For each column of the parts of `join`, the number of its part, and what it keeps of that.
+fn kept_by(join: &StoredJoin) -> impl Iterator<Item = (usize, &Expr)> {
+    let parts = join.parts.iter().enumerate();
+    parts.flat_map(|(nth, part)| part.columns.iter().map(move |kept| (nth, kept)))
 }
 
 /// The tests that equate a computed value with a known one: each side, and whether NULL matches.
@@ -370,27 +385,16 @@ fn moved(expr: &Expr, stored: &impl Fn(&Expr) -> Option<Expr>) -> Option<Expr> {
 
 /// What gives the key of each partner of `join`: the numbers of parts, and what is kept of those.
 fn partner_keys(join: &StoredJoin) -> Vec<Vec<(usize, &Expr)>> {
-    let parts = join.parts.iter().enumerate();
-    let all = parts.flat_map(|(nth, part)| part.columns.iter().map(move |kept| (nth, kept)));
-    let all = all.collect_vec();
+    let all = kept_by(join).collect_vec();
     join.parts.iter().map(|part| part.key.iter().map(|&column| all[column]).collect()).collect()
 }
 
 impl Ranking {
     /// Where the rows of `join` have the value of one of the block's expressions, if they have.
     fn place_in(&self, join: &StoredJoin, expr: &Expr) -> Option<usize> {
-        let kept = |(nth, part): (usize, &Part)| {
-            let ours =
-                self.join.parts[nth].columns.iter().zip(&self.layout[self.join.start_of(nth)..]);
-            let column = |theirs: &Expr| {
-                ours.clone().filter(|(known, _)| *known == theirs).find_map(|(_, column)| *column)
-            };
-            part.columns.iter().map(column).collect_vec()
-        };
-        let layout = join.parts.iter().enumerate().flat_map(kept).collect_vec();
-        let expr = placed(expr, &layout)?;
-        expr.as_column()
-            .or_else(|| Some(layout.len() + join.computed.iter().position(|known| *known == expr)?))
+        let expr = placed(expr, (&self.join, &self.layout), join)?;
+        let computed = || join.computed.iter().position(|known| *known == expr);
+        expr.as_column().or_else(|| Some(join.start_of(join.parts.len()) + computed()?))
     }
 
     /// Whether `join` can stand in for its own. If it `must_cover` that, it must keep as much of the root.
@@ -453,6 +457,11 @@ impl Ranking {
             tests.extend(moved);
             stays
         });
+        // Those tests may be what hides a row, so any that could tell of it waits for the stored join.
+        let covered: Sources = self.partners.iter().fold(1 << self.root, |all, nth| all | 1 << nth);
+        for test in variant.tests.iter_mut().filter(|test| !test.is_leakproof) {
+            test.after |= if test.after & covered == 0 { 0 } else { 1 << block.sources.len() };
+        }
         if !self.verdict.is_empty() {
             tests.push(copy(&passes(&self.verdict)).expect("the join serves this"));
         }

@@ -1,0 +1,117 @@
+//! What is built for a wasteful read must not change any answer, nor show a row that a view hides.
+
+use itertools::Itertools;
+use weir_exec::Explanation;
+use weir_plan::Query;
+use weir_sql::Statement;
+
+use crate::database::{Database, bind};
+use crate::shapes::learn;
+
+fn query(database: &Database, sql: &str) -> Query {
+    match bind(sql, database.snapshot.catalog()).unwrap() {
+        Statement::Query { query, .. } => query,
+        _ => panic!("{sql} is no query"),
+    }
+}
+
+fn explain(database: &Database, sql: &str) -> Explanation {
+    let query = query(database, sql);
+    Explanation::of(&query.plan, &query.order, database.snapshot.catalog()).unwrap()
+}
+
+/// Learns all that there is to learn of `read`, and checks that it gives `rows` before and after.
+fn check(database: &mut Database, read: &str, rows: &[&str]) {
+    assert_eq!(database.run(read).unwrap(), rows, "{read}");
+    for _ in 0..2 {
+        let plan = query(database, read).plan;
+        learn(database, &plan);
+        assert_eq!(database.run(read).unwrap(), rows, "{read}, once learned");
+    }
+    assert!(!explain(database, read).stored.is_empty(), "{read} reads no stored table");
+}
+
+#[test]
+fn a_group_whose_only_rows_in_range_are_its_own_does_not_exist() {
+    let mut database = Database::after(
+        "CREATE TABLE members (id int PRIMARY KEY, room int, last_read int);
+         CREATE TABLE messages (id int PRIMARY KEY, room int, author int, body text);
+         INSERT INTO members VALUES (1, 1, 0), (2, 1, 1), (3, 2, 0);
+         INSERT INTO messages VALUES (1, 1, 1), (2, 1, 2), (3, 2, 3);
+         CREATE MATERIALIZED VIEW unread WITH (key = 'id') AS
+           SELECT m.id, count(g.body) AS n FROM members m
+           JOIN messages g ON g.room = m.room AND g.id > m.last_read AND g.author <> m.id GROUP BY m.id",
+    );
+    check(&mut database, "SELECT * FROM unread WHERE id = 1", &["1|0"]);
+    check(&mut database, "SELECT * FROM unread WHERE id = 2", &[]);
+    check(&mut database, "SELECT * FROM unread WHERE id = 3", &[]);
+}
+
+#[test]
+fn a_ranking_tests_a_column_that_its_partner_has_under_two_names() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int, author int);
+         CREATE TABLE authors (id int PRIMARY KEY, karma int);
+         INSERT INTO authors VALUES (1, 1), (2, 3), (3, 9);
+         INSERT INTO posts SELECT g, 1, g FROM generate_series(1, 4) g;
+         CREATE MATERIALIZED VIEW shown WITH (key = 'topic') AS
+           SELECT p.id, topic, y FROM posts p
+           LEFT JOIN (SELECT id, karma AS x, karma AS y FROM authors) a ON a.id = p.author
+           WHERE x IS DISTINCT FROM 3 AND coalesce(y, 0) < 5",
+    );
+    let read = "SELECT id FROM shown WHERE topic = 1 ORDER BY id DESC LIMIT 3";
+    check(&mut database, read, &["4", "1"]);
+}
+
+#[test]
+fn no_error_tells_of_a_row_that_only_a_ranking_hides() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int, secret int, is_hidden bool);
+         CREATE TABLE reports (id int PRIMARY KEY, post int);
+         CREATE TABLE removals (id int PRIMARY KEY, post int);
+         INSERT INTO posts SELECT g, 1, g, g = 1 FROM generate_series(1, 4) g;
+         INSERT INTO reports VALUES (1, 2);
+         INSERT INTO removals VALUES (1, 3);
+         CREATE MATERIALIZED VIEW shown WITH (key = 'topic') AS
+           SELECT id, topic, secret FROM posts p WHERE NOT is_hidden
+           AND NOT EXISTS (SELECT FROM reports WHERE post = p.id)
+           AND NOT EXISTS (SELECT FROM removals WHERE post = p.id)",
+    );
+    check(&mut database, "SELECT id FROM shown WHERE topic = 1 ORDER BY secret LIMIT 3", &["4"]);
+    for secret in 1..=3 {
+        let probe = format!(
+            "SELECT id FROM shown WHERE id IN (1, 2, 3, 4) AND 9 / (secret - {secret}) > 0"
+        );
+        assert_eq!(database.run(&probe).unwrap(), ["4"]);
+    }
+}
+
+#[test]
+fn a_ranking_is_added_beside_a_partition_of_very_many_columns() {
+    let columns = (0..30).map(|nth| format!("c{nth}")).collect_vec();
+    let (list, typed) = (columns.join(", "), columns.join(" int, "));
+    let mut database = Database::after(&format!(
+        "CREATE TABLE events (id int PRIMARY KEY, at int NOT NULL, {typed} int);
+         CREATE TABLE kinds (id int PRIMARY KEY, name text);
+         INSERT INTO events (id, at, c0) VALUES (1, 5, 1), (2, 6, 1);
+         INSERT INTO kinds VALUES (1, 'A');
+         CREATE MATERIALIZED VIEW latest WITH (key = 'name') AS
+           SELECT lower(name) AS name, at FROM kinds k JOIN
+           (SELECT DISTINCT ON ({list}) * FROM events ORDER BY {list}, at DESC) e ON e.c0 = k.id
+           ORDER BY at DESC"
+    ));
+    let read = "SELECT at FROM latest WHERE name = 'a' ORDER BY at DESC LIMIT 3";
+    check(&mut database, read, &["6"]);
+}
+
+#[test]
+fn a_view_that_is_joined_to_a_system_table_can_be_explained() {
+    let database = Database::after(
+        "CREATE TABLE t (id int PRIMARY KEY, k int, x int);
+         CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT * FROM t",
+    );
+    for key in ["k", "id"] {
+        let from = format!("pg_class c JOIN v ON v.{key} = c.relnatts");
+        explain(&database, &format!("SELECT relname, x, count(*) FROM {from} GROUP BY 1, 2"));
+    }
+}
