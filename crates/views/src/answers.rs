@@ -34,6 +34,8 @@ pub struct Cached {
     /// whose floor they meet.
     pub computed_at: i64,
     pub grace_ends: i64,
+    /// When a read last asked for them to be computed again in the background, or else `computed_at`.
+    pub refreshed_at: i64,
     pub reader: ReaderId,
 }
 
@@ -41,7 +43,7 @@ pub struct Cached {
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
     Hit(Answer),
-    /// It will do, but should be computed again for later reads.
+    /// It will do, but should be computed again for later reads. Of many reads together, only one is told so.
     Aging(Answer),
     Miss,
     TooLarge,
@@ -69,7 +71,10 @@ impl Cached {
             upto if upto < floor => Verdict::Miss,
             upto if upto >= position => Verdict::Hit(answer),
             _ if time >= self.grace_ends => Verdict::Miss,
-            _ if time - self.computed_at > REFRESH_MICROS => Verdict::Aging(answer),
+            _ if time - self.refreshed_at > REFRESH_MICROS => {
+                self.refreshed_at = time;
+                Verdict::Aging(answer)
+            }
             _ => Verdict::Hit(answer),
         }
     }
@@ -113,6 +118,7 @@ mod tests {
             upto,
             dependencies,
             computed_at: 0,
+            refreshed_at: 0,
             grace_ends,
             is_outdated: false,
             has_served: false,
@@ -147,6 +153,16 @@ mod tests {
         assert_eq!(
             transcript(2 * REFRESH_MICROS, &reads),
             ["hit 3..7", "hit 3..7", "miss", "aging 3..7", "miss"]
+        );
+    }
+
+    /// Each that was told would queue for a turn, and a hot key would fill its view's queue.
+    #[test]
+    fn only_one_read_in_a_while_is_told_to_refresh_an_answer() {
+        let times = [1, 1, 2, REFRESH_MICROS + 2].map(|late| (5, 9, REFRESH_MICROS + late));
+        assert_eq!(
+            transcript(3 * REFRESH_MICROS, &times),
+            ["aging 3..5", "hit 3..5", "hit 3..5", "aging 3..5"]
         );
     }
 }

@@ -76,7 +76,8 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
                     let mut section = section.lock();
                     // A little at a time, since reads wait for the lock.
                     let next = each.max(section.weight().saturating_sub(MIN_SECTION_BYTES as u64));
-                    if next != section.capacity() {
+                    // An earlier try may have evicted nothing, if every entry had lately been of use.
+                    if next != section.capacity() || next < section.weight() {
                         section.set_capacity(next);
                     }
                     if next == each {
@@ -89,5 +90,36 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
             }
         }
         (entries, held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::answers::Name;
+    use crate::limits::REPRIEVES;
+
+    struct Useful(std::cell::Cell<u8>);
+
+    impl Weigh for Useful {
+        fn heap_size(&self) -> usize {
+            1000
+        }
+
+        fn take_use(&self) -> bool {
+            self.0.replace(self.0.get().saturating_sub(1)) > 0
+        }
+    }
+
+    #[test]
+    fn a_cache_shrinks_though_all_its_entries_have_been_of_use() {
+        let cache = Cache::new(8 * MIN_SECTION_BYTES);
+        for number in 0..4000_u32 {
+            let name = Name::from(number.to_le_bytes());
+            cache.section(&name).insert(name, Useful(REPRIEVES.into()));
+        }
+        let mut resize = std::pin::pin!(cache.resize(MIN_SECTION_BYTES));
+        let sizes = (0..100).find_map(|_| futures::FutureExt::now_or_never(&mut resize));
+        assert!(sizes.is_some_and(|(_, bytes)| bytes <= MIN_SECTION_BYTES), "{sizes:?}");
     }
 }

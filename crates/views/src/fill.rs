@@ -239,6 +239,7 @@ impl Views {
             is_outdated: is_timed || used.is_outdated,
             has_served: false,
             computed_at,
+            refreshed_at: computed_at,
             grace_ends: computed_at
                 .saturating_add(parts.config.keeping.grace_micros(fuel))
                 .min(expires_at),
@@ -273,7 +274,7 @@ impl Views {
             }
         }
         self.0.metrics.set_aside.inc();
-        let (rows, used) = Box::pin(self.0.scheduler.aside(compute().boxed())).await;
+        let (rows, used) = Box::pin(self.0.scheduler.aside(query.reader, compute().boxed())).await;
         query.is_set_aside.store(used.fuel >= MAX_UNBROKEN_FUEL, Relaxed);
         (rows, used)
     }

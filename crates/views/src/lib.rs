@@ -256,7 +256,6 @@ impl Views {
             let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
             tokio::spawn(async move {
                 if views.wait_for_turn(&query, &name).await.is_ok()
-                    && matches!(views.judge(&query, &name, Position(0)), Verdict::Aging(_))
                     && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
                 {
                     let _ = flight.changed().await;

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake};
 
 use futures::future::BoxFuture;
@@ -31,6 +31,18 @@ pub enum Work {
     Slice(Option<ReaderId>),
 }
 
+/// One who waits for a turn.
+trait Waiter {
+    /// Whether it has given up, as a read does that is shed or cancelled.
+    fn has_left(&self) -> bool;
+}
+
+impl Waiter for oneshot::Sender<()> {
+    fn has_left(&self) -> bool {
+        self.is_closed()
+    }
+}
+
 struct FairQueue<W> {
     /// The fuel that is left of this round.
     credit: u64,
@@ -43,7 +55,7 @@ struct FairQueue<W> {
     all_flights: usize,
 }
 
-impl<W> FairQueue<W> {
+impl<W: Waiter> FairQueue<W> {
     fn new() -> Self {
         let (waiting, flights, all_flights) = Default::default();
         FairQueue { credit: ROUND_FUEL, waiting, last: Work::Slice(None), flights, all_flights }
@@ -51,8 +63,9 @@ impl<W> FairQueue<W> {
 
     fn has_room_for(&self, work: Work) -> bool {
         let Work::Fill(view) = work else { return true };
-        self.all_flights < MAX_FLIGHTS
-            && self.flights.get(&view).is_none_or(|&count| count < MAX_FLIGHTS_PER_VIEW)
+        // A view with none may always start one, or a few slow views together would stop all others.
+        let has_room = |&own: &usize| own < MAX_FLIGHTS_PER_VIEW && self.all_flights < MAX_FLIGHTS;
+        self.flights.get(&view).is_none_or(has_room)
     }
 
     /// Lets `work` through, if it fits in what is left of this round and overtakes none of its kind.
@@ -64,7 +77,10 @@ impl<W> FairQueue<W> {
     }
 
     fn wait(&mut self, work: Work, fuel: u64, waiter: W) {
-        self.waiting.entry(work).or_default().push_back((fuel, waiter));
+        let queue = self.waiting.entry(work).or_default();
+        // No round takes from a view that has no room, so its queue would grow with every read that is shed.
+        while queue.pop_front_if(|(_, oldest)| oldest.has_left()).is_some() {}
+        queue.push_back((fuel, waiter));
     }
 
     /// Begins a round, and gives the waiters that it lets through.
@@ -83,7 +99,7 @@ impl<W> FairQueue<W> {
         if queue.is_empty() {
             self.waiting.remove(&self.last);
         }
-        self.credit = self.credit.saturating_sub(fuel);
+        self.credit = self.credit.saturating_sub(if waiter.has_left() { 0 } else { fuel });
         Some(waiter)
     }
 
@@ -107,6 +123,8 @@ pub struct Scheduler {
     wanted: Notify,
     /// One for each thread that may be working aside.
     aside: Arc<Semaphore>,
+    /// For each view with work aside, the lock that is held by the one of its fills that is next for a thread.
+    next_aside: Mutex<HashMap<ReaderId, Weak<tokio::sync::Mutex<()>>>>,
     host: Host,
 }
 
@@ -126,7 +144,8 @@ impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
     pub fn start(host: Host, threads: usize) -> Arc<Scheduler> {
         let (queue, aside) = (Mutex::new(FairQueue::new()), Arc::new(Semaphore::new(threads)));
-        let scheduler = Arc::new(Scheduler { queue, wanted: Notify::new(), aside, host });
+        let (wanted, next_aside) = Default::default();
+        let scheduler = Arc::new(Scheduler { queue, wanted, aside, next_aside, host });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -151,10 +170,17 @@ impl Scheduler {
     }
 
     /// Does `work` on threads that serve no client. It has one only while it computes, and not while it waits.
-    pub async fn aside<T: Send + 'static>(&self, mut work: BoxFuture<'static, T>) -> T {
-        let alarm = Arc::new(Alarm(Notify::new()));
+    /// The views take turns at those threads too.
+    pub async fn aside<T: Send + 'static>(
+        &self,
+        view: ReaderId,
+        mut work: BoxFuture<'static, T>,
+    ) -> T {
+        let (alarm, next) = (Arc::new(Alarm(Notify::new())), self.next_aside(view));
         loop {
+            let is_next = next.lock().await;
             let (permit, waker) = (self.aside.clone().acquire_owned().await, alarm.clone().into());
+            drop(is_next);
             let step = self.host.blocking(move || {
                 let _permit = permit;
                 (work.as_mut().poll(&mut Context::from_waker(&waker)), work)
@@ -165,6 +191,16 @@ impl Scheduler {
             };
             alarm.0.notified().await;
         }
+    }
+
+    fn next_aside(&self, view: ReaderId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.next_aside.lock();
+        locks.get(&view).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lock = Arc::default();
+            locks.retain(|_, other| other.strong_count() > 0);
+            locks.insert(view, Arc::downgrade(&lock));
+            lock
+        })
     }
 
     async fn give_rounds(self: Arc<Self>) {
@@ -197,6 +233,18 @@ mod tests {
     const BUSY: ReaderId = ReaderId(1);
     const QUIET: ReaderId = ReaderId(2);
 
+    impl Waiter for i32 {
+        fn has_left(&self) -> bool {
+            false
+        }
+    }
+
+    impl Waiter for &str {
+        fn has_left(&self) -> bool {
+            *self == "gone"
+        }
+    }
+
     /// Law 12: however many reads of one view are waiting, a round is short and another view's is next.
     #[test]
     fn a_view_waits_for_one_turn_of_each_other_and_not_for_their_queues() {
@@ -224,5 +272,39 @@ mod tests {
         assert_eq!(queue.round(), ["go on"]);
         queue.end_flight(BUSY);
         assert_eq!(queue.round(), ["start"]);
+    }
+
+    #[test]
+    fn slow_views_together_leave_another_a_flight() {
+        let mut queue = FairQueue::<i32>::new();
+        (0..MAX_FLIGHTS as u32).for_each(|flight| queue.begin_flight(ReaderId(10 + flight % 8)));
+        assert!(!queue.try_start(Work::Fill(ReaderId(10)), 1));
+        assert!(queue.try_start(Work::Fill(QUIET), 1));
+    }
+
+    #[test]
+    fn those_who_have_left_take_no_turn_and_do_not_pile_up() {
+        let mut queue = FairQueue::new();
+        for waiter in ["gone", "gone", "first", "gone", "second"] {
+            queue.wait(Work::Fill(BUSY), ROUND_FUEL, waiter);
+        }
+        assert_eq!([queue.round(), queue.round()], [vec!["first"], vec!["gone", "second"]]);
+    }
+
+    /// Law 12.
+    #[tokio::test]
+    async fn views_take_turns_aside() {
+        let (scheduler, order) =
+            (Scheduler::start(Host::real(), 1), Arc::new(Mutex::new(Vec::new())));
+        let all_threads = scheduler.aside.clone().acquire_owned().await;
+        let fill = |view| {
+            let order = order.clone();
+            scheduler.aside(view, Box::pin(async move { order.lock().push(view) }))
+        };
+        let mut fills = futures::future::join_all([BUSY, BUSY, BUSY, QUIET].map(fill));
+        assert!(futures::poll!(&mut fills).is_pending());
+        drop(all_threads);
+        fills.await;
+        assert_eq!(*order.lock(), [BUSY, QUIET, BUSY, BUSY]);
     }
 }
