@@ -50,3 +50,5 @@ A limit on their number still let a large hidden value show as `54000`, because 
 for what it looks at, so a constant bounds its cost, and one with no such bound is taken to cost what two of the largest values would. Tests move while
 those bounds add up to three quarters of a row's fuel: about 24 comparisons of two columns, or of numerics, and far more with other constants. Exempting them from
 the limit would have let a client hold a thread for many seconds. The bound fails only for arrays or documents that begin with many equal numbers of thousands of digits.
+A review showed that it is enough for those to be the reader's: a parameter of `1.000…` against a hidden `{1, 1, …}` gave `54000` only for the right guess. Constants
+that are written in were limited already, and parameters were not. A costly array or document is now written in, and so meets that limit.

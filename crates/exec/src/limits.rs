@@ -90,6 +90,8 @@ pub const MAX_PLAN_OPERATORS: usize = 50_000;
 pub const MAX_INLINED_NODES: usize = 256;
 /// The bytes, or the fuel, of all the constants in a test. It is less than a row may hold or spend.
 pub const MAX_TEST_CONSTANTS: u64 = 96 << 20;
+/// The share of that for an array or a document that is not known yet, in each comparison that a row has fuel for.
+pub const MAX_ARGUMENT_FUEL: u64 = MAX_TEST_CONSTANTS / (fuel::ROW / fuel::COMPARISON);
 
 /// The most rows that may cross the edge of one window in one move, and the most that those of all may take.
 pub const MAX_CROSSING_ROWS: usize = 16 << 10;

@@ -13,7 +13,7 @@ use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, Tabl
 
 use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
-use crate::planner::{Compiled, Planner, bound};
+use crate::planner::{Compiled, Planner, bound, check_argument};
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
 use crate::{RowStream, Snapshot};
@@ -148,11 +148,13 @@ impl Scope {
     /// The statement's parameters, and then the constants of its plan.
     fn arguments(&self, compiled: &Compiled, context: &Context) -> Result<(Row, Lease)> {
         let given = context.params[..compiled.params].iter().cloned();
+        context.params[..compiled.params].iter().try_for_each(check_argument)?;
         if compiled.constants.is_empty() {
             return Ok((given.collect(), self.shared.budget.lease()));
         }
         let constants = compiled.constants.iter().map(|constant| {
             let value = constant.expr.eval(&[], context)?;
+            check_argument(&value)?;
             fuel::keep(value.heap_size()).map(|()| value)
         });
         self.shared.metered(|| fuel::for_row(|| given.map(Ok).chain(constants).collect()))

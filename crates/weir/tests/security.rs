@@ -397,6 +397,33 @@ async fn errors_reveal_no_row_that_a_view_hides() {
     assert!(plan.contains("Scan posts (topic) at "), "{plan}");
 }
 
+/// Comparing long numbers is costly, and arrays are compared only as far as they agree.
+#[tokio::test]
+async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {
+    let cluster = Cluster::start(small()).unwrap();
+    let client = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let site = "
+        CREATE TABLE samples (id int PRIMARY KEY, readings numeric[]);
+        CREATE TABLE released (id int PRIMARY KEY);
+        INSERT INTO samples SELECT 1, array_agg(1::numeric) FROM generate_series(1, 200);
+        INSERT INTO released VALUES (2);
+        CREATE MATERIALIZED VIEW shown AS
+            SELECT * FROM samples WHERE id NOT IN (SELECT id - 1 FROM released)";
+    client.batch_execute(site).await.unwrap();
+    let branches = "WHEN readings = $1::text::numeric[] THEN id > 5 ".repeat(12);
+    let read = format!("SELECT id FROM shown WHERE CASE {branches} ELSE false END");
+    for start in ["", "BEGIN"] {
+        let outcome = async |digit: u8| {
+            let guess = vec![format!("{digit}.{}", "0".repeat(16383)); 150].join(",");
+            client.batch_execute(start).await.unwrap();
+            let rows = client.query(&read, &[&format!("{{{guess}}}")]).await;
+            client.batch_execute("ROLLBACK").await.unwrap();
+            rows.map(|rows| rows.len()).map_err(|error| error.as_db_error().unwrap().to_string())
+        };
+        assert_eq!(outcome(1).await, outcome(2).await);
+    }
+}
+
 #[tokio::test]
 async fn explain_counts_rows_only_for_those_who_may_read_them() {
     let cluster = Cluster::start(small()).unwrap();

@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
-use weir_types::{Error, Result, SqlState, TableId};
+use weir_types::{Error, Result, SqlState, TableId, Value};
 
 use self::advice::Advisor;
 pub use self::advice::advise;
@@ -34,7 +34,8 @@ use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
 pub use self::pattern::pattern_of;
 use crate::limits::{
-    MAX_AGGREGATES_TRIED, MAX_OPERATORS_TRIED, MAX_SENT_BYTES, MAX_TEST_CONSTANTS,
+    MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
+    MAX_TEST_CONSTANTS,
 };
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
@@ -295,11 +296,23 @@ fn check_constants(test: &Expr) -> Result<()> {
     test.visit(&mut |node| {
         size += node.as_literal().map_or(0, |value| value.fuel().max(value.heap_size() as u64));
     });
-    if size > MAX_TEST_CONSTANTS {
-        let message = "the constants of a condition are too large";
-        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    if size > MAX_TEST_CONSTANTS { Err(constants_too_large()) } else { Ok(()) }
+}
+
+/// Likewise for a value that was unknown when the tests were planned. Any of them may compare it, and an
+/// array or a document of long numbers costs more the further a hidden row agrees with it. A statement
+/// whose parameter is refused here is planned again with that written in.
+pub(crate) fn check_argument(value: &Value) -> Result<()> {
+    match value {
+        Value::Array(_) | Value::Json(_) if value.fuel() > MAX_ARGUMENT_FUEL => {
+            Err(constants_too_large())
+        }
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+fn constants_too_large() -> Error {
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the constants of a condition are too large")
 }
 
 /// Whether the store may evaluate `expr`. It would be sent a copy with the request for every page.
