@@ -4,10 +4,15 @@
 
 use pg_query::protobuf::FuncCall;
 use weir_expr::{CastContext, Expr, Typed};
-use weir_types::{Result, Type};
+use weir_types::{Numeric, Result, Type};
 
 use super::Binder;
 use crate::ast::{bail, refuse};
+
+/// The last decimal place whose unit is not too small for a float.
+const FLOAT_DECIMALS: i32 = 323;
+/// How many more decimals than its sums the variance of floats is computed to.
+const SPARE_DECIMALS: u16 = 36;
 
 #[derive(Clone, Copy)]
 pub(super) struct Spread {
@@ -65,8 +70,19 @@ impl Binder<'_> {
         let (excess, divisor) = (apply(&scaled, "-", &squared)?, apply(&count, "*", &freedom)?);
         let (is_defined, varies) =
             (apply(&freedom, ">", &number(0))?.0, apply(&excess, ">", &number(0))?.0);
+        // A quotient has as many decimals as its dividend, which for a float must not limit its digits.
+        let is_float = ty == Type::Float8;
+        let one = Numeric::from_i128(10_i128.pow(SPARE_DECIMALS.into()), SPARE_DECIMALS);
+        let excess =
+            if is_float { apply(&excess, "*", &(Expr::literal(one), EXACT))? } else { excess };
         let mut result = apply(&excess, "/", &divisor)?;
-        if spread.is_root {
+        if is_float {
+            if spread.is_root {
+                result = self.resolver.function("sqrt", vec![result])?;
+            }
+            // What is too small for a float is zero, where the cast would fail.
+            result = self.resolver.function("round", vec![result, number(FLOAT_DECIMALS)])?;
+        } else if spread.is_root {
             let scale = self.resolver.function("scale", vec![result.clone()])?;
             // Only a NaN has no scale.
             let scale = (Expr::Coalesce(vec![scale.0, Expr::literal(0)]), scale.1);

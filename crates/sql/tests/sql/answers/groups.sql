@@ -32,3 +32,6 @@ SELECT id, count(*) OVER (), max(score) OVER (PARTITION BY author) FROM stories 
 SELECT var_pop(v), stddev_pop(v), variance(v) FROM (VALUES (1e15::float8 + 1), (1e15::float8 + 3)) t (v);
 SELECT variance(v), stddev(v) FROM (VALUES (0.1::float8), (0.1), (0.1)) t (v);
 SELECT variance(v), stddev(v) FROM (VALUES (1::float8), ('Infinity')) t (v);
+SELECT variance(v), var_pop(v) FROM (VALUES (1e-200::float8), (2e-200)) t (v);
+SELECT round(stddev(v)::numeric, 4) FROM (VALUES (0::float8), (1e9), (3e9)) t (v);
+SELECT stddev(v) FROM (VALUES (-1::float8), (1)) t (v);
