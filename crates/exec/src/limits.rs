@@ -81,6 +81,8 @@ pub const MAX_AGGREGATES_TRIED: usize = 2_000;
 pub const BUCKET_BITS: [u8; 4] = [6, 12, 18, 64];
 /// The largest plan that is written out once for each of those.
 pub const MAX_REPEATED_OPERATORS: usize = 32;
+/// The most operators in all the copies of its input, when an aggregate is taken apart.
+pub const MAX_COPIED_OPERATORS: usize = 512;
 /// The largest expression that a stored table may have.
 pub const MAX_STORED_NODES: usize = 1024;
 /// The bounds on a plan with its views written out.

@@ -115,3 +115,36 @@ fn a_view_that_is_joined_to_a_system_table_can_be_explained() {
         explain(&database, &format!("SELECT relname, x, count(*) FROM {from} GROUP BY 1, 2"));
     }
 }
+
+fn ranked_scores() -> Database {
+    Database::after(
+        "CREATE TABLE scores (id int PRIMARY KEY, points int NOT NULL);
+         INSERT INTO scores VALUES (1, 10), (2, 20);
+         CREATE MATERIALIZED VIEW v WITH (key = 'id') AS SELECT * FROM scores;
+         CREATE MATERIALIZED VIEW ranks WITH (key = 'id') AS
+           SELECT id, rank() OVER (ORDER BY points) FROM scores",
+    )
+}
+
+#[test]
+fn an_aggregate_that_is_taken_apart_draws_its_random_rows_once() {
+    for read in [
+        "SELECT min(x), max(x) FROM (SELECT random() AS x FROM v UNION ALL SELECT 1) s",
+        "SELECT x, count(*) FROM (SELECT (random() * 99)::int AS x) s JOIN v ON points < x GROUP BY x",
+    ] {
+        let steps = explain(&ranked_scores(), read).steps;
+        assert_eq!(steps.matches("random()").count(), 1, "{steps}");
+    }
+}
+
+#[test]
+fn a_plan_does_not_multiply_with_each_aggregate_that_is_taken_apart() {
+    let mut database = ranked_scores();
+    let nested = (0..8).fold("SELECT id AS a, points AS b FROM v".to_owned(), |inner, _| {
+        let rows = format!("({inner} UNION ALL SELECT 1, 1) s");
+        format!("SELECT max(a) + min(b) AS a, min(a) + max(b) AS b FROM {rows}")
+    });
+    let steps = explain(&database, &nested).steps.lines().count();
+    assert!(steps < 20_000, "{steps} steps");
+    assert_eq!(database.run(&nested).unwrap(), ["10|28"]);
+}

@@ -33,8 +33,10 @@ impl Planner<'_> {
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
         let joins = input.operators().filter(|plan| matches!(plan, Plan::Join { .. })).count();
-        let is_worthwhile =
-            self.reads_views && self.uses_stored && joins <= MAX_JOINS_BELOW_AGGREGATE;
+        let is_worthwhile = self.reads_views
+            && self.uses_stored
+            && joins <= MAX_JOINS_BELOW_AGGREGATE
+            && !self.is_volatile(input);
         self.aggregates_left = self.aggregates_left.saturating_sub(1);
         if !is_worthwhile || self.aggregates_left == 0 || is_unique(input, group, &self.catalog) {
             return None;
@@ -104,6 +106,7 @@ impl Planner<'_> {
         group: &[usize],
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
+        self.may_copy(input, aggregates.iter().map(class_of).unique().count()).then_some(())?;
         let (mut joined, mut outputs) = (None::<Plan>, vec![Expr::NULL; aggregates.len()]);
         for class in aggregates.iter().map(class_of).unique() {
             let places =

@@ -17,7 +17,7 @@ use weir_types::TableId;
 
 use super::Planner;
 use super::facts::{has_params, nodes};
-use crate::limits::MAX_STORED_NODES;
+use crate::limits::{MAX_COPIED_OPERATORS, MAX_STORED_NODES};
 
 /// Rows that are each computed from one row of a table.
 #[derive(Clone)]
@@ -132,6 +132,14 @@ impl Planner<'_> {
         let is_fit =
             (includes_edge || comparison == Comparison::Gt) && nodes(&edge) <= MAX_STORED_NODES;
         is_fit.then_some(Window { column, includes_edge, edge })
+    }
+
+    /// Whether `input` may be written out so many `times`. Each copy must have the same rows, and aggregates
+    /// of aggregates must not multiply the plan.
+    fn may_copy(&self, input: &Plan, times: usize) -> bool {
+        self.aggregates_left > 0
+            && !self.is_volatile(input)
+            && times * input.operators().count() <= MAX_COPIED_OPERATORS
     }
 
     /// All the rows of a stored table.

@@ -54,6 +54,7 @@ impl Planner<'_> {
     ) -> Option<Plan> {
         let kept = aggregates.iter().zip(apart).filter(|(_, is_apart)| !**is_apart);
         let kept = kept.map(|(aggregate, _)| aggregate.clone()).collect_vec();
+        self.may_copy(input, 1 + aggregates.len() - kept.len()).then_some(())?;
         let mut joined = match (group, &kept[..]) {
             ([], []) => Plan::unit(),
             _ => self.stored_aggregate(input, group, &kept).filter(is_all_stored)?,
