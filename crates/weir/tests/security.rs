@@ -410,13 +410,14 @@ async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {
         CREATE MATERIALIZED VIEW shown AS
             SELECT * FROM samples WHERE id NOT IN (SELECT id - 1 FROM released)";
     client.batch_execute(site).await.unwrap();
-    let branches = "WHEN readings = $1::text::numeric[] THEN id > 5 ".repeat(12);
+    let branches = "WHEN readings = $1 THEN id > 5 ".repeat(12);
     let read = format!("SELECT id FROM shown WHERE CASE {branches} ELSE false END");
+    client.batch_execute(&format!("PREPARE guess (numeric[]) AS {read}")).await.unwrap();
     for start in ["", "BEGIN"] {
         let outcome = async |digit: u8| {
             let guess = vec![format!("{digit}.{}", "0".repeat(16383)); 150].join(",");
             client.batch_execute(start).await.unwrap();
-            let rows = client.query(&read, &[&format!("{{{guess}}}")]).await;
+            let rows = client.simple_query(&format!("EXECUTE guess ('{{{guess}}}')")).await;
             client.batch_execute("ROLLBACK").await.unwrap();
             rows.map(|rows| rows.len()).map_err(|error| error.as_db_error().unwrap().to_string())
         };
