@@ -263,6 +263,33 @@ fn a_writer_relies_on_the_names_that_it_used_and_meets_a_migration_row_by_row() 
 }
 
 #[test]
+fn checking_a_reference_to_a_new_key_fails_no_valid_write() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let migration = "BEGIN; ALTER TABLE u ALTER w SET DEFAULT 1; ALTER TABLE t ADD UNIQUE (y);
+        ALTER TABLE u ADD FOREIGN KEY (w) REFERENCES t (y)";
+    admin.batch_execute("CREATE ROLE web")?;
+    for (work, expected) in [
+        ("INSERT INTO u (id) VALUES (2)", "ok"),
+        ("INSERT INTO u (id) VALUES (2); INSERT INTO u VALUES (3, 9)", "23503"),
+        ("DELETE FROM t WHERE id = 5", "23503"),
+    ] {
+        admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
+        writer.batch_execute(&format!("BEGIN; {work}"))?;
+        admin.batch_execute(&format!("{migration}; COMMIT"))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{work}");
+    }
+    // A write that comes first fails the migration, whose check has not seen it.
+    for work in ["INSERT INTO u VALUES (3, 9)", "DELETE FROM t WHERE id = 5"] {
+        admin.batch_execute(&format!("{PREMISES_SCHEMA}; INSERT INTO u VALUES (1, 5)"))?;
+        admin.batch_execute(migration)?;
+        writer.batch_execute(work)?;
+        assert_eq!(codes(&mut admin, "COMMIT"), "40001", "{work}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_transaction_with_ddl_fails_if_a_definition_that_it_used_has_changed() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);

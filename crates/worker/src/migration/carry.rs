@@ -83,6 +83,9 @@ impl Committing {
     pub fn will_publish(&mut self, draft: &Draft) {
         let altered = Premise::altered(draft.base(), draft.catalog());
         self.rival = Rival::new(altered, self.transaction().rows_read());
+        // These must not change before the commit. But they make no rival of a later writer, whose own
+        // commit checks its rows against the new constraints.
+        draft.scanned.iter().for_each(|&table| self.transaction().assume_read(table));
         self.changes_schema = true;
         self.transaction().rely_on((!draft.shows_its_premises()).then_some(Premise::Everything));
     }

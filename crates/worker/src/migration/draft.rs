@@ -40,6 +40,8 @@ pub(crate) struct Draft {
     reserved: Ids,
     /// The new constraints that its transaction has checked itself, by reading their tables.
     settled: Vec<Constraint>,
+    /// The tables that it has read for those and not recorded as reads, since it had not written to them.
+    pub(super) scanned: Vec<TableId>,
     /// Its transaction's statements, which must still be allowed at the commit.
     requests: Vec<Request>,
     /// What those statements have done and relied on, each in its turn.
@@ -63,8 +65,18 @@ impl Draft {
     pub fn new(origin: &Arc<Step>) -> Draft {
         let base = published(&origin.state);
         let (catalog, reserved, origin) = (base.clone(), base.ids(), origin.clone());
-        let (settled, requests, footprint, has_skipped) = Default::default();
-        Draft { origin, base, catalog, reserved, settled, requests, footprint, has_skipped }
+        let (settled, scanned, requests, footprint, has_skipped) = Default::default();
+        Draft {
+            origin,
+            base,
+            catalog,
+            reserved,
+            settled,
+            scanned,
+            requests,
+            footprint,
+            has_skipped,
+        }
     }
 
     /// Adds a statement that runs at the time `now`, unless it fails.

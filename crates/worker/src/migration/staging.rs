@@ -24,6 +24,8 @@ struct Claim {
     tables: Vec<TableId>,
     /// Whether it holds on the snapshot, or the error for want of the memory to find out.
     checked: Result<()>,
+    /// Whether its transaction's check is the only one, and not the migration's.
+    is_settled: bool,
 }
 
 impl Provisional {
@@ -31,7 +33,9 @@ impl Provisional {
     /// back. So its statement must have checked it on the snapshot, and its tables count as read.
     pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {
         let kept = draft.map_or_else(Vec::new, Draft::unsettled_constraints);
-        for Claim { constraint, tables, checked } in &self.0 {
+        let added = draft.map_or_else(Vec::new, |it| Constraint::added(it.base(), it.catalog()));
+        for Claim { constraint, tables, checked, is_settled } in &self.0 {
+            let kept = if *is_settled { &added } else { &kept };
             if !kept.iter().any(|kept| kept.is_same_rule(constraint)) {
                 checked.clone().map_err(|error| {
                     error.with_detail(
@@ -120,13 +124,22 @@ async fn impose(
                 // Nobody else can write to a table that the transaction has made.
                 if draft.base().table(constraint.table()).is_some() {
                     let tables = constraint.tables(draft.catalog()).collect();
-                    provisional.0.push(Claim { constraint, tables, checked });
+                    provisional.0.push(Claim { constraint, tables, checked, is_settled: false });
                 }
                 return Ok(());
             }
         }
     }
-    transaction.verify(&constraint, now).await?;
+    // No migration can check a reference to a key that is new as well.
+    let reader = transaction.blank();
+    if !is_written && has_new_referent && reader.verify(&constraint, now).await.is_ok() {
+        let tables = Vec::from_iter(reader.tables());
+        draft.scanned.extend(&tables);
+        let constraint = constraint.clone();
+        provisional.0.push(Claim { constraint, tables, checked: Ok(()), is_settled: true });
+    } else {
+        transaction.verify(&constraint, now).await?;
+    }
     draft.settle(constraint);
     Ok(())
 }

@@ -210,13 +210,6 @@ impl Transaction<'_> {
         let texts = other.texts().collect_vec();
         let reads = |(at, sql): &(usize, &&str)| match Kind::of(sql) {
             Kind::Read | Kind::Write => true,
-            // So does adding a reference to a key that is new as well.
-            Kind::Ddl
-                if sql.contains(" REFERENCES ")
-                    && texts[..*at].iter().any(|sql| sql.contains("UNIQUE")) =>
-            {
-                true
-            }
             // Adding a constraint counts as a read if the constraint does not last.
             Kind::Ddl => {
                 adds_a_constraint(sql)
