@@ -5,9 +5,9 @@ use weir_types::fuel;
 /// The rows in a batch of results.
 pub const BATCH_ROWS: usize = 1024;
 /// What handling a row costs a cursor, apart from its expressions.
-pub const ROW_FUEL: u64 = 128;
+pub const ROW_FUEL: u64 = 256;
 /// What asking the store for some rows costs.
-pub const REQUEST_FUEL: u64 = 4096;
+pub const REQUEST_FUEL: u64 = 8192;
 /// What a cursor may hold without a lease. Each takes about [`CURSOR_BYTES`] besides.
 pub const UNCHARGED_BYTES: usize = 16 << 10;
 pub const CURSOR_BYTES: usize = 1024;

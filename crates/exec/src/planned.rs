@@ -27,6 +27,8 @@ pub struct Program {
     pub(crate) width: usize,
     fingerprint: [u8; 16],
     reads_windows: bool,
+    /// How many rows it must read for each that it gives.
+    reads_per_row: usize,
 }
 
 impl Program {
@@ -45,8 +47,13 @@ impl Program {
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
         let is_windowed = |step: &Step| step.access().is_some_and(|a| catalog.is_windowed(a.table));
         let reads_windows = compiled.step.all().any(is_windowed);
+        // Each row that it gives may take one from each of its tables, but a sort can always be spared.
+        let reads_per_row = match compiled.step.all().any(crate::caveat::sorts_for_limit) {
+            true => 1,
+            false => compiled.step.all().filter(|step| step.access().is_some()).count(),
+        };
         let (compiled, catalog) = (Arc::new(compiled), catalog.clone());
-        Some(Program { compiled, catalog, width, fingerprint, reads_windows })
+        Some(Program { compiled, catalog, width, fingerprint, reads_windows, reads_per_row })
     }
 
     /// The catalog that it was planned for.
@@ -82,13 +89,7 @@ impl Program {
 
     /// Whether a run that has `read` so many rows, to give those that it `kept`, calls for a better plan.
     pub fn is_wasteful(&self, read: usize, kept: usize) -> bool {
-        let steps = || self.compiled.step.all();
-        // Each row that it gives may take one from each of its tables, but a sort can always be spared.
-        let tables = || match steps().any(crate::caveat::sorts_for_limit) {
-            true => 1,
-            false => steps().filter(|step| step.access().is_some()).count(),
-        };
-        read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * tables()
+        read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * self.reads_per_row
     }
 
     /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`, or if the query must be

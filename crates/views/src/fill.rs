@@ -221,7 +221,10 @@ impl Views {
         };
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
-        self.learn(&query, used.rows, rows.iter().flatten().map(|rows| rows.len()).sum());
+        if query.program.is_wasteful(used.rows, rows.iter().flatten().map(PackedRows::len).sum()) {
+            parts.metrics.wasted_fuel.inc_by(fuel);
+            self.learn(&query);
+        }
         for index in std::mem::take(&mut used.whole) {
             let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
             (used.since, used.is_outdated) =
@@ -296,10 +299,9 @@ impl Views {
         (rows, Used { fuel: used.fuel + spent, ..used })
     }
 
-    /// Asks for what would serve `query` better, if it has `read` far more rows than it `kept`.
-    fn learn(&self, query: &ViewQuery, read: usize, kept: usize) {
+    /// Asks for what would serve `query` better, since it has read far more rows than it gave.
+    fn learn(&self, query: &ViewQuery) {
         if let Some(lesson) = &query.lesson
-            && query.program.is_wasteful(read, kept)
             && !query.has_asked.swap(true, Relaxed)
         {
             (self.0.config.learn)(query.reader, lesson.clone());

@@ -45,7 +45,8 @@ use crate::cells::Cells;
 use crate::fill::Outcome;
 pub use crate::keeping::Keeping;
 use crate::limits::{
-    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, REGROWTH_DELAY, RESIZE_INTERVAL,
+    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, REGROWTH_DELAY,
+    RESIZE_INTERVAL, SHORT_QUEUE,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -211,11 +212,15 @@ impl Views {
             return Ok(false);
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
-        let Some(turn) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
-        timeout(MAX_QUEUE_AGE, turn).await.map(|_| true).map_err(|_| {
-            self.0.metrics.shed.inc();
-            ReadError::Shed
-        })
+        let Some((turn, place)) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
+        // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
+        timeout(if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE }, turn)
+            .await
+            .map(|_| true)
+            .map_err(|_| {
+                self.0.metrics.shed.inc();
+                ReadError::Shed
+            })
     }
 
     fn judge(&self, query: &ViewQuery, name: &[u8], floor: Position) -> Verdict {
@@ -292,9 +297,14 @@ impl Views {
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
     /// However many of those there are, other tasks get to run after each slice.
     pub async fn pause(&self, reader: Option<ReaderId>) {
-        if let Some(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
+        if let Some((turn, _)) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
             let _ = turn.await;
         }
+    }
+
+    /// About how long fills have spent, in all, on reading far more rows than they gave.
+    pub fn wasted_time(&self) -> Duration {
+        Duration::from_nanos(self.0.metrics.wasted_fuel.get())
     }
 
     /// How keys are kept.

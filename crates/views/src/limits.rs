@@ -29,7 +29,7 @@ pub const MAX_CATCH_UP_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
 pub const REPRIEVES: u8 = 2;
 /// What looking for one cell costs, to read it or to apply a change.
-pub const CELL_FUEL: u64 = 512;
+pub const CELL_FUEL: u64 = 1024;
 
 /// A larger answer is not cached, but streamed to each of its readers.
 pub const MAX_ANSWER_BYTES: usize = 4 << 20;
@@ -54,7 +54,9 @@ pub const FILL_FUEL: u64 = 8_000;
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
-/// A read that has waited this long for its turn is refused.
+/// A read that has waited this long for its turn is refused: if it joined a short queue, and otherwise.
+pub const SHORT_QUEUE: usize = 256;
+pub const MAX_SHORT_QUEUE_AGE: Duration = Duration::from_secs(10);
 pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 /// How long a read waits for the cache to reach its floor, and for stored windows to catch up.
 pub const MAX_LAG: Duration = Duration::from_secs(5);

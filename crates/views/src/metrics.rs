@@ -13,6 +13,7 @@ pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub shed: Counter,
+    pub wasted_fuel: Counter,
     pub set_aside: Counter,
     pub evictions: Counter,
     pub upqueries: Counter,
@@ -33,6 +34,10 @@ impl Metrics {
             set_aside: host.metric(
                 "view_fills_set_aside",
                 "Answers too costly to compute on a thread that serves clients",
+            ),
+            wasted_fuel: host.metric(
+                "view_wasted_fuel",
+                "About the nanoseconds of the fills that read far more rows than they gave",
             ),
             evictions: host.metric("view_evictions", "Answers evicted to make room for others"),
             upqueries: host.metric("upqueries", "Lookups in the store for what no cell had"),

@@ -1,8 +1,8 @@
 //! Shares a worker's processor among the views' fills, and between those and everything else.
 //!
-//! Work is let through in *rounds* of a fraction of a millisecond, going round the views. Between two rounds
+//! Work is let through in *rounds* of a fraction of a millisecond, in which views get equal shares of fuel. Between two rounds
 //! the runtime reads its sockets and runs whatever is ready. So however many misses are waiting, a hit or the
-//! stream waits for one round, and a miss of a quiet view for one turn of each busy one.
+//! stream waits for one round, and so does a miss of a quiet view.
 //!
 //! Work that cannot be cut into slices, such as one row's costly expression, is done aside on other threads.
 //!
@@ -10,7 +10,6 @@
 //! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake};
 
@@ -43,22 +42,30 @@ impl Waiter for oneshot::Sender<()> {
     }
 }
 
+/// Start-time fair queueing (Goyal, Vin and Cheng): the queue that has had the least fuel goes next.
 struct FairQueue<W> {
     /// The fuel that is left of this round.
     credit: u64,
-    /// Each waiter, with the fuel that it is expected to spend.
-    waiting: BTreeMap<Work, VecDeque<(u64, W)>>,
-    /// The queue that was last taken from.
-    last: Work,
+    /// The queues that have waiters, or have had more than the others.
+    queues: BTreeMap<Work, Queue<W>>,
+    /// What the queue that was last served had had by then. A queue that was idle starts from here.
+    virtual_time: u64,
     /// The fills that have started and not ended, for each view and in all.
     flights: HashMap<ReaderId, usize>,
     all_flights: usize,
 }
 
+struct Queue<W> {
+    /// The fuel that it has had.
+    served: u64,
+    /// Each with the fuel that it is expected to spend.
+    waiters: VecDeque<(u64, W)>,
+}
+
 impl<W: Waiter> FairQueue<W> {
     fn new() -> Self {
-        let (waiting, flights, all_flights) = Default::default();
-        FairQueue { credit: ROUND_FUEL, waiting, last: Work::Slice(None), flights, all_flights }
+        let (queues, virtual_time, flights, all_flights) = Default::default();
+        FairQueue { credit: ROUND_FUEL, queues, virtual_time, flights, all_flights }
     }
 
     fn has_room_for(&self, work: Work) -> bool {
@@ -71,35 +78,43 @@ impl<W: Waiter> FairQueue<W> {
     /// Lets `work` through, if it fits in what is left of this round and overtakes none of its kind.
     fn try_start(&mut self, work: Work, fuel: u64) -> bool {
         let fits =
-            fuel <= self.credit && self.has_room_for(work) && !self.waiting.contains_key(&work);
+            fuel <= self.credit && self.has_room_for(work) && !self.queues.contains_key(&work);
         self.credit -= if fits { fuel } else { 0 };
         fits
     }
 
-    fn wait(&mut self, work: Work, fuel: u64, waiter: W) {
-        let queue = self.waiting.entry(work).or_default();
+    /// Gives the length of the queue that `waiter` has joined.
+    fn wait(&mut self, work: Work, fuel: u64, waiter: W) -> usize {
+        let queue =
+            self.queues.entry(work).or_insert(Queue { served: 0, waiters: VecDeque::new() });
+        queue.served = queue.served.max(self.virtual_time);
         // No round takes from a view that has no room, so its queue would grow with every read that is shed.
-        while queue.pop_front_if(|(_, oldest)| oldest.has_left()).is_some() {}
-        queue.push_back((fuel, waiter));
+        while queue.waiters.pop_front_if(|(_, oldest)| oldest.has_left()).is_some() {}
+        queue.waiters.push_back((fuel, waiter));
+        queue.waiters.len()
     }
 
     /// Begins a round, and gives the waiters that it lets through.
     fn round(&mut self) -> Vec<W> {
         self.credit = ROUND_FUEL;
-        std::iter::from_fn(|| self.next()).collect()
+        let waiters = Vec::from_iter(std::iter::from_fn(|| self.next()));
+        // With fuel to spare, nobody has had more than their share.
+        let least = if self.credit > 0 { u64::MAX } else { self.virtual_time };
+        self.queues.retain(|_, queue| !queue.waiters.is_empty() || queue.served > least);
+        waiters
     }
 
     fn next(&mut self) -> Option<W> {
-        let (later, earlier) = ((Excluded(self.last), Unbounded), ..=self.last);
-        let in_rotation = self.waiting.range(later).chain(self.waiting.range(earlier));
-        let mut in_rotation = in_rotation.map(|(&work, _)| work).take_while(|_| self.credit > 0);
-        self.last = in_rotation.find(|&work| self.has_room_for(work))?;
-        let queue = self.waiting.get_mut(&self.last).expect("it was found");
-        let (fuel, waiter) = queue.pop_front().expect("no queue is empty");
-        if queue.is_empty() {
-            self.waiting.remove(&self.last);
-        }
-        self.credit = self.credit.saturating_sub(if waiter.has_left() { 0 } else { fuel });
+        let ready = self.queues.iter().filter(|(work, queue)| {
+            self.credit > 0 && !queue.waiters.is_empty() && self.has_room_for(**work)
+        });
+        let (&work, _) = ready.min_by_key(|(_, queue)| queue.served)?;
+        let queue = self.queues.get_mut(&work).expect("it was found");
+        let (fuel, waiter) = queue.waiters.pop_front().expect("it has a waiter");
+        let fuel = if waiter.has_left() { 0 } else { fuel };
+        self.virtual_time = self.virtual_time.max(queue.served);
+        queue.served = self.virtual_time + fuel;
+        self.credit = self.credit.saturating_sub(fuel);
         Some(waiter)
     }
 
@@ -150,17 +165,18 @@ impl Scheduler {
         scheduler
     }
 
-    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything.
-    pub fn ask(&self, work: Work, fuel: u64) -> Option<oneshot::Receiver<()>> {
+    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything,
+    /// and its place in the queue.
+    pub fn ask(&self, work: Work, fuel: u64) -> Option<(oneshot::Receiver<()>, usize)> {
         let mut queue = self.queue.lock();
         if queue.try_start(work, fuel) {
             return None;
         }
         let (sender, receiver) = oneshot::channel();
-        queue.wait(work, fuel, sender);
+        let place = queue.wait(work, fuel, sender);
         drop(queue);
         self.wanted.notify_one();
-        Some(receiver)
+        Some((receiver, place))
     }
 
     /// Notes that a fill of `view` has outlasted its turn.
@@ -220,7 +236,7 @@ impl Drop for InFlight {
     fn drop(&mut self) {
         let mut queue = self.0.queue.lock();
         queue.end_flight(self.1);
-        if !queue.waiting.is_empty() {
+        if !queue.queues.is_empty() {
             self.0.wanted.notify_one();
         }
     }
@@ -239,6 +255,12 @@ mod tests {
         }
     }
 
+    impl Waiter for char {
+        fn has_left(&self) -> bool {
+            false
+        }
+    }
+
     impl Waiter for &str {
         fn has_left(&self) -> bool {
             *self == "gone"
@@ -247,18 +269,31 @@ mod tests {
 
     /// Law 12: however many reads of one view are waiting, a round is short and another view's is next.
     #[test]
-    fn a_view_waits_for_one_turn_of_each_other_and_not_for_their_queues() {
+    fn a_quiet_view_does_not_wait_for_the_queue_of_a_busy_one() {
         let (mut queue, half) = (FairQueue::new(), ROUND_FUEL / 2);
         assert_eq!(
             [half; 3].map(|fuel| queue.try_start(Work::Fill(BUSY), fuel)),
             [true, true, false]
         );
-        (0..1000).for_each(|read| queue.wait(Work::Fill(BUSY), half, read));
+        (0..1000).for_each(|read| _ = queue.wait(Work::Fill(BUSY), half, read));
         assert_eq!(queue.round(), [0, 1]);
         queue.wait(Work::Fill(QUIET), 1, -1);
         assert_eq!(queue.round(), [-1, 2, 3]);
-        queue.wait(Work::Slice(None), 4 * ROUND_FUEL, -2);
-        assert_eq!([queue.round(), queue.round()], [vec![-2], vec![4, 5]]);
+    }
+
+    #[test]
+    fn a_long_computation_gets_no_more_fuel_than_a_view_of_cheap_fills() {
+        let (mut queue, mut order) = (FairQueue::new(), String::new());
+        (0..12).for_each(|_| _ = queue.wait(Work::Fill(QUIET), ROUND_FUEL / 2, 'f'));
+        queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S');
+        for _ in 0..8 {
+            order.extend(queue.round());
+            if order.ends_with('S') {
+                queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S');
+            }
+            order.push(' ');
+        }
+        assert_eq!(order, "fS ff ff S ff ff S ff ");
     }
 
     #[test]

@@ -15,7 +15,7 @@ use weir_views::Views;
 use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
-use crate::migration::{Migrations, Traffic, suspend_if_outrun};
+use crate::migration::{Migrations, Relief, Traffic, suspend_if_outrun};
 use crate::pins::Pins;
 use crate::sequences::Sequences;
 use crate::session::Recalled;
@@ -123,8 +123,14 @@ impl Worker {
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
+        let relief = Relief {
+            views: views.clone(),
+            migrations: migrations.clone(),
+            threads,
+            wasted: Duration::ZERO,
+        };
         let worker = Worker(Arc::new(Parts {
-            traffic: Traffic::start(&host, stream.clone(), backfills, reads),
+            traffic: Traffic::start(&host, stream.clone(), backfills, reads, relief),
             migrations,
             sequences: Sequences::default(),
             scripts: ScriptCache::new(shares.script_bytes),

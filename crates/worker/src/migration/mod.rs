@@ -30,6 +30,8 @@ mod windows;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -44,7 +46,7 @@ use weir_types::{Error, Notice, Position, ReaderId, Result, SqlState};
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
 pub use self::load::Load;
-pub(crate) use self::pace::Traffic;
+pub(crate) use self::pace::{Relief, Traffic};
 pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
@@ -78,6 +80,8 @@ struct Parts {
     fan_out: Mutex<fan_out::FanOut>,
     /// The reads that are being learned, or for which there was nothing to build.
     studied: Mutex<HashSet<(ReaderId, LearnedRead)>>,
+    /// How many of those are being learned.
+    learning: AtomicUsize,
 }
 
 impl Migrations {
@@ -89,13 +93,31 @@ impl Migrations {
         pins: Pins,
         hall: Hall,
     ) -> Migrations {
-        let (turn, held, rebuilds, fan_out, studied) = Default::default();
-        let parts =
-            Parts { endpoint, stream, shards, pins, hall, turn, held, rebuilds, fan_out, studied };
+        let (turn, held, rebuilds, fan_out, studied, learning) = Default::default();
+        let parts = Parts {
+            endpoint,
+            stream,
+            shards,
+            pins,
+            hall,
+            turn,
+            held,
+            rebuilds,
+            fan_out,
+            studied,
+            learning,
+        };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
         migrations
+    }
+
+    /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
+    pub fn are_relieving(&self) -> bool {
+        let state = &self.0.stream.head().state;
+        self.0.learning.load(Relaxed) > 0
+            || state.migrations.is_empty() && !state.catalog.stale().is_empty()
     }
 
     /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,
@@ -128,7 +150,10 @@ impl Migrations {
             let stage = |draft: &mut Draft, _: &Step| {
                 draft.learn(reader, &read)?.then(Vec::new).ok_or_else(|| nothing.clone())
             };
-            match this.run_alone(stage, &Guard::default()).await {
+            this.0.learning.fetch_add(1, Relaxed);
+            let outcome = this.run_alone(stage, &Guard::default()).await;
+            this.0.learning.fetch_sub(1, Relaxed);
+            match outcome {
                 Err(error) if error == nothing => return,
                 Err(error) => {
                     tracing::debug!(%error, "a view has not been provided for a wasteful read")

@@ -5,6 +5,9 @@
 //! a backfill, whenever one of them is well above usual the backfill's share of the time is halved,
 //! and otherwise it creeps up. It never falls to nothing, and delays that persist at the least share
 //! are taken for usual, so a backfill always ends.
+//!
+//! Clients may also be slow *because* something is not built yet, and yielding to them would keep them so. Such
+//! a build gets at least twice the share of the time that their wasteful reads take.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -17,6 +20,9 @@ use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::Staleness;
 use weir_store::Backfills;
+use weir_views::Views;
+
+use super::Migrations;
 
 const WINDOW: Duration = Duration::from_millis(400);
 const PROBES_PER_WINDOW: u32 = 16;
@@ -66,6 +72,24 @@ pub(crate) struct Traffic {
     threads: Delays,
 }
 
+/// Tells how much of the time goes to reads that a build would spare.
+pub(crate) struct Relief {
+    pub views: Views,
+    pub migrations: Migrations,
+    pub threads: usize,
+    /// What they had wasted by the end of the last window.
+    pub wasted: Duration,
+}
+
+impl Relief {
+    /// The least share for the next window.
+    fn least_share(&mut self) -> f32 {
+        let before = std::mem::replace(&mut self.wasted, self.views.wasted_time());
+        let share = (self.wasted - before).div_duration_f32(WINDOW * self.threads as u32);
+        if self.migrations.are_relieving() { (2.0 * share).min(1.0) } else { 0.0 }
+    }
+}
+
 /// Decides the share, a window at a time.
 struct Throttle {
     usual: [Window; 3],
@@ -111,11 +135,17 @@ fn is_late(usual: &Window, seen: &Window) -> bool {
 
 impl Traffic {
     /// Starts to set the share of `backfills`. `reads` counts every read that the worker serves.
-    pub fn start(host: &Host, stream: Stream, backfills: Backfills, reads: Counter) -> Arc<Self> {
+    pub fn start(
+        host: &Host,
+        stream: Stream,
+        backfills: Backfills,
+        reads: Counter,
+        relief: Relief,
+    ) -> Arc<Self> {
         let (traffic, help) =
             (Arc::<Self>::default(), "The part of its time that a backfill may use");
         let gauge = host.metric("backfill_share_percent", help);
-        tokio::spawn(traffic.clone().watch(stream, backfills, reads, gauge));
+        tokio::spawn(traffic.clone().watch(stream, backfills, (reads, relief), gauge));
         traffic
     }
 
@@ -123,7 +153,7 @@ impl Traffic {
         self: Arc<Self>,
         stream: Stream,
         backfills: Backfills,
-        reads: Counter,
+        (reads, mut relief): (Counter, Relief),
         gauge: Gauge,
     ) {
         let (mut throttle, mut reads_before) = (Throttle::new(), 0);
@@ -151,7 +181,7 @@ impl Traffic {
                     || state.catalog.stale().values().any(is_building)
             });
             let windows = [&self.commits, &self.reads, &self.threads].map(Delays::take);
-            let share = throttle.after(windows, backfilling, others);
+            let share = throttle.after(windows, backfilling, others).max(relief.least_share());
             backfills.set_share(share);
             gauge.set((share * 100.0) as i64);
         }
