@@ -64,6 +64,7 @@ struct Parts {
     small_tables: SmallTables,
     /// The bits of an `f32`.
     share: AtomicU32,
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// Asks how far a worker has come with an index that was declared by the position `since`.
@@ -95,7 +96,13 @@ impl Backfills {
             replica.stream.clone(),
         );
         let (small_tables, share) = (SmallTables::default(), 1f32.to_bits().into());
-        let this = Self(Arc::new(Parts { replica, convoys, small_tables, share }));
+        let this = Self(Arc::new(Parts {
+            replica,
+            convoys,
+            small_tables,
+            share,
+            turn: Default::default(),
+        }));
         this.serve_small_tables(server);
         let (source, surveyed) = (this.clone(), this.clone());
         this.0.replica.endpoint.serve(move |pull: Pull| {

@@ -19,6 +19,13 @@ impl Backfills {
     pub async fn gently<T>(&self, work: impl Future<Output = T>) -> T {
         Rest::default().after(self, work).await
     }
+
+    /// Likewise, for work of which there may be very many pieces at once. While there are clients they go one at
+    /// a time, or each would take the whole share.
+    pub async fn gently_in_turn<T>(&self, work: impl Future<Output = T>) -> T {
+        let _turn = if self.share() < 1.0 { Some(self.0.turn.lock().await) } else { None };
+        self.gently(work).await
+    }
 }
 
 impl Rest {

@@ -130,7 +130,9 @@ impl Migrations {
                     for rows in rows.chunks(size.max(1)).map(<[_]>::to_vec) {
                         let corrections =
                             Corrections { table, shard, began, builder, measured_at, rows };
-                        since = since.max(self.correct(task, corrections, &room).await?);
+                        let correction = self.correct(task, corrections, &room);
+                        since =
+                            since.max(self.0.shards.backfills().gently_in_turn(correction).await?);
                     }
                 }
                 Result::<_>::Ok(())

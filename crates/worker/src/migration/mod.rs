@@ -30,11 +30,10 @@ mod windows;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step, Stream};
@@ -61,6 +60,8 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The most wasteful reads that are remembered. Beyond that, they are studied again.
 const MAX_STUDIED: usize = 4096;
+/// The most that a worker has learned at once.
+const MAX_LEARNING: usize = 2;
 
 /// A worker's part in migrations. Clones share everything.
 #[derive(Clone)]
@@ -80,8 +81,8 @@ struct Parts {
     fan_out: Mutex<fan_out::FanOut>,
     /// The reads that are being learned, or for which there was nothing to build.
     studied: Mutex<HashSet<(ReaderId, LearnedRead)>>,
-    /// How many of those are being learned.
-    learning: AtomicUsize,
+    /// Turns at being learned. A few builds that end soon are of more use than many that end together.
+    learning: Semaphore,
 }
 
 impl Migrations {
@@ -93,7 +94,8 @@ impl Migrations {
         pins: Pins,
         hall: Hall,
     ) -> Migrations {
-        let (turn, held, rebuilds, fan_out, studied, learning) = Default::default();
+        let (turn, held, rebuilds, fan_out, studied) = Default::default();
+        let learning = Semaphore::new(MAX_LEARNING);
         let parts = Parts {
             endpoint,
             stream,
@@ -116,7 +118,7 @@ impl Migrations {
     /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
     pub fn are_relieving(&self) -> bool {
         let state = &self.0.stream.head().state;
-        self.0.learning.load(Relaxed) > 0
+        self.0.learning.available_permits() < MAX_LEARNING
             || state.migrations.is_empty() && !state.catalog.stale().is_empty()
     }
 
@@ -150,10 +152,8 @@ impl Migrations {
             let stage = |draft: &mut Draft, _: &Step| {
                 draft.learn(reader, &read)?.then(Vec::new).ok_or_else(|| nothing.clone())
             };
-            this.0.learning.fetch_add(1, Relaxed);
-            let outcome = this.run_alone(stage, &Guard::default()).await;
-            this.0.learning.fetch_sub(1, Relaxed);
-            match outcome {
+            let _turn = this.0.learning.acquire().await;
+            match this.run_alone(stage, &Guard::default()).await {
                 Err(error) if error == nothing => return,
                 Err(error) => {
                     tracing::debug!(%error, "a view has not been provided for a wasteful read")
