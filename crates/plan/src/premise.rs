@@ -248,9 +248,8 @@ fn has_other_default(old: Option<&Column>, new: &Column) -> bool {
         }
         // Older rows get the default that the column was added with, which may have been changed at once.
         (None, None) => !new.missing.is_null(),
-        (None, Some(default)) => {
-            default.as_literal().map_or(new.missing.is_null(), |value| *value != new.missing)
-        }
+        // One that is not a literal, such as `now()`, is computed again for each new row.
+        (None, Some(default)) => default.as_literal() != Some(&new.missing),
     }
 }
 

@@ -148,6 +148,7 @@ fn a_transaction_fails_only_if_neither_it_nor_a_migration_can_come_first() -> Re
         ("INSERT INTO t SELECT 2, 2", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
         ("UPDATE t SET y = DEFAULT", counts, "ALTER TABLE t ALTER y SET DEFAULT 2", "40001"),
         (omits, counts, &format!("{add}; ALTER TABLE t ALTER z SET DEFAULT 4"), "40001"),
+        (omits, counts, "ALTER TABLE t ADD z timestamptz DEFAULT now()", "40001"),
         // The migration read nothing that the transaction writes, and so can come second.
         (reader, "", replace, "ok"),
         (reader, "SELECT FROM o", replace, "ok"),
