@@ -28,6 +28,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge.
+- [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics.
 - [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded.**
 - [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it. **Partly superseded:** the intervals remain; graphs and homes are gone.

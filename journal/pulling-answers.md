@@ -123,7 +123,8 @@ physical plan, so a schema change that leaves the plan alone leaves it cached.
 - *A fixed table of version numbers, by a hash of the key.* This was the plan, since it needs no memory for each cell. On paper it failed: 50,000 writes a
   second touch some 250,000 keys, so with 262,144 slots an answer of 50 cells is falsely invalidated every 20 ms. It also needed a flag and two more rules
   to tell a change beyond a cached head from one within it.
-- *A shared word for each version of a cell,* chosen. It is exact. An evicted cell ends its version, so eviction needs no rule of its own.
+- *A shared word for each version of a cell,* chosen. It is exact. An evicted cell ends its version, so eviction needs no rule of its own. The word was at first behind a counted pointer, and is
+  [now a slot in an array](the-cost-of-a-fill.md#a-version-is-a-number).
 - *Counting how many rows of each head an answer used,* so that a change further down spares it. Not built: in a feed new rows go to the top, and in a
   ranking the top rows change most.
 
@@ -139,7 +140,7 @@ deterministic. This never makes a read staler than its floor allows.
 
 - We guessed 30 µs to compute a feed from cells at hand. On our VMs a read of the feed shape, misses of cells included, took about 280 µs of CPU. The profile is
   flat, and mostly waits for memory: the allocator, the cells' hash table, copies of rows. Looking one row up without a cursor took the ranked feed from 208 to
-  152 µs, together with dropping two tests that a ranking already implied. A row is an allocation at every step, and that is the next thing to change.
+  152 µs, together with dropping two tests that a ranking already implied. A row is an allocation at every step, which [has since been changed](the-cost-of-a-fill.md).
 - Copying a page's other columns into its ranking would spare 20 lookups. It was rejected unmeasured, since every like would rewrite and broadcast a whole post. For a title of 40 bytes, the prototype
   later found it worth having. On `ranked`, at 50 warm workers, it took a read from 0.04 packets to 0.001 and more than halved the cells, while a write's changes grew from 20 bytes to 58. Weir sends the old row
   too, so it would add twice as much.
@@ -150,5 +151,5 @@ deterministic. This never makes a read staler than its floor allows.
   little, but a ranking of the last hour's votes reads that hour's votes. The way out is a stored table whose edge is moved by entries in the log,
   which has [since been built](windows-of-time.md) for counts and sums.
 - **An aggregate over a many-to-many join, or a key that leads to no index,** is also computed on a miss. A notice says so.
-- A hit unpacks its rows again, which makes a pipelined hit on a page nearly four times as dear. We had feared the lock below, and the profile does not show it.
+- A hit prints its rows again. That made a pipelined hit on a page nearly four times as dear, until it did so without unpacking them. We had feared the lock below, and the profile does not show it.
 - All hits on one answer take one lock. The first design kept a copy for each thread.
