@@ -52,3 +52,4 @@ those bounds add up to three quarters of a row's fuel: about 24 comparisons of t
 the limit would have let a client hold a thread for many seconds. The bound fails only for arrays or documents that begin with many equal numbers of thousands of digits.
 A review showed that it is enough for those to be the reader's: a parameter of `1.000…` against a hidden `{1, 1, …}` gave `54000` only for the right guess. Constants
 that are written in were limited already, and parameters were not. A costly array or document is now written in, and so meets that limit.
+Both limits were also for one condition at a time, and nested outer joins brought many to one scan. They now cover all the tests of a source.

@@ -215,12 +215,20 @@ impl Expr {
     /// Leaves in `tests` those that may be tried on a row which their author is not to see, and gives
     /// the others. They cannot fail, and together cannot use up a row's fuel, however large its values.
     pub fn keep_leakproof(tests: &mut Vec<Expr>) -> Vec<Expr> {
-        let mut kept = (0, 0);
-        let is_risky = |test: &mut Expr| {
-            let (mut nodes, mut fuel): (usize, u64) = kept;
+        Self::keep_leakproof_after(&[], tests)
+    }
+
+    /// Likewise, if some `earlier` tests are tried on that row too.
+    pub fn keep_leakproof_after(earlier: &[&Expr], tests: &mut Vec<Expr>) -> Vec<Expr> {
+        let add = |(mut nodes, mut fuel): (usize, u64), test: &Expr| {
             test.visit(&mut |node| {
                 (nodes, fuel) = (nodes + 1, fuel.saturating_add(node.most_fuel()));
             });
+            (nodes, fuel)
+        };
+        let mut kept = earlier.iter().copied().fold((0, 0), add);
+        let is_risky = |test: &mut Expr| {
+            let (nodes, fuel) = add(kept, test);
             let is_risky =
                 nodes > MAX_LEAKPROOF_NODES || fuel > MAX_LEAKPROOF_FUEL || test.can_fail();
             kept = if is_risky { kept } else { (nodes, fuel) };

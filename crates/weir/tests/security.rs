@@ -412,16 +412,23 @@ async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {
     client.batch_execute(site).await.unwrap();
     let branches = "WHEN readings = $1 THEN id > 5 ".repeat(12);
     let read = format!("SELECT id FROM shown WHERE CASE {branches} ELSE false END");
-    client.batch_execute(&format!("PREPARE guess (numeric[]) AS {read}")).await.unwrap();
-    for start in ["", "BEGIN"] {
+    // Each of these conditions is cheap enough alone.
+    let nested = (1..=20).fold("SELECT * FROM shown".to_owned(), |inner, level| {
+        let test = format!("CASE {branches} ELSE id < {level} + 1 END");
+        format!("SELECT s.* FROM (VALUES (1)) one (i) LEFT JOIN ({inner}) s ON id = i AND {test}")
+    });
+    let prepare =
+        format!("PREPARE one (numeric[]) AS {read}; PREPARE many (numeric[]) AS {nested}");
+    client.batch_execute(&prepare).await.unwrap();
+    for (start, name, length) in [("", "one", 150), ("BEGIN", "one", 150), ("", "many", 9)] {
         let outcome = async |digit: u8| {
-            let guess = vec![format!("{digit}.{}", "0".repeat(16383)); 150].join(",");
+            let guess = vec![format!("{digit}.{}", "0".repeat(16383)); length].join(",");
             client.batch_execute(start).await.unwrap();
-            let rows = client.simple_query(&format!("EXECUTE guess ('{{{guess}}}')")).await;
+            let rows = client.simple_query(&format!("EXECUTE {name} ('{{{guess}}}')")).await;
             client.batch_execute("ROLLBACK").await.unwrap();
             rows.map(|rows| rows.len()).map_err(|error| error.as_db_error().unwrap().to_string())
         };
-        assert_eq!(outcome(1).await, outcome(2).await);
+        assert_eq!(outcome(1).await, outcome(2).await, "{name}");
     }
 }
 

@@ -163,9 +163,26 @@ impl<'p> Block<'p> {
         scope: Sources,
         owner: Option<usize>,
     ) -> Result<()> {
-        check_constants(&condition)?;
+        // Tests of one source share each row's fuel, though they may come from many conditions.
+        let sources = self.sources_of(&condition);
+        let earlier =
+            self.tests.iter().filter(|test| test.is_leakproof && test.after & sources != 0);
+        let earlier = earlier.map(|test| &test.expr).collect_vec();
+        check_constants(earlier.iter().copied().chain([&condition]))?;
         let mut leakproof = condition.into_conjuncts();
-        let risky = Expr::keep_leakproof(&mut leakproof);
+        let mut risky = Expr::keep_leakproof(&mut leakproof);
+        // What may become a key is spared that, or many tests in a view would make its reads scan.
+        let pinned = |test: &Expr| as_pin(test).map(|pin| pin.column);
+        let equates_columns =
+            |test: &Expr| matches!(as_equality(test), Some((Expr::Column(_), Expr::Column(_), _)));
+        let is_key = |test: &Expr| match pinned(test) {
+            Some(column) => earlier.iter().all(|other| pinned(other) != Some(column)),
+            None => equates_columns(test),
+        };
+        let counted = earlier.iter().copied().filter(|test| !equates_columns(test)).collect_vec();
+        let mut others = leakproof.iter().filter(|test| !is_key(test)).cloned().collect();
+        let excess = Expr::keep_leakproof_after(&counted, &mut others);
+        risky.extend(leakproof.extract_if(.., |test| excess.contains(test)));
         for expr in leakproof.into_iter().map(where_true) {
             let after = self.sources_of(&expr);
             self.tests.push(Test { expr, after, owner, is_leakproof: true });

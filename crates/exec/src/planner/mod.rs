@@ -289,13 +289,15 @@ impl Planned {
     }
 }
 
-/// Refuses a test whose constants alone could be too much for a row. Which rows it failed on would
-/// depend on their values, and it may be tried on rows that a view hides.
-fn check_constants(test: &Expr) -> Result<()> {
+/// Refuses tests whose constants alone could be too much for a row. Which rows they failed on would
+/// depend on their values, and they may be tried on rows that a view hides.
+fn check_constants<'e>(tests: impl Iterator<Item = &'e Expr>) -> Result<()> {
     let mut size = 0;
-    test.visit(&mut |node| {
-        size += node.as_literal().map_or(0, |value| value.fuel().max(value.heap_size() as u64));
-    });
+    for test in tests {
+        test.visit(&mut |node| {
+            size += node.as_literal().map_or(0, |value| value.fuel().max(value.heap_size() as u64));
+        });
+    }
     if size > MAX_TEST_CONSTANTS { Err(constants_too_large()) } else { Ok(()) }
 }
 
