@@ -303,8 +303,9 @@ impl Views {
     fn learn(&self, query: &ViewQuery) {
         if let Some(lesson) = &query.lesson
             && !query.has_asked.swap(true, Relaxed)
+            && !(self.0.config.learn)(query.reader, lesson.clone())
         {
-            (self.0.config.learn)(query.reader, lesson.clone());
+            query.has_asked.store(false, Relaxed);
         }
     }
 }

@@ -67,8 +67,8 @@ pub struct Config {
     pub threads: usize,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
-    /// Is told of a read that has taken far more rows than it gave.
-    pub learn: Box<dyn Fn(ReaderId, weir_plan::LearnedRead) + Send + Sync>,
+    /// Is told of a read that has taken far more rows than it gave. Returns false if it is to be told again.
+    pub learn: Box<dyn Fn(ReaderId, weir_plan::LearnedRead) -> bool + Send + Sync>,
 }
 
 /// The result of a query, and the positions at which it is true.

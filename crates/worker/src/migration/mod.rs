@@ -18,6 +18,7 @@ mod draft;
 mod driver;
 mod fan_out;
 mod footprint;
+mod lessons;
 mod load;
 mod pace;
 mod phases;
@@ -28,7 +29,6 @@ mod staging;
 pub(crate) mod tests;
 mod windows;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,9 +38,8 @@ use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
-use weir_plan::LearnedRead;
 use weir_store::Shards;
-use weir_types::{Error, Notice, Position, ReaderId, Result, SqlState};
+use weir_types::{Error, Notice, Position, Result, SqlState};
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
@@ -58,8 +57,6 @@ use crate::room::Hall;
 /// off.
 const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The most wasteful reads that are remembered. Beyond that, they are studied again.
-const MAX_STUDIED: usize = 4096;
 /// The most that a worker has learned at once.
 const MAX_LEARNING: usize = 2;
 
@@ -79,8 +76,7 @@ struct Parts {
     held: Mutex<Vec<MigrationId>>,
     rebuilds: Mutex<build::Rebuilds>,
     fan_out: Mutex<fan_out::FanOut>,
-    /// The reads that are being learned, or for which there was nothing to build.
-    studied: Mutex<HashSet<(ReaderId, LearnedRead)>>,
+    lessons: Mutex<lessons::Lessons>,
     /// Turns at being learned. A few builds that end soon are of more use than many that end together.
     learning: Semaphore,
 }
@@ -94,7 +90,7 @@ impl Migrations {
         pins: Pins,
         hall: Hall,
     ) -> Migrations {
-        let (turn, held, rebuilds, fan_out, studied) = Default::default();
+        let (turn, held, rebuilds, fan_out, lessons) = Default::default();
         let learning = Semaphore::new(MAX_LEARNING);
         let parts = Parts {
             endpoint,
@@ -106,7 +102,7 @@ impl Migrations {
             held,
             rebuilds,
             fan_out,
-            studied,
+            lessons,
             learning,
         };
         let migrations = Migrations(Arc::new(parts));
@@ -135,33 +131,6 @@ impl Migrations {
             this.run_alone(stage, &guard).await
         })
         .await
-    }
-
-    /// Gives `reader`, in the background, what it needs for `read`.
-    pub fn learn(&self, reader: ReaderId, read: LearnedRead) {
-        let mut studied = self.0.studied.lock();
-        if studied.len() >= MAX_STUDIED {
-            studied.clear();
-        }
-        if !studied.insert((reader, read.clone())) {
-            return;
-        }
-        let this = self.clone();
-        tokio::spawn(async move {
-            let nothing = Error::new(SqlState::DUPLICATE_OBJECT, "there is nothing to build");
-            let stage = |draft: &mut Draft, _: &Step| {
-                draft.learn(reader, &read)?.then(Vec::new).ok_or_else(|| nothing.clone())
-            };
-            let _turn = this.0.learning.acquire().await;
-            match this.run_alone(stage, &Guard::default()).await {
-                Err(error) if error == nothing => return,
-                Err(error) => {
-                    tracing::debug!(%error, "a view has not been provided for a wasteful read")
-                }
-                Ok(_) => {}
-            }
-            this.0.studied.lock().remove(&(reader, read));
-        });
     }
 
     /// Commits a transaction that has changed the schema. All of it appears at one position.
