@@ -131,8 +131,10 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
                 })
             };
             let direction = if scan.reverse { " backwards" } else { "" };
-            let (source, range) =
-                (access(&scan.access, catalog), clause("then", bounds.filter_map(bound)));
+            let ties = ["ties from", "ties to"].into_iter().zip(&scan.ties);
+            let ties = ties.map(|(word, edge)| clause(word, edge.iter().map(|(value, _)| value)));
+            let range = clause("then", bounds.filter_map(bound)) + &{ ties }.join("");
+            let source = access(&scan.access, catalog);
             let names = scan.columns.iter().map(|&c| column_name(scan.access.table, c, catalog));
             format!("Scan {source}{range}{direction}{}", clause("giving", names))
         }

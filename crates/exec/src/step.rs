@@ -60,6 +60,9 @@ pub(crate) struct Scan {
     pub reverse: bool,
     /// What is known of the column after the key. It only saves reading rows that a filter would drop.
     pub bounds: Option<Bounds>,
+    /// Where to start and to end among the rows that tie with an edge of those bounds, in the index's order.
+    /// Each value is of one more column, and comes with whether the column may equal it.
+    pub ties: [Vec<(Expr, bool)>; 2],
     /// The columns to give, in ascending order.
     pub columns: Vec<usize>,
     /// How many rows to ask for at first.

@@ -96,17 +96,23 @@ impl<'a> ScanCursor<'a> {
 
     /// The sort keys that `bounds` allow among those that start with `key`, unless they allow none.
     fn span(&self, bounds: &Bounds, key: &Key, run: &Run) -> Result<Option<(Key, Key)>> {
-        let by = self.scan.order.columns[self.scan.access.key.len()];
+        let columns = &self.scan.order.columns[self.scan.access.key.len()..];
         let (mut start, mut end) = key.span_of_values();
         for (bound, is_least) in [(&bounds.least, true), (&bounds.most, false)] {
-            let Some((value, is_included)) = bound else { continue };
-            let value = value.eval(&[], &run.context(&self.params))?;
-            if value.is_null() {
-                return Ok(None);
+            let Some(bound) = bound else { continue };
+            let is_start = is_least != columns[0].descending;
+            let values = [bound].into_iter().chain(&self.scan.ties[usize::from(!is_start)]);
+            let (mut edge, mut is_included) = (key.clone(), true);
+            for (nth, ((value, may_equal), by)) in values.zip(columns).enumerate() {
+                let value = value.eval(&[], &run.context(&self.params))?;
+                match (value.is_null(), nth) {
+                    (true, 0) => return Ok(None),
+                    (true, _) => break,
+                    (false, _) => edge.push_sorted(&value, by.descending, by.nulls_first),
+                }
+                is_included = *may_equal;
             }
-            let mut edge = key.clone();
-            edge.push_sorted(&value, by.descending, by.nulls_first);
-            match (is_least != by.descending, is_included) {
+            match (is_start, is_included) {
                 (true, true) => start = edge,
                 (true, false) => start = edge.past(),
                 (false, true) => end = edge.past(),
@@ -233,7 +239,8 @@ impl Reading {
             };
             let mut is_wanted = true;
             if let Some((start, end)) = self.span.as_deref() {
-                let key = scan.order.prefix(row, scan.access.key.len() + 1);
+                let bounded = 1 + scan.ties[0].len().max(scan.ties[1].len());
+                let key = scan.order.prefix(row, scan.access.key.len() + bounded);
                 let (is_below, is_above) = (key < *start, key >= *end);
                 if if scan.reverse { is_below } else { is_above } {
                     return Ok(Some(false));

@@ -12,7 +12,7 @@ use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, Planned, RANGE_ROWS,
     STORED_SHARE, TABLE_ROWS, Want, effort,
 };
-use super::facts::{Pin, as_pin, bounds};
+use super::facts::{Pin, as_pin, bounds, edge_among_ties};
 use super::{Planner, can_send};
 use crate::limits::{FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, SPARE_ROWS};
 use crate::step::{Access, Bounds, Pushdown, Scan, Step};
@@ -32,6 +32,7 @@ struct Fit {
     /// How many of its columns are pinned, and what is known of the next.
     key: usize,
     bounds: Option<Bounds>,
+    ties: [Vec<(Expr, bool)>; 2],
     /// How many keys of the wanted order it gives, if it is read in this direction.
     ordered: usize,
     reverse: bool,
@@ -89,12 +90,13 @@ impl Planner<'_> {
                 None => FIRST_ROWS,
             };
             let (order, columns) = (RowOrder::of(&fit.index, &self.catalog), columns.clone());
-            let (reverse, bounds) = (fit.reverse, fit.bounds);
+            let (reverse, bounds, ties) = (fit.reverse, fit.bounds, fit.ties);
             Step::Scan(Box::new(Scan {
                 access,
                 order,
                 reverse,
                 bounds,
+                ties,
                 columns,
                 first_rows,
                 is_single: fit.is_single,
@@ -152,7 +154,8 @@ impl Planner<'_> {
         let (index, ordered) = (index.clone(), request.want.order.len());
         if is_single {
             let cost = if is_primary { 1.0 } else { 1.01 };
-            return Fit { index, key, bounds: None, ordered, reverse: false, is_single, cost };
+            let (bounds, ties) = Default::default();
+            return Fit { index, key, bounds, ties, ordered, reverse: false, is_single, cost };
         }
         let rest = &RowOrder::of(&index, &self.catalog).columns[key..];
         let bounds = rest.first().and_then(|next| request.bounds(next.column));
@@ -169,7 +172,8 @@ impl Planner<'_> {
         cost *= if key == 0 && ordered > 0 { MERGED_ROW_COST } else { 1.0 };
         // Other things being equal, no new index is made.
         cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
-        Fit { index, key, bounds, ordered, reverse: reverse && ordered > 0, is_single, cost }
+        let ties = [true, false].map(|is_start| edge_among_ties(request.tests, rest, is_start));
+        Fit { index, key, bounds, ties, ordered, reverse: reverse && ordered > 0, is_single, cost }
     }
 }
 

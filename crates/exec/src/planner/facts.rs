@@ -1,8 +1,9 @@
 //! What can be told from tests and plans. A "no" may always be too cautious.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 
-use weir_expr::{Comparison, Expr};
+use weir_expr::{Comparison, Expr, SortKey};
 use weir_plan::{
     Catalog, Column, Derivation, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind,
 };
@@ -168,6 +169,41 @@ fn bounds_of_test(test: &Expr, column: usize) -> Option<Bounds> {
         Comparison::Lt | Comparison::Le => (None, edge(comparison == Comparison::Le)),
     };
     Some(Bounds { least, most })
+}
+
+/// Where the rows that pass `tests` start in `order`, or end, among those that tie with the bound of its first
+/// column. For `(a, b, c) >= (x, y, z)` they start at `y` and `z`, and each of those is included.
+pub(super) fn edge_among_ties(
+    tests: &[Expr],
+    order: &[SortKey],
+    is_start: bool,
+) -> Vec<(Expr, bool)> {
+    let (mut edge, mut tests) = (Vec::new(), Cow::Borrowed(tests));
+    for key in order {
+        let Some(Bounds { least, most }) = bounds(&*tests, key.column) else { break };
+        let bound = if is_start != key.descending { least } else { most };
+        let Some((value, is_included)) = bound else { break };
+        tests = tests.iter().map(|test| where_equal(test, key.column, &value)).collect();
+        edge.push((value, is_included));
+        if !is_included {
+            break;
+        }
+    }
+    edge.into_iter().skip(1).collect()
+}
+
+/// `test` without the branches that cannot be true of a row that has `value` in `column`.
+fn where_equal(test: &Expr, column: usize, value: &Expr) -> Expr {
+    let is_open = |branch: &&Expr| {
+        let Bounds { least, most } = bounds_of_test(branch, column).unwrap_or_default();
+        !least.iter().chain(&most).any(|(edge, is_included)| edge == value && !is_included)
+    };
+    let within = |part: &Expr| where_equal(part, column, value);
+    match test {
+        Expr::And(all) => Expr::and(all.iter().map(within)),
+        Expr::Or(branches) => Expr::or(branches.iter().filter(is_open).map(within)),
+        _ => test.clone(),
+    }
 }
 
 /// The tests whose columns all have an `origin`, rewritten to read those, and then the others.

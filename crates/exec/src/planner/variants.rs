@@ -5,12 +5,12 @@
 use std::borrow::Cow;
 
 use weir_expr::Expr;
-use weir_plan::{JoinKind, Plan};
+use weir_plan::JoinKind;
 use weir_types::Result;
 
 use super::block::{Block, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
-use super::facts::{bounds, equality, lists, where_true};
+use super::facts::{equality, lists, where_true};
 use super::{Planner, union};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
 
@@ -47,8 +47,7 @@ impl Planner<'_> {
         let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
         let is_poor = best.effort(want) > PAGE_ROWS.powi(4) || !best.is_keyed();
         for Split { replaced, branches } in splits(&block, want) {
-            let is_needed = replaced.is_some_and(|at| self.pages_among_ties(&block, at));
-            if !(is_poor || is_needed) || !is_repeatable || self.tries_left == 0 {
+            if !is_poor || !is_repeatable || self.tries_left == 0 {
                 continue;
             }
             let mut planned = Vec::new();
@@ -61,23 +60,11 @@ impl Planner<'_> {
             }
             let planned = union(planned, want);
             best.rows = best.rows.min(planned.rows);
-            if planned.effort(want) < 0.5 * best.effort(want)
-                || is_needed && planned.ordered == want.order.len()
-            {
+            if planned.effort(want) < 0.5 * best.effort(want) {
                 best = planned;
             }
         }
         Ok(best)
-    }
-
-    /// Whether test `at` is like `(likes, id) < (x, y)`, and the first key of the order is that stored
-    /// value. Very many rows may tie in a count, and a scan can be bounded by one column only.
-    fn pages_among_ties(&self, block: &Block, at: usize) -> bool {
-        let first = block.order.iter().find(|(expr, _)| !block.is_fixed(expr));
-        first.and_then(|(expr, _)| expr.as_column()).is_some_and(|column| {
-            let is_stored = matches!(*block.sources[block.source_of(column)].plan, Plan::Table { id, .. } if self.table(id).is_ok_and(|table| table.derivation.is_some()));
-            is_stored && bounds([&block.tests[at].expr], column).is_some_and(|b| b.least.is_some() || b.most.is_some())
-        })
     }
 }
 

@@ -137,3 +137,11 @@ SELECT * FROM v;
 VIEW counts (id) AS SELECT r.id, r.name, count(s.user_id) AS stars FROM repos r LEFT JOIN stars s ON s.repo_id = r.id GROUP BY r.id;
 VIEW v (topic) AS SELECT topic, c.* FROM topics JOIN counts c ON c.id = repo_id;
 SELECT * FROM v WHERE topic = 't1' AND name = 'r7' ORDER BY stars DESC LIMIT 2;
+
+VIEW v (repo_id) AS SELECT i.repo_id, i.id, i.priority, i.state, u.login FROM issues i JOIN users u ON u.id = i.author_id;
+SELECT * FROM v WHERE repo_id = 1 AND (priority, id) < (0, 100) ORDER BY priority DESC, id DESC LIMIT 20;
+SELECT * FROM v WHERE repo_id = 1 AND (priority, state, id) > (2, 'closed', $N * 2 - 200) ORDER BY priority, state, id LIMIT 20;
+SELECT * FROM v WHERE repo_id = 1 AND (priority < 2 OR priority = 2 AND id > $N * 2 - 200) ORDER BY priority DESC, id LIMIT 20;
+
+VIEW v (user_id) AS SELECT w.user_id, i.id, i.priority FROM watches w JOIN issues i USING (repo_id);
+SELECT * FROM v WHERE user_id = 1 AND (priority, id) < (2, 200) ORDER BY priority DESC, id DESC LIMIT 20;
