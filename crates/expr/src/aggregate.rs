@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use weir_types::Type;
 
-use crate::{Expr, Function, SortKey};
+use crate::cast::Method;
+use crate::{Cast, Expr, Function, SortKey};
 
 /// What an aggregate computes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,6 +176,36 @@ impl Aggregate {
             merge.push(Self::new(above, vec![Expr::Column(column)]));
         }
         Some(Split { partial, merge, finish })
+    }
+
+    /// Its value for one row that is repeated so many `times`, which is at least once. This is known of the
+    /// stages of a [`split`](Self::split).
+    pub fn of_copies(&self, times: Expr) -> Option<Expr> {
+        use AggregateFunction::{BoolAnd, BoolOr, Count, Max, Min, Sum};
+        let nothing = if self.function == Count { Expr::literal(0_i64) } else { Expr::NULL };
+        let value = match (&self.function, &self.args[..]) {
+            (Min | Max | BoolAnd | BoolOr, [arg]) => arg.clone(),
+            _ if self.distinct => return None,
+            (Count, []) => times,
+            (Count, [arg]) => Expr::when(arg.clone().is_null(), nothing.clone(), times),
+            (Sum(ty), [arg]) => {
+                let function = Function::known("sum of copies(T, int8)");
+                let exact = Expr::Call(function, vec![arg.clone(), times]);
+                let (from, to) = (Type::Numeric(None), ty.clone());
+                match ty {
+                    Type::Numeric(None) | Type::Interval => exact,
+                    _ => Expr::Cast(
+                        Box::new(Cast { from, to, method: Method::Assign, zone: None }),
+                        Box::new(exact),
+                    ),
+                }
+            }
+            _ => return None,
+        };
+        Some(match self.filter.clone() {
+            Some(filter) => Expr::when(filter, value, nothing),
+            None => value,
+        })
     }
 
     /// The parts are added up as numerics, which are exact but have no `-0`.

@@ -39,6 +39,17 @@ pub(crate) fn is_minus_zero(float: f64) -> bool {
     float == 0.0 && float.is_sign_negative()
 }
 
+/// The exact sum of so many copies of `term`, as a `numeric` or an `interval`.
+pub(crate) fn of_copies(term: &Value, copies: i64) -> Result<Value> {
+    let mut sum = Sum::default();
+    sum.add(term, copies);
+    sum.total(&if matches!(term, Value::Interval(_)) {
+        Type::Interval
+    } else {
+        Type::Numeric(None)
+    })
+}
+
 impl Rest {
     fn mark(&mut self, mark: Numeric, diff: i64) {
         match self.marks.binary_search_by(|(known, _)| known.cmp(&mark)) {

@@ -74,6 +74,18 @@ impl Planner<'_> {
     /// Makes parameters of the time, and of what columns are compared with. In a view, only of what reads
     /// the time. A test against a parameter cannot fail, so it can be carried down to an index.
     fn hoist(&mut self, plan: &mut Plan, is_of_view: bool) {
+        if let (Plan::Aggregate { aggregates, .. }, true) = (&mut *plan, is_of_view) {
+            // An aggregate's own tests may be windows of time.
+            for aggregate in aggregates {
+                let cases = aggregate.args.iter_mut().filter_map(|arg| match arg {
+                    Expr::Case { branches, .. } => branches.first_mut().map(|(test, _)| test),
+                    _ => None,
+                });
+                cases
+                    .chain(&mut aggregate.filter)
+                    .for_each(|test| self.hoist_from(test, true, true));
+            }
+        }
         let is_test = matches!(plan, Plan::Filter { .. } | Plan::Join { .. });
         for expr in plan.exprs_mut() {
             self.hoist_from(expr, is_test, is_of_view);

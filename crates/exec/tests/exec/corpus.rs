@@ -14,6 +14,7 @@ use weir_sql::Statement;
 
 use crate::database::{Database, bind};
 use crate::shapes::learn;
+use crate::windows::miss;
 
 const SIZES: [usize; 2] = [400, 1600];
 /// The heads of a few lists. Those of the smaller database may not be full.
@@ -39,10 +40,14 @@ fn measure(database: &mut Database, sql: &str) -> (usize, usize, Explanation) {
     // A worker learns from a wasteful read, and once more if it is still wasteful after that.
     let mut lessons = 0..2;
     let (read, lines) = loop {
+        let program = Program::of(&query, database.snapshot.catalog()).unwrap();
         database.snapshot.take_cost();
         let lines = database.run(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
-        let (_, read) = database.snapshot.take_cost();
-        let program = Program::of(&query, database.snapshot.catalog()).unwrap();
+        let (_, mut read) = database.snapshot.take_cost();
+        // That was a transaction, which has no use of stored windows.
+        if program.reads_windows() {
+            [read, _] = miss(database, sql).1;
+        }
         if !program.is_wasteful(read, lines.len()) || lessons.next().is_none() {
             break (read, lines);
         }
@@ -99,4 +104,4 @@ macro_rules! files {
     )*};
 }
 
-files!(chat, code, forum, shop, music, games);
+files!(chat, code, forum, shop, music, games, sales);

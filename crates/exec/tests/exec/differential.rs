@@ -532,6 +532,29 @@ fn usual_windows() {
             "SELECT r.b, r.a, n FROM r JOIN (SELECT b, count(*) AS n FROM {recent} s GROUP BY b) s ON s.b = r.c
              ORDER BY n DESC, r.a"
         ),
+        format!(
+            "SELECT b, count(*) AS n, max(c), sum(c) FILTER (WHERE d > {EDGE} AND a > 1), avg(c) FILTER (WHERE c >= {EDGE}),
+               count(CASE WHEN d > {EDGE} THEN c END) AS m, sum(CASE WHEN d > {EDGE} AND a <> 2 THEN c ELSE 0 END) AS z
+             FROM s GROUP BY b"
+        ),
+        format!("SELECT b, count(*) FILTER (WHERE d > 3 - ({EDGE}) * 2) FROM {recent} s GROUP BY b"),
+        format!("SELECT b, count(DISTINCT c) FILTER (WHERE d > {EDGE}), count(*) AS n FROM s GROUP BY b"),
+        format!("SELECT 1 AS b, count(*) AS n, sum(CASE WHEN d > {EDGE} THEN c ELSE 0 END) FROM t"),
+        format!(
+            "SELECT r.b, r.a, count(*) FILTER (WHERE s.d > {EDGE}) AS n, sum(CASE WHEN s.d > {EDGE} THEN s.c ELSE 0 END)
+             FROM r LEFT JOIN s ON s.b = r.a GROUP BY r.a ORDER BY n DESC, r.a"
+        ),
+        format!(
+            "SELECT t.b, sum(t.c) AS total, sum(t.c) FILTER (WHERE s.d > {EDGE}) FROM t JOIN s ON s.a = t.d GROUP BY t.b"
+        ),
+        format!(
+            "SELECT r.b, r.a, sum(t.c) AS n FROM t JOIN {recent} s ON s.a = t.d JOIN r ON r.a = t.b GROUP BY r.a
+             ORDER BY n DESC, r.a"
+        ),
+        format!(
+            "SELECT r.b, r.a, sum(t.c), count(*) FILTER (WHERE s.d > {EDGE})
+             FROM r LEFT JOIN t ON t.d = r.a LEFT JOIN s ON s.b = r.a GROUP BY r.a"
+        ),
         // A move changes both the edge of the outer window and its source.
         format!(
             "SELECT b, count(*) AS n FROM (SELECT b, c, count(*) AS n FROM {recent} s GROUP BY b, c) pairs
@@ -569,6 +592,25 @@ fn a_group_of_equal_values_spelled_differently_does_not_remember_its_first() {
         database.run(write).unwrap();
         assert_eq!(database.run("SELECT one FROM v WHERE author = 7").unwrap(), [one]);
     }
+}
+
+#[test]
+fn sums_of_repeated_rows_are_exact_in_every_type() {
+    let query = "SELECT p.id, sum(n) AS a, avg(n) AS b, sum(f) AS c, avg(f) AS d, sum(g) AS e, sum(t) AS f,
+                   avg(t) AS g, sum(l.id) AS h, avg(l.id) AS i, bool_and(n > 1), count(*), sum(m.id) AS j
+                 FROM parents p LEFT JOIN l ON l.parent = p.id LEFT JOIN m ON m.parent = p.id GROUP BY p.id";
+    let mut database = Database::after(&format!(
+        "CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE m (id bigint PRIMARY KEY, parent int);
+         CREATE TABLE l (id int PRIMARY KEY, parent int, n numeric, f float8, g float4, t interval);
+         INSERT INTO parents SELECT generate_series(1, 5);
+         INSERT INTO l VALUES (1, 1, 1.50, 0.1, 0.1, '1 mon 1 s'), (2, 1, 7000, 1e20, 3, '-1 day'),
+           (3, 2, 'NaN', '-0', '-0', NULL), (4, 3, NULL, 'Infinity', NULL, '1 day');
+         INSERT INTO m SELECT 9223372036854775807 - g, 1 + g % 2 * (g % 4) FROM generate_series(1, 14) g;
+         CREATE MATERIALIZED VIEW v WITH (key = 'id') AS {query}"
+    ));
+    assert_eq!(database.snapshot.catalog().stored_tables().count(), 2);
+    let expected = database.run(&format!("{query} ORDER BY 1")).unwrap();
+    assert_eq!(database.run("SELECT * FROM v ORDER BY 1").unwrap(), expected);
 }
 
 #[test]

@@ -70,7 +70,10 @@ pub fn evaluate(plan: &Plan, data: &Data) -> Option<Vec<Row>> {
                 groups.entry(Vec::new()).or_default();
             }
             let finish = |(columns, rows): (Vec<Value>, Vec<Row>)| {
-                columns.into_iter().chain(aggregates.iter().map(|a| aggregate(a, &rows))).collect()
+                columns
+                    .into_iter()
+                    .chain(aggregates.iter().map(|a| aggregate(a, &rows, &context)))
+                    .collect()
             };
             groups.into_iter().map(finish).collect()
         }
@@ -105,8 +108,8 @@ fn divide(rows: Vec<Row>, by: &[usize]) -> BTreeMap<Vec<Value>, Vec<Row>> {
     parts
 }
 
-fn aggregate(aggregate: &Aggregate, rows: &[Row]) -> Value {
-    let value = |expr: &Expr, row: &Row| expr.eval(row, &Context::default()).unwrap_or(Value::Null);
+fn aggregate(aggregate: &Aggregate, rows: &[Row], context: &Context) -> Value {
+    let value = |expr: &Expr, row: &Row| expr.eval(row, context).unwrap_or(Value::Null);
     let counted =
         rows.iter().filter(|row| aggregate.filter.iter().all(|f| value(f, row).is_true()));
     let argument = |row| aggregate.args.first().map_or(Some(0), |arg| value(arg, row).as_int());
@@ -123,8 +126,7 @@ fn aggregate(aggregate: &Aggregate, rows: &[Row]) -> Value {
         // Arithmetic on numerics is not the planner's business, so that is borrowed.
         _ => {
             let mut mean = aggregate.accumulator();
-            rows.iter()
-                .for_each(|row| mean.update(aggregate, row, 1, &Context::default()).unwrap());
+            rows.iter().for_each(|row| mean.update(aggregate, row, 1, context).unwrap());
             mean.finish(aggregate).unwrap()
         }
     }

@@ -38,7 +38,7 @@ fn move_to(database: &mut Database, time: i64) -> ((usize, usize), bool) {
 
 /// The program of a read, and the rows that it reads at the window time, and that a transaction does, which has
 /// no use of stored windows. The two must agree.
-fn miss(database: &Database, sql: &str) -> (Program, [usize; 2]) {
+pub fn miss(database: &Database, sql: &str) -> (Program, [usize; 2]) {
     let snapshot = &database.snapshot;
     let Statement::Query { query, .. } = bind(sql, snapshot.catalog()).unwrap() else { panic!() };
     let program = Program::of(&query, snapshot.catalog()).unwrap();

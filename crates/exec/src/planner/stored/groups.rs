@@ -6,17 +6,17 @@
 //! each of its rows is one row of some table with what that refers to.
 
 use itertools::Itertools;
-use weir_expr::{Aggregate, AggregateFunction, Expr};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
 use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
 use weir_types::{Row, TableId, Value};
 
-use super::split::or_of_no_rows;
+use super::split::{is_all_stored, or_of_no_rows};
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
-use crate::limits::MAX_JOINS_BELOW_AGGREGATE;
+use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_STORED_NODES};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
-use crate::planner::facts::{as_equality, carry, equality, is_unique};
+use crate::planner::facts::{as_equality, carry, equality, has_params, is_unique, nodes};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
@@ -75,18 +75,25 @@ impl Planner<'_> {
         if let Some(stored) = self.range_aggregate(input, group, aggregates) {
             return Some(stored);
         }
-        let nested = nested_to_the_right(input, aggregates);
+        let nested = nested_to_the_right(
+            input,
+            &aggregates.iter().flat_map(Aggregate::columns).collect_vec(),
+        );
         if let Some(stored) =
             nested.and_then(|join| self.stored_aggregate(&join, group, aggregates))
         {
             return Some(stored);
         }
-        self.aggregate_early(input, group, aggregates).or_else(|| {
+        let stored = self.aggregate_early(input, group, aggregates).or_else(|| {
             let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
             let join = self.with_distinct_partner(input);
             let mapped = self.stored_join(join.as_ref().unwrap_or(input), &read.collect_vec())?;
             self.stored_groups(mapped, group, aggregates)
-        })
+        });
+        if stored.as_ref().is_some_and(is_all_stored) {
+            return stored;
+        }
+        self.aggregate_both_sides(input, group, aggregates).filter(is_all_stored).or(stored)
     }
 
     /// A semi or an anti `join`, with the stored distinct keys of its right side in place of that. A left
@@ -151,6 +158,23 @@ impl Planner<'_> {
                 && args[1..].iter().all(Expr::is_constant)
                 && order.iter().all(|key| args[0].as_column() == Some(key.column));
             (!function.is_ordered() || is_of_one_value).then_some(())?;
+            if filter.as_ref().is_some_and(has_params) {
+                // The time decides which values count, so each has a count of its rows that pass.
+                let row = [
+                    columns(group.iter().copied()),
+                    vec![args[0].clone()],
+                    Vec::from_iter(filter.clone()),
+                ];
+                let count =
+                    Aggregate { filter: Some(Expr::Column(x + 1)), ..Aggregate::count_rows() };
+                let pairs = input.clone().project(row.concat());
+                let pairs = self.stored_aggregate(&pairs, &(0..=x).collect_vec(), &[count])?;
+                let filter =
+                    Some(Expr::Column(x + 1).compare(Comparison::Gt, Expr::literal(0_i64)));
+                let of_pairs =
+                    Aggregate { filter, ..Aggregate::new(function.clone(), columns([x])) };
+                return self.stored_aggregate(&pairs, &all, &vec![of_pairs; aggregates.len()]);
+            }
             let value = counted_value(first);
             let pairs =
                 input.clone().project([columns(group.iter().copied()), vec![value]].concat());
@@ -190,24 +214,25 @@ impl Planner<'_> {
             return self.with_stored_extremes(mapped, group, aggregates);
         }
         let wanted = self.as_stored(aggregates, &mapped)?;
+        if !wanted.iter().flat_map(Aggregate::exprs).all(is_storable) {
+            return self.by_windows(&mapped, &keys, wanted);
+        }
         // A test of the time is left to the reader, if a group passes or fails as a whole.
         let (mut tests, timed): (Vec<_>, Vec<_>) = mapped.tests.into_iter().partition(is_storable);
         let of_source = &self.catalog.table(mapped.table)?.columns;
         timed.iter().all(|test| treats_equals_alike(test, of_source)).then_some(())?;
         let (timed, stuck) =
             carry(timed, |column| keys.iter().position(|key| key.as_column() == Some(column)));
-        // One other may be a window. The next `min` or `max` is a read, so looking for one whenever a row left
+        // The others may be a window. The next `min` or `max` is a read, so looking for one whenever a row left
         // would conflict with the group's writers.
         let window = match &stuck[..] {
             [] => None,
-            [test] if !wanted.iter().any(Groups::is_extreme) => Some(self.as_window(test)?),
+            tests if !wanted.iter().any(Groups::is_extreme) => Some(self.as_window(tests)?),
             _ => return None,
         };
-        let mut exprs = key.iter().chain(wanted.iter().flat_map(Aggregate::exprs));
-        if !exprs.all(is_storable) || group.is_empty() && !timed.is_empty() {
+        if !key.iter().all(is_storable) || group.is_empty() && !timed.is_empty() {
             return None;
         }
-        drop(exprs);
         tests.dedup();
         let (source, filter) = (mapped.table, in_turn(tests));
         let fits = |derivation: &Derivation| {
@@ -509,31 +534,40 @@ fn class_of(aggregate: &Aggregate) -> Option<&Aggregate> {
 }
 
 /// `(a LEFT JOIN b) LEFT JOIN c` as `a LEFT JOIN (b LEFT JOIN c)`, if `c` is joined to `b` alone and the
-/// `aggregates` read nothing of `a`. They can then be moved below the join with `a`.
-fn nested_to_the_right(join: &Plan, aggregates: &[Aggregate]) -> Option<Plan> {
+/// columns that are `read` are not of `a`. Aggregates of those can then be moved below the join with `a`.
+fn nested_to_the_right(join: &Plan, read: &[usize]) -> Option<Plan> {
     let Plan::Join { kind: JoinKind::Left, left, right: c, on: of_c, residual: None } = join else {
         return None;
     };
-    let (first, mut kept) = match &**left {
-        Plan::Project { input, exprs } => {
-            (&**input, exprs.iter().map(Expr::as_column).collect::<Option<Vec<_>>>()?)
+    let nested = |left: &Plan| {
+        let (mut first, mut kept) = (left, (0..left.width()).collect_vec());
+        while let Plan::Project { input, exprs } = first {
+            kept = kept.iter().map(|&column| exprs[column].as_column()).collect::<Option<_>>()?;
+            first = input;
         }
-        first => (first, (0..first.width()).collect()),
+        let Plan::Join { kind: JoinKind::Left, left: a, right: b, on, residual: None } = first
+        else {
+            return None;
+        };
+        kept.extend(first.width()..first.width() + c.width());
+        // The padding of `b` must find no partner in `c`, so no key may match NULL.
+        let moved = |key: &JoinKey| {
+            let left = kept[key.left].checked_sub(a.width()).filter(|_| !key.null_safe)?;
+            Some(JoinKey { left, ..*key })
+        };
+        let of_c =
+            of_c.iter().map(moved).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())?;
+        read.iter().all(|&column| kept[column] >= a.width()).then_some(())?;
+        let rest = Plan::clone(b).join(JoinKind::Left, Plan::clone(c), of_c, None);
+        Some(Plan::clone(a).join(JoinKind::Left, rest, on.clone(), None).select(kept))
     };
-    let Plan::Join { kind: JoinKind::Left, left: a, right: b, on, residual: None } = first else {
-        return None;
-    };
-    kept.extend(first.width()..first.width() + c.width());
-    // The padding of `b` must find no partner in `c`, so no key may match NULL.
-    let moved = |key: &JoinKey| {
-        let left = kept[key.left].checked_sub(a.width()).filter(|_| !key.null_safe)?;
-        Some(JoinKey { left, ..*key })
-    };
-    let of_c =
-        of_c.iter().map(moved).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())?;
-    aggregates.iter().flat_map(Aggregate::columns).all(|c| kept[c] >= a.width()).then_some(())?;
-    let rest = Plan::clone(b).join(JoinKind::Left, Plan::clone(c), of_c, None);
-    Some(Plan::clone(a).join(JoinKind::Left, rest, on.clone(), None).select(kept))
+    // If `c` is joined to an earlier table, the joins since that one are nested first.
+    nested(left).or_else(|| match &**left {
+        Plan::Project { input, exprs } => {
+            nested(&nested_to_the_right(input, &[])?.project(exprs.clone()))
+        }
+        left => nested(&nested_to_the_right(left, &[])?),
+    })
 }
 
 /// An aggregate of a projection as one of its input, if it is grouped by plain columns of that.
@@ -543,15 +577,16 @@ pub(super) fn through(
     aggregates: &[Aggregate],
 ) -> Option<(Vec<usize>, Vec<Aggregate>)> {
     let group = group.iter().map(|&column| exprs[column].as_column()).collect::<Option<_>>()?;
+    let may_move = |expr: &Expr| !expr.is_volatile() && nodes(expr) <= MAX_STORED_NODES;
     let read = aggregates.iter().flat_map(Aggregate::columns);
-    read.map(|column| &exprs[column]).all(is_storable).then_some(())?;
+    read.map(|column| &exprs[column]).all(may_move).then_some(())?;
     let mut aggregates = aggregates.to_vec();
     for aggregate in &mut aggregates {
         (!aggregate.function.is_ordered()).then(|| aggregate.order.clear())?;
         aggregate.exprs_mut().for_each(|expr| *expr = expr.substitute(exprs));
     }
-    let are_storable = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable);
-    are_storable.then_some((group, aggregates))
+    let have_moved = aggregates.iter().flat_map(Aggregate::exprs).all(may_move);
+    have_moved.then_some((group, aggregates))
 }
 
 /// `plan` without the outer joins that give none of the columns `read`, and so at most repeat rows.
@@ -668,9 +703,15 @@ fn aggregate_side(
             None => column - own.end + end,
         }));
     }
+    let marker =
+        on.iter().find(|key| !key.null_safe).map(|key| Expr::Column(own.start + key.right));
     for (aggregate, value) in aggregates.iter().zip(columns(own.start + by.len()..end)) {
-        let is_padded = (*kind, side) == (JoinKind::Left, Side::Right);
-        exprs.push(if is_padded { or_over_padding(value, aggregate, own.len())? } else { value });
+        exprs.push(match (*kind, side) {
+            (JoinKind::Left, Side::Right) => {
+                or_over_padding(value, aggregate, own.len(), marker.clone())?
+            }
+            _ => value,
+        });
     }
     let joined = match side {
         Side::Left => reduced.join(*kind, Plan::clone(right), on, None),
@@ -679,16 +720,33 @@ fn aggregate_side(
     Some(joined.project(exprs))
 }
 
-/// `value`, or for an unmatched left row, what `aggregate` would have made of one row of NULLs.
-fn or_over_padding(value: Expr, aggregate: &Aggregate, width: usize) -> Option<Expr> {
-    let aggregates = std::slice::from_ref(aggregate);
-    let mut group = Group::new(Row::default(), aggregates);
-    group.update(&[], aggregates, &vec![Value::Null; width], 1).ok()?;
-    match (&group.finish(aggregates).ok()?[0], &aggregate.function) {
-        (Value::Null, _) => Some(value),
-        (count, AggregateFunction::Count) => {
-            Some(Expr::Coalesce(vec![value, Expr::Literal(count.clone())]))
-        }
-        _ => None,
+/// `value`, or for an unmatched left row, what `aggregate` would have made of one row of NULLs. The `marker` is
+/// NULL in just those rows.
+pub(super) fn or_over_padding(
+    value: Expr,
+    aggregate: &Aggregate,
+    width: usize,
+    marker: Option<Expr>,
+) -> Option<Expr> {
+    Some(match (over_nulls(aggregate, width)?, &aggregate.function) {
+        (Value::Null, _) => value,
+        (count, AggregateFunction::Count) => Expr::Coalesce(vec![value, Expr::Literal(count)]),
+        (other, _) => Expr::when(marker?.is_null(), Expr::Literal(other), value),
+    })
+}
+
+/// What `aggregate` makes of one row of `width` NULLs, unless that depends on the time or a parameter.
+pub(super) fn over_nulls(aggregate: &Aggregate, width: usize) -> Option<Value> {
+    let mut aggregates = [aggregate.clone()];
+    for expr in aggregates[0].exprs_mut() {
+        expr.visit_mut(&mut |node| {
+            if matches!(node, Expr::Compare(..)) && node.propagates_null(&|_| true) {
+                *node = Expr::NULL;
+            }
+        });
+        (!has_params(expr)).then_some(())?;
     }
+    let mut group = Group::new(Row::default(), &aggregates);
+    group.update(&[], &aggregates, &vec![Value::Null; width], 1).ok()?;
+    Some(group.finish(&aggregates).ok()?[0].clone())
 }

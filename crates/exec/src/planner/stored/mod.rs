@@ -9,10 +9,12 @@
 mod groups;
 mod ranges;
 mod ranking;
+mod repeats;
 mod split;
+mod windows;
 
-use weir_expr::{Comparison, Expr};
-use weir_plan::{Derivation, Plan, StoredJoin, Window, is_system_table};
+use weir_expr::Expr;
+use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
 use super::Planner;
@@ -113,25 +115,6 @@ impl Planner<'_> {
         (self.uses_windows || !self.catalog.is_windowed(id))
             && (self.advisor.is_some()
                 || self.catalog.is_exact(id) && self.scope.is_none_or(is_unwritten))
-    }
-
-    /// The window that `test` is, if it keeps the rows whose column is above something that depends on the time.
-    ///
-    /// The opposite test is not stored. New rows are about at its edge, so they would not count until the window
-    /// time had caught up with them.
-    fn as_window(&self, test: &Expr) -> Option<Window> {
-        let Expr::Compare(comparison, a, b) = test else { return None };
-        let (column, comparison, number) = match (&**a, &**b) {
-            (&Expr::Column(column), &Expr::Param(number)) => (column, *comparison, number),
-            (&Expr::Param(number), &Expr::Column(column)) => (column, comparison.flipped(), number),
-            _ => return None,
-        };
-        let constant = self.constants.get(number.checked_sub(self.first_constant)?)?;
-        let edge = constant.is_of_view.then(|| constant.expr.clone())?;
-        let includes_edge = comparison == Comparison::Ge;
-        let is_fit =
-            (includes_edge || comparison == Comparison::Gt) && nodes(&edge) <= MAX_STORED_NODES;
-        is_fit.then_some(Window { column, includes_edge, edge })
     }
 
     /// Whether `input` may be written out so many `times`. Each copy must have the same rows, and aggregates

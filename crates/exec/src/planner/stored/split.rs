@@ -209,7 +209,7 @@ impl Planner<'_> {
     }
 }
 
-fn is_all_stored(plan: &Plan) -> bool {
+pub(super) fn is_all_stored(plan: &Plan) -> bool {
     !plan.operators().any(|operator| matches!(operator, Plan::Aggregate { .. }))
 }
 

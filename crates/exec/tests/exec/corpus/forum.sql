@@ -98,10 +98,10 @@ VIEW v (board_id) AS SELECT p.board_id, p.id FROM posts p LEFT JOIN replies r ON
 SELECT * FROM v WHERE board_id = 0 LIMIT 20;
 
 VIEW v (id) AS SELECT u.id, count(*) FILTER (WHERE p.sticky) AS sticky, count(r.id) AS replies FROM users u JOIN posts p ON p.user_id = u.id LEFT JOIN replies r ON r.post_id = p.id GROUP BY u.id;
-SELECT * FROM v WHERE id = 2; -- grows: repeats
+SELECT * FROM v WHERE id = 2;
 
 VIEW v (id) AS SELECT p.id, count(r.id) AS replies, sum(v.value) AS score FROM posts p LEFT JOIN replies r ON r.post_id = p.id LEFT JOIN votes v ON v.target_id = p.id AND v.target_type = 'Reply' GROUP BY p.id;
-SELECT * FROM v WHERE id = 1; -- grows: repeats
+SELECT * FROM v WHERE id = 1;
 
 VIEW v (board_id) AS SELECT p.board_id, p.id, u.name FROM posts p JOIN users u ON u.id = p.user_id;
 SELECT v.*, (SELECT count(*) FROM votes WHERE user_id = 1 AND target_type = 'Post' AND target_id = v.id) FROM v WHERE board_id = 1 ORDER BY id DESC LIMIT 20;

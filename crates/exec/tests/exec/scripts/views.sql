@@ -181,3 +181,20 @@ SELECT c.author, count(*) FROM comments c JOIN votes v USING (story_id) GROUP BY
 CREATE MATERIALIZED VIEW of_one_kind WITH (key = 'author') AS
 SELECT author, kind, story_id, max(id)
 FROM (SELECT author, 1 AS kind, story_id, id FROM comments UNION ALL SELECT author, 2, score, id FROM stories) c GROUP BY 1, 2, 3;
+
+CREATE MATERIALIZED VIEW repeated WITH (key = 'author') AS
+SELECT s.author, s.id, count(*) AS n, sum(v.weight), avg(c.parent), count(c.author) FILTER (WHERE c.parent > 1), min(v.weight),
+  sum(s.score) AS scores, sum(CASE WHEN c.parent > 1 THEN c.author ELSE 7 END) AS others
+FROM stories s LEFT JOIN votes v ON v.story_id = s.id LEFT JOIN comments c ON c.story_id = s.id GROUP BY s.id ORDER BY n, s.id;
+
+CREATE MATERIALIZED VIEW repeated_thrice WITH (key = 'author') AS
+SELECT s.author, s.id, sum(v.weight) AS n, count(c.parent), sum(f.follower)
+FROM stories s JOIN votes v ON v.story_id = s.id LEFT JOIN comments c ON c.story_id = s.id
+LEFT JOIN follows f ON f.followee = s.id GROUP BY s.id ORDER BY n, s.id;
+
+CREATE MATERIALIZED VIEW repeated_below WITH (key = 'id') AS
+SELECT u.id, count(*), count(s.id) AS stories, sum(v.weight), avg(c.parent) FROM users u LEFT JOIN stories s ON s.author = u.id
+LEFT JOIN votes v ON v.story_id = s.id LEFT JOIN comments c ON c.story_id = s.id GROUP BY u.id;
+
+CREATE MATERIALIZED VIEW repeated_pairs WITH (key = 'story_id') AS
+SELECT story_id, c.author, sum(v.weight), count(c.parent) FROM votes v LEFT JOIN comments c USING (story_id) GROUP BY 1, 2;
