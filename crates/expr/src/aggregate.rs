@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_types::Type;
 
 use crate::cast::Method;
-use crate::{Cast, Expr, Function, SortKey};
+use crate::{Cast, Comparison, Expr, Function, SortKey};
 
 /// What an aggregate computes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -206,6 +206,29 @@ impl Aggregate {
             Some(filter) => Expr::when(filter, value, nothing),
             None => value,
         })
+    }
+
+    /// Its value for rows that have these `values` as its argument, if it is of a kind that merges partial
+    /// aggregates. There is at least one.
+    pub fn of_values(&self, values: Vec<Expr>) -> Option<Expr> {
+        use AggregateFunction::{BoolAnd, BoolOr, Max, Min, Sum};
+        (self.filter.is_none() && !self.distinct).then_some(())?;
+        let mut values = values.into_iter();
+        let mut merged = values.next()?;
+        for value in values {
+            let (a, b) = (merged.clone(), value.clone());
+            let of_both = match self.function {
+                Min | BoolAnd => Expr::when(a.compare(Comparison::Gt, b.clone()), b, Expr::NULL),
+                Max | BoolOr => Expr::when(a.compare(Comparison::Lt, b.clone()), b, Expr::NULL),
+                Sum(_) => Expr::Call(Function::known("sum of both(T, T)"), vec![a, b]),
+                _ => return None,
+            };
+            merged = Expr::Coalesce(vec![of_both, merged, value]);
+        }
+        let is_merging = matches!(self.function, Min | Max | BoolAnd | BoolOr | Sum(_));
+        Self::new(self.function.clone(), vec![merged])
+            .of_copies(Expr::literal(1_i64))
+            .filter(|_| is_merging)
     }
 
     /// The parts are added up as numerics, which are exact but have no `-0`.

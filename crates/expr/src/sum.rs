@@ -39,11 +39,11 @@ pub(crate) fn is_minus_zero(float: f64) -> bool {
     float == 0.0 && float.is_sign_negative()
 }
 
-/// The exact sum of so many copies of `term`, as a `numeric` or an `interval`.
-pub(crate) fn of_copies(term: &Value, copies: i64) -> Result<Value> {
+/// The exact sum of so many copies of each of the `terms`, as a `numeric` or an `interval`.
+pub(crate) fn exact(terms: &[Value], copies: i64) -> Result<Value> {
     let mut sum = Sum::default();
-    sum.add(term, copies);
-    sum.total(&if matches!(term, Value::Interval(_)) {
+    terms.iter().for_each(|term| sum.add(term, copies));
+    sum.total(&if matches!(terms[0], Value::Interval(_)) {
         Type::Interval
     } else {
         Type::Numeric(None)

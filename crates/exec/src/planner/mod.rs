@@ -15,6 +15,7 @@ mod block;
 mod estimate;
 mod facts;
 mod join;
+mod pages;
 mod pattern;
 mod stored;
 mod top;
@@ -118,7 +119,7 @@ impl<'a> Planner<'a> {
         self.first_constant = self.params;
         self.prepare(&mut plan)?;
         let want = Want { order: order.to_vec(), ..Want::default() };
-        let planned = self.plan(&plan, Vec::new(), &want)?;
+        let planned = self.in_best_form(plan, &want)?;
         let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
         Ok(Compiled {
             step,

@@ -12,7 +12,8 @@ use crate::function::{Builtin, strict};
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
     strict("bucket of(T, int4) -> int8", bucket),
-    strict("sum of copies(T, int8) -> T", |a| crate::sum::of_copies(&a.first(), a.int(1))),
+    strict("sum of copies(T, int8) -> T", |a| crate::sum::exact(&[a.first()], a.int(1))),
+    strict("sum of both(T, T) -> T", |a| crate::sum::exact(a.values, 1)),
 
     strict("+(int2, int2) -> int2", |a| Value::int(a.int(0).checked_add(a.int(1)), &Int2)),
     strict("-(int2, int2) -> int2", |a| Value::int(a.int(0).checked_sub(a.int(1)), &Int2)),

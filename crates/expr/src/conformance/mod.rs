@@ -25,10 +25,11 @@ use values::Generator;
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 10] = [
+const INTERNAL: [&str; 11] = [
     "bucket of",
     "is minus zero",
     "sum of copies",
+    "sum of both",
     "exact value",
     "entry for",
     "name parts",

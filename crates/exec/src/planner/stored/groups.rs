@@ -346,6 +346,14 @@ impl Planner<'_> {
         Some(Mapped { table, tests: Vec::new(), columns: outputs })
     }
 
+    /// A stored table with just the rows of `join`, if that joins the rows of one table to what they refer to.
+    pub(in crate::planner) fn stored_whole(&mut self, join: &Plan) -> Option<Plan> {
+        let all = (0..join.width()).collect_vec();
+        let joined = self.stored_join(join, &all)?;
+        let passing = self.stored_columns(joined, &all)?;
+        Some(self.stored_rows(passing.table).project(passing.columns))
+    }
+
     fn find_or_add_join(&mut self, join: StoredJoin) -> Option<TableId> {
         let found = self.find_join(join.parts[0].table, |known| *known == join);
         found.or_else(|| self.add_stored(Derivation::Join(join)))
@@ -591,7 +599,7 @@ pub(super) fn through(
 
 /// `plan` without the outer joins that give none of the columns `read`, and so at most repeat rows.
 /// `may_go` is asked of each, with its right side and the columns on which that is joined.
-pub(super) fn without_padding(
+pub(in crate::planner) fn without_padding(
     plan: &Plan,
     read: &[usize],
     may_go: &dyn Fn(&Plan, &[usize]) -> bool,

@@ -17,6 +17,7 @@ use weir_expr::Expr;
 use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
+pub(super) use self::groups::without_padding;
 use super::Planner;
 use super::facts::{has_params, nodes};
 use crate::limits::{MAX_COPIED_OPERATORS, MAX_STORED_NODES};
@@ -68,7 +69,7 @@ impl Mapped {
     }
 }
 
-fn columns(numbers: impl IntoIterator<Item = usize>) -> Vec<Expr> {
+pub(super) fn columns(numbers: impl IntoIterator<Item = usize>) -> Vec<Expr> {
     numbers.into_iter().map(Expr::Column).collect()
 }
 

@@ -88,7 +88,7 @@ VIEW threads (me) AS SELECT DISTINCT ON (me, other) * FROM v ORDER BY me, other,
 VIEW contacts (me) AS SELECT me, other, max(sent) AS last, count(*) FROM v GROUP BY 1, 2;
 SELECT * FROM v WHERE me = 1 ORDER BY sent DESC LIMIT 20;
 SELECT * FROM threads WHERE me = 1 ORDER BY sent DESC LIMIT 20; -- warns: sorts
-SELECT * FROM contacts WHERE me = 1 ORDER BY last DESC LIMIT 20; -- warns: sorts
+SELECT * FROM contacts WHERE me = 1 ORDER BY last DESC LIMIT 20; -- warns: until
 
 VIEW v (a, b) AS SELECT least(sender_id, recipient_id) AS a, greatest(sender_id, recipient_id) AS b, id, sent FROM letters;
 SELECT * FROM v WHERE a = 1 AND b = 2 ORDER BY sent DESC LIMIT 20;
@@ -113,7 +113,28 @@ VIEW v (room_id) AS SELECT room_id, array_agg(DISTINCT sender_id) AS senders FRO
 SELECT * FROM v WHERE room_id = 1;
 
 VIEW v (room_id) AS SELECT room_id, id, sent - lag(sent) OVER (PARTITION BY room_id ORDER BY id) AS gap FROM messages;
-SELECT * FROM v WHERE room_id = 1 ORDER BY id DESC LIMIT 20; -- grows: numbers
+SELECT * FROM v WHERE room_id = 1 ORDER BY id DESC LIMIT 20;
+SELECT * FROM v WHERE room_id = 1 ORDER BY id LIMIT 20;
+SELECT * FROM v WHERE room_id = 1 ORDER BY gap DESC LIMIT 20; -- grows: numbers
+
+VIEW v (room_id) AS SELECT m.room_id, m.id, m.sent, u.name, lag(m.sender_id, 2, 0) OVER w AS before, lead(m.id) OVER w AS next FROM messages m JOIN users u ON u.id = m.sender_id WINDOW w AS (PARTITION BY m.room_id ORDER BY m.sent, m.id);
+SELECT * FROM v WHERE room_id = 1 ORDER BY sent DESC, id DESC LIMIT 20;
+
+VIEW v (id) AS SELECT id, lag(id) OVER w AS previous, lead(id) OVER w AS next FROM messages WHERE deleted_at IS NULL WINDOW w AS (PARTITION BY room_id ORDER BY sent);
+SELECT * FROM v WHERE id = 201;
+
+VIEW v (room_id) AS SELECT room_id, sent, count(*), count(*) - lag(count(*)) OVER (PARTITION BY room_id ORDER BY sent) AS change FROM messages GROUP BY 1, 2;
+SELECT * FROM v WHERE room_id = 1 ORDER BY sent DESC LIMIT 20;
+
+VIEW v (user_id) AS SELECT user_id, other, count(*) AS n, max(at) AS last FROM (SELECT sender_id AS user_id, id / 2 AS other, sent AS at FROM messages UNION ALL SELECT recipient_id, id / 3, sent FROM letters) t GROUP BY 1, 2;
+SELECT * FROM v WHERE user_id = 1 ORDER BY n DESC, other LIMIT 20;
+SELECT * FROM v WHERE user_id = 1 ORDER BY last DESC LIMIT 20;
+
+VIEW v () AS SELECT u.id, u.name, t.points FROM (SELECT id, sum(points) AS points FROM (SELECT user_id AS id, 1 AS points FROM reactions UNION ALL SELECT user_id, 5 FROM members UNION ALL SELECT sender_id, 2 FROM messages) t GROUP BY 1) t JOIN users u USING (id) ORDER BY points DESC, id LIMIT 10;
+SELECT * FROM v;
+
+VIEW v () AS SELECT u.id, u.name, sum(points) AS points FROM (SELECT user_id AS id, 1 AS points FROM reactions UNION ALL SELECT user_id, 5 FROM members) t JOIN users u USING (id) GROUP BY u.id ORDER BY points DESC, id LIMIT 10;
+SELECT * FROM v;
 
 VIEW v (room_id) AS SELECT room_id, id, count(*) OVER (PARTITION BY room_id) AS total FROM messages;
 SELECT * FROM v WHERE room_id = 1 ORDER BY id DESC LIMIT 20;

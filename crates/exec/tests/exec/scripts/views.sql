@@ -198,3 +198,17 @@ LEFT JOIN votes v ON v.story_id = s.id LEFT JOIN comments c ON c.story_id = s.id
 
 CREATE MATERIALIZED VIEW repeated_pairs WITH (key = 'story_id') AS
 SELECT story_id, c.author, sum(v.weight), count(c.parent) FROM votes v LEFT JOIN comments c USING (story_id) GROUP BY 1, 2;
+
+CREATE MATERIALIZED VIEW neighbours WITH (key = 'story_id') AS
+SELECT story_id, id, lag(author, 2, 9) OVER w, lead(parent) OVER w FROM comments WINDOW w AS (PARTITION BY story_id ORDER BY id DESC)
+ORDER BY id;
+CREATE INDEX ON neighbours (id);
+
+CREATE MATERIALIZED VIEW neighbours_by_two WITH (key = 'weight') AS
+SELECT weight, story_id, user_id, lag(user_id) OVER w, lead(story_id, 3) OVER w FROM votes
+WINDOW w AS (PARTITION BY weight ORDER BY story_id, user_id DESC) ORDER BY story_id DESC, user_id;
+
+CREATE MATERIALIZED VIEW involvement WITH (key = 'author') AS
+SELECT author, story_id, count(*) AS n, max(x), min(x), sum(x), avg(x), bool_and(x > 1), bool_or(x > 2)
+FROM (SELECT author, story_id, parent AS x FROM comments UNION ALL SELECT user_id, story_id, weight FROM votes
+      UNION ALL SELECT author, score, id FROM stories) t GROUP BY 1, 2 ORDER BY n DESC, story_id;
