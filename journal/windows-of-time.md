@@ -40,6 +40,15 @@ The exception is a ranking in which several rows refer to one count. Finding tho
 
 A write that a move has overtaken is derived again only if one of its rows has crossed an edge in between, or a stored row that it went by has changed.
 
+## A window for each aggregate, and upper bounds
+
+`count(*) FILTER (WHERE at > now() - interval '1 day')` beside an all-time count needs two windows in one group. Stored groups could have had a window for each aggregate, but
+a move and the leader would then have had to know that. Instead each window has stored groups of its own, and a stored join puts them beside the groups of all rows. A group is
+then still one row of a table, so it can be ranked or summed again. The price is one more stored row for each write.
+
+A window has a list of edges, each of which a move treats alone. The week before last could also have been one window less another. But a difference of `numeric` sums
+can have more digits after the point than the true sum has, and it cannot tell a sum of zero from a sum of no rows without two more counts.
+
 ## Wrong guesses
 
 - **That `now() - interval` only rises.** A month before 31 March at 11:00 is 28 February at 11:00, which is before a month before the 30th at 13:00. A day
@@ -56,5 +65,5 @@ A write that a move has overtaken is derived again only if one of its rows has c
   There is one window time, so a shard that cannot be read stops all windows.
 - While the window time lags, a read of a window waits for it, for up to 5 s. Only then is it a one-off query, with no cache. At first it did not wait, so a busy
   cluster that lagged would have set every reader scanning.
-- `min` and `max` are not stored over a window: the next one is a read, and would conflict with the group's writers. Nor is an upper bound such as `at <= now()`,
+- `min` and `max` are not stored over a window: the next one is a read, and would conflict with the group's writers. Nor is an upper bound near the present, such as `at <= now()`,
   which would hide a new row from its own writer until the next move.

@@ -6,16 +6,16 @@
 use weir_plan::{Catalog, Window};
 use weir_types::{Change, PackedRow, Result, TableId, Value};
 
-/// Where the edge of a window is at two times.
+/// Where the edges of a window are at two times.
 pub(crate) struct Edges<'a> {
     window: &'a Window,
-    from: Value,
-    to: Value,
+    from: Vec<Value>,
+    to: Vec<Value>,
 }
 
 impl<'a> Edges<'a> {
     pub fn of(window: &'a Window, (from, to): (i64, i64)) -> Result<Edges<'a>> {
-        Ok(Edges { window, from: window.edge_at(from)?, to: window.edge_at(to)? })
+        Ok(Edges { window, from: window.edges_at(from)?, to: window.edges_at(to)? })
     }
 
     pub fn column(&self) -> usize {

@@ -78,6 +78,8 @@ struct Above {
     is_keyed: bool,
     /// Only some are kept, and not the first.
     is_picked: bool,
+    /// Only the first are kept.
+    is_cut: bool,
 }
 
 impl<'a> Review<'a> {
@@ -87,7 +89,7 @@ impl<'a> Review<'a> {
         is_keyed: bool,
     ) -> Vec<(Waste, String, &'static str)> {
         let mut review = Review { compiled, catalog, found: Vec::new() };
-        review.visit(&compiled.step, Above { is_keyed, is_picked: false });
+        review.visit(&compiled.step, Above { is_keyed, is_picked: false, is_cut: false });
         review.found
     }
 
@@ -99,11 +101,20 @@ impl<'a> Review<'a> {
             Step::Limit { limit, .. } => {
                 // The first rows of a whole table are as cheap as those of a key.
                 let is_cut = limit.partition.is_empty() && limit.count.is_some();
+                above.is_cut |= is_cut;
                 above.is_keyed &= !(is_cut || limit.numbering.is_some()) || self.tests_key(step);
             }
             _ => {}
         }
-        step.inputs().into_iter().for_each(|input| self.visit(input, above));
+        for (nth, input) in step.inputs().into_iter().enumerate() {
+            // The right side of a hash join is read whole, however few rows are wanted.
+            let is_held = nth == 1
+                && matches!(step, Step::Join(join) if matches!(join.method, Method::Hash(_)));
+            self.visit(
+                input,
+                Above { is_picked: above.is_picked || is_held && above.is_cut, ..above },
+            );
+        }
         // A sort above another waste is only its consequence.
         let has_other = self.found.len() > earlier;
         let found = match step {
@@ -113,7 +124,7 @@ impl<'a> Review<'a> {
             Step::Limit { input, limit }
                 if limit.numbering.is_some() && limit.count.is_none() && above.is_picked =>
             {
-                let why = "a row's number, or its neighbour, depends on all the rows before it";
+                let why = "a row's number depends on all the rows before it, and a neighbour is looked up only for a page in an indexed order, if the window's order has no NULLs";
                 (!self.has_few(input, &[])).then_some((Waste::Numbers, why))
             }
             Step::Aggregate(grouping) => {
@@ -164,7 +175,7 @@ impl<'a> Review<'a> {
         let has = |is_meant: fn(&Step) -> bool| input.all().any(is_meant);
         Some(match () {
             () if ranges.iter().any(|test| test.contains(&is_time)) => {
-                "which rows count depends on the time"
+                "which rows count depends on the time, and only counts and sums between bounds of one column are stored, with no upper bound near now()"
             }
             () if !ranges.is_empty() => {
                 "the rows that count are a range whose end is given by the read or by another row"

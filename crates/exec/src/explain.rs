@@ -265,7 +265,10 @@ pub fn describe_stored(table: &Table, catalog: &Catalog) -> String {
                 Some(column) => column_name(groups.source, column, catalog).to_owned(),
                 None => expr.to_string(),
             });
-            let within = groups.window.iter().map(|window| window.test(window.edge.clone()));
+            let within = groups
+                .window
+                .iter()
+                .map(|window| window.test(window.edges.iter().map(|edge| edge.value.clone())));
             let (source, filter) = (
                 table_name(groups.source, catalog),
                 clause("where", within.chain(groups.filter.clone())),

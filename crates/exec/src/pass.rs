@@ -233,7 +233,10 @@ fn counting(groups: &Groups, time: i64) -> Result<Selection> {
     let moved = |column| groups.key.len() + read.partition_point(|&known| known < column);
     let aggregates = linear.iter().map(|aggregate| aggregate.map_columns(moved)).collect();
     let reduce = Reduce::Aggregate { group: (0..groups.key.len()).collect(), aggregates };
-    let within = groups.window.as_ref().map(|w| w.edge_at(time).map(|e| w.test(Expr::Literal(e))));
+    let within = groups
+        .window
+        .as_ref()
+        .map(|w| w.edges_at(time).map(|at| w.test(at.into_iter().map(Expr::Literal))));
     let filter = in_turn(within.transpose()?.into_iter().chain(groups.filter.clone()).collect());
     Ok(Selection { filter, project: Some(project.collect()), reduce })
 }

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use weir_expr::SortKey;
-use weir_plan::{Range, RowOrder, Window, WindowTime};
+use weir_expr::{Comparison, SortKey};
+use weir_plan::{Edge, Range, RowOrder, WindowTime};
 use weir_types::{Change, IndexId, Key, PackedRow, Result, TableId};
 
 use crate::limits::{MAX_CROSSING_BYTES, MAX_CROSSING_ROWS};
@@ -14,23 +14,25 @@ use crate::{Consequences, Transaction};
 
 impl Transaction {
     /// The consequences of moving the window time on `to` a later one. A window is unfit if too many rows cross
-    /// its edge. The indexes that are `backfilled` may be used, though they are not ready.
+    /// an edge of it. The indexes that are `backfilled` may be used, though they are not ready.
     pub async fn move_windows(&self, to: i64, backfilled: &[IndexId]) -> Result<Consequences> {
         let (catalog, from) = (&self.scope.shared.stored, self.scope.shared.snapshot.window_time());
         assert!(from < to, "the window time only moves forward");
-        // Windows with the same test share a read.
-        let mut tests = Vec::<((TableId, &Window), Vec<TableId>)>::new();
+        // Windows with the same edge share a read.
+        let mut tests = Vec::<((TableId, usize, &Edge), Vec<TableId>)>::new();
         for (id, source, window) in catalog.windows().filter(|(id, ..)| catalog.is_maintained(*id))
         {
-            match tests.iter_mut().find(|(test, _)| *test == (source, window)) {
-                Some((_, ids)) => ids.push(id),
-                None => tests.push(((source, window), vec![id])),
+            for test in window.edges.iter().map(|edge| (source, window.column, edge)) {
+                match tests.iter_mut().find(|(known, _)| *known == test) {
+                    Some((_, ids)) => ids.push(id),
+                    None => tests.push((test, vec![id])),
+                }
             }
         }
         // A row is listed once, though it may cross several edges.
         let (mut rows, mut room, mut unfit) = (BTreeMap::new(), MAX_CROSSING_BYTES, Vec::new());
-        for ((source, window), ids) in tests {
-            let search = self.crossing((source, window), (from, to), room, backfilled);
+        for (test @ (source, ..), ids) in tests {
+            let search = self.crossing(test, (from, to), room, backfilled);
             let Some(found) = search.await? else {
                 unfit.extend(ids);
                 continue;
@@ -39,30 +41,35 @@ impl Transaction {
             room -= found.iter().map(|row| row.as_bytes().len()).sum::<usize>();
             rows.extend(found.into_iter().map(|row| ((source, row.key(primary)), row)));
         }
+        unfit.sort_unstable();
+        unfit.dedup();
         let listed = |((table, _), row)| Change { table, before: None, after: Some(row) };
         let time = WindowTime { from, to, crossing: rows.into_iter().map(listed).collect() };
         self.derive((&[], None, time), unfit, backfilled).await
     }
 
-    /// The rows of `source` that are within `window` at only one of two times, unless they are too many, take more
+    /// The rows of `source` whose `column` is within `edge` at only one of two times, unless they are too many, take more
     /// than `room`, or cannot be found.
     async fn crossing(
         &self,
-        (source, window): (TableId, &Window),
+        (source, column, edge): (TableId, usize, &Edge),
         (from, to): (i64, i64),
         mut room: usize,
         backfilled: &[IndexId],
     ) -> Result<Option<Vec<PackedRow>>> {
         let catalog = &self.scope.shared.stored;
-        // The least sort key of a row that is within the window. NULLs come last, and are never within.
+        // The least sort key of a row that is on the upper side of the edge. NULLs come last, and are never within.
         let start_at = |time| {
-            let edge = window.edge_at(time).ok().filter(|edge| !edge.is_null())?;
-            let key = Key::of([edge]);
-            Some(if window.includes_edge { key } else { key.past() })
+            let key = Key::of([edge.at(time).ok().filter(|place| !place.is_null())?]);
+            Some(if matches!(edge.comparison, Comparison::Ge | Comparison::Lt) {
+                key
+            } else {
+                key.past()
+            })
         };
         let index = catalog.indexes_of(source).iter().find(|index| {
             (index.ready || backfilled.contains(&index.id))
-                && index.sort_key(index.columns[0]) == SortKey::ascending(window.column)
+                && index.sort_key(index.columns[0]) == SortKey::ascending(column)
         });
         let (Some(index), Some(a), Some(b)) = (index, start_at(from), start_at(to)) else {
             return Ok(None);

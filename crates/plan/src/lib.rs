@@ -34,8 +34,8 @@ pub use premise::{Premise, Premises, RowsRead, is_redefined};
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use stored::{
-    Advice, Corrections, Derivation, Derived, Fact, Groups, Part, Question, Staleness, StoredJoin,
-    Upkeep, Window, WindowTime,
+    Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,
+    StoredJoin, Upkeep, Window, WindowTime,
 };
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use write::{

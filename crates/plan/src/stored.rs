@@ -51,36 +51,51 @@ impl Groups {
 
 /// A test of a row against the time, such as `created_at > now() - interval '1 day'`.
 ///
-/// Its `now()` is the cluster's *window time*, which follows the log's in steps. The edge need not always
+/// Its `now()` is the cluster's *window time*, which follows the log's in steps. An edge need not always
 /// rise with the time: a month before noon on 31 March is earlier than a month before the evening of the 30th.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
     /// The column of the source that is tested.
     pub column: usize,
-    /// Whether a row that is exactly at the edge is within. Any that is above it is.
-    pub includes_edge: bool,
-    /// It reads the time and nothing else.
-    pub edge: Expr,
+    /// What the column must pass. There is at least one.
+    pub edges: Vec<Edge>,
+}
+
+/// One bound of a [`Window`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edge {
+    /// How a value within the window compares with it: `<`, `<=`, `>` or `>=`.
+    pub comparison: Comparison,
+    /// Where it is. This reads the time and nothing else.
+    pub value: Expr,
+}
+
+impl Edge {
+    /// Where it is at `time`.
+    pub fn at(&self, time: i64) -> Result<Value> {
+        self.value.eval(&[], &Context::new(&[], time))
+    }
 }
 
 impl Window {
-    /// Where the edge is at `time`.
-    pub fn edge_at(&self, time: i64) -> Result<Value> {
-        self.edge.eval(&[], &Context::new(&[], time))
+    /// Where each edge is at `time`.
+    pub fn edges_at(&self, time: i64) -> Result<Vec<Value>> {
+        self.edges.iter().map(|edge| edge.at(time)).collect()
     }
 
-    /// Whether a row with `value` in the column is within, when the edge is at `edge`.
-    pub fn contains(&self, value: &Value, edge: &Value) -> bool {
-        !value.is_null() && !edge.is_null() && self.comparison().holds(value.sql_cmp(edge))
+    /// Whether a row with `value` in the column is within, when the edges are at `places`.
+    pub fn contains(&self, value: &Value, places: &[Value]) -> bool {
+        self.edges.iter().zip(places).all(|(edge, place)| {
+            !value.is_null() && !place.is_null() && edge.comparison.holds(value.sql_cmp(place))
+        })
     }
 
     /// The same, as a test of a row.
-    pub fn test(&self, edge: Expr) -> Expr {
-        Expr::Column(self.column).compare(self.comparison(), edge)
-    }
-
-    fn comparison(&self) -> Comparison {
-        if self.includes_edge { Comparison::Ge } else { Comparison::Gt }
+    pub fn test(&self, places: impl IntoIterator<Item = Expr>) -> Expr {
+        let test = |(edge, place): (&Edge, Expr)| {
+            Expr::Column(self.column).compare(edge.comparison, place)
+        };
+        Expr::and(self.edges.iter().zip(places).map(test))
     }
 }
 

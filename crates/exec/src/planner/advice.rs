@@ -157,7 +157,7 @@ fn upkeep_of(table: &Table, catalog: &Catalog) -> Vec<Plan> {
                 pinned(groups.source, &key).aggregate(Vec::new(), vec![of.clone()])
             };
             let first = key.get(..1).map(|first| pinned(groups.source, first));
-            let leaving = groups.window.iter().map(|window| window.test(Expr::Param(0)));
+            let leaving = groups.window.iter().map(|window| window.test((0..).map(Expr::Param)));
             let leaving = leaving.map(|test| rows(groups.source).filter(test));
             extremes.map(extreme).chain(first).chain(leaving).collect()
         }

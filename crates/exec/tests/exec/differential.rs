@@ -485,7 +485,8 @@ fn random_windows() {
     fn add_windows(plan: &mut Plan, edge: &Expr, random: &mut Generator) {
         plan.children_mut().into_iter().for_each(|input| add_windows(input, edge, random));
         if matches!(plan, Plan::Table { .. }) && !random.one_in(3) {
-            let comparison = if random.one_in(2) { Comparison::Gt } else { Comparison::Ge };
+            let comparison =
+                [Comparison::Gt, Comparison::Ge, Comparison::Lt, Comparison::Le][random.below(4)];
             let test = Expr::Column(random.below(plan.width())).compare(comparison, edge.clone());
             *plan = plan.clone().filter(test);
         }
@@ -555,6 +556,8 @@ fn usual_windows() {
             "SELECT r.b, r.a, sum(t.c), count(*) FILTER (WHERE s.d > {EDGE})
              FROM r LEFT JOIN t ON t.d = r.a LEFT JOIN s ON s.b = r.a GROUP BY r.a"
         ),
+        format!("SELECT b, count(*) AS n, sum(c) FROM s WHERE d BETWEEN {EDGE} AND {EDGE} + 1 GROUP BY b"),
+        format!("SELECT b, sum(c) FILTER (WHERE d < ({EDGE}) * 2), count(*) AS n FROM {recent} s GROUP BY b"),
         // A move changes both the edge of the outer window and its source.
         format!(
             "SELECT b, count(*) AS n FROM (SELECT b, c, count(*) AS n FROM {recent} s GROUP BY b, c) pairs

@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
-use weir_plan::{JoinKey, JoinKind, Plan, Window};
+use weir_plan::{Edge, JoinKey, JoinKind, Plan, Window};
 use weir_types::Value;
 
 use super::split::or_of_no_rows;
@@ -56,13 +56,33 @@ fn is_zero(value: &Value) -> bool {
     }
 }
 
+/// Whether an upper `edge` stays close to the time, as in `at <= now()`. Every new row would then be beyond it
+/// until the window time had caught up, and its writer would not see it counted.
+///
+/// It is told by how the edge moves and where it is, at a time that is in the middle of an hour and a month.
+fn hides_new_rows(edge: &Edge) -> bool {
+    const SECOND: i64 = 1_000_000;
+    const TIME: i64 = 1_700_000_000 * SECOND;
+    // A local time may be so far behind the log's.
+    const FARTHEST_ZONE: i64 = 12 * 3600 * SECOND;
+    match (edge.at(TIME), edge.at(TIME + SECOND)) {
+        (Ok(first), Ok(second)) if first == second => false,
+        (Ok(Value::Timestamp(first)), _) => first >= TIME - FARTHEST_ZONE,
+        (Ok(Value::Int(seconds)), _) => seconds >= (TIME - FARTHEST_ZONE) / SECOND,
+        _ => true,
+    }
+}
+
 impl Planner<'_> {
-    /// The window that `tests` are, if each keeps the rows whose column is above something that depends on the time.
-    ///
-    /// The opposite test is not stored. New rows are about at its edge, so they would not count until the window
-    /// time had caught up with them.
+    /// The window that `tests` are, if each bounds the same column by something that depends on the time.
     pub(super) fn as_window(&self, tests: &[Expr]) -> Option<Window> {
-        let (test, others) = tests.split_first()?;
+        let edges = tests.iter().map(|test| self.as_edge(test));
+        let (columns, edges): (Vec<_>, _) = edges.collect::<Option<_>>()?;
+        Some(Window { column: columns.into_iter().all_equal_value().ok()?, edges })
+    }
+
+    /// The column that `test` bounds, and how.
+    fn as_edge(&self, test: &Expr) -> Option<(usize, Edge)> {
         let Expr::Compare(comparison, a, b) = test else { return None };
         let (column, comparison, number) = match (&**a, &**b) {
             (&Expr::Column(column), &Expr::Param(number)) => (column, *comparison, number),
@@ -70,20 +90,14 @@ impl Planner<'_> {
             _ => return None,
         };
         let constant = self.constants.get(number.checked_sub(self.first_constant)?)?;
-        let mut edge = constant.is_of_view.then(|| constant.expr.clone())?;
-        let includes_edge = comparison == Comparison::Ge;
-        if !others.is_empty() {
-            // The later edge counts. If either is NULL no row is within, and the result is NULL too.
-            let other = self.as_window(others)?;
-            ((other.column, other.includes_edge) == (column, includes_edge)).then_some(())?;
-            let later =
-                |a: &Expr, b: &Expr| (a.clone().compare(Comparison::Ge, b.clone()), a.clone());
-            let branches = vec![later(&edge, &other.edge), later(&other.edge, &edge)];
-            edge = Expr::Case { branches, otherwise: Box::new(Expr::NULL) };
-        }
-        let is_fit =
-            (includes_edge || comparison == Comparison::Gt) && nodes(&edge) <= MAX_STORED_NODES;
-        is_fit.then_some(Window { column, includes_edge, edge })
+        let edge = Edge { comparison, value: constant.is_of_view.then(|| constant.expr.clone())? };
+        let is_fit = nodes(&edge.value) <= MAX_STORED_NODES
+            && match comparison {
+                Comparison::Gt | Comparison::Ge => true,
+                Comparison::Lt | Comparison::Le => !hides_new_rows(&edge),
+                Comparison::Eq | Comparison::Ne => false,
+            };
+        is_fit.then_some((column, edge))
     }
 
     /// The `mapped` rows grouped by `keys`, where some `aggregates` have windows of their own. Both are over

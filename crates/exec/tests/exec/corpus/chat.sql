@@ -138,3 +138,6 @@ SELECT * FROM v;
 
 VIEW v (room_id) AS SELECT room_id, id, count(*) OVER (PARTITION BY room_id) AS total FROM messages;
 SELECT * FROM v WHERE room_id = 1 ORDER BY id DESC LIMIT 20;
+
+VIEW v (room_id) AS SELECT room_id, id, deleted_at, lag(id) OVER (PARTITION BY room_id ORDER BY deleted_at) FROM messages;
+SELECT * FROM v WHERE room_id = 1 ORDER BY deleted_at LIMIT 20; -- grows: NULLs

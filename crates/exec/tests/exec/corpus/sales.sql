@@ -91,3 +91,9 @@ SELECT * FROM v WHERE category_id = 1 ORDER BY sold DESC NULLS LAST, id LIMIT 10
 
 VIEW v (product_id) AS SELECT product_id, count(*) FROM visits WHERE at BETWEEN now() - interval '7 days' AND now() GROUP BY 1;
 SELECT * FROM v WHERE product_id = 1; -- grows: time
+
+VIEW v (product_id) AS SELECT product_id, count(*) FILTER (WHERE at > now() - interval '3 days') AS latest, count(*) FILTER (WHERE at BETWEEN now() - interval '6 days' AND now() - interval '3 days') AS before FROM visits GROUP BY 1;
+SELECT * FROM v WHERE product_id = 1;
+
+VIEW v (product_id) AS SELECT product_id, count(*) FROM visits WHERE at >= current_date - 1 AND at < current_date GROUP BY 1;
+SELECT * FROM v WHERE product_id = 1;

@@ -33,7 +33,10 @@ fn window() -> Window {
         (Expr::Now.equals(Expr::Literal(Value::Timestamp(time))), Expr::literal(edge_at(time)))
     };
     let edge = Expr::Case { branches: (0..64).map(branch).collect(), otherwise: Expr::NULL.into() };
-    Window { column: 2, includes_edge: false, edge }
+    Window {
+        column: 2,
+        edges: vec![weir_plan::Edge { comparison: weir_expr::Comparison::Gt, value: edge }],
+    }
 }
 
 fn by_story(aggregate: Aggregate) -> Groups {
