@@ -45,7 +45,9 @@ impl Planner<'_> {
         aggregates: &[Aggregate],
     ) -> Option<Plan> {
         let Plan::Join { kind, left, right, on, residual: None } = join else { return None };
-        (kind.keeps_right() && !on.is_empty()).then_some(())?;
+        // A volatile argument would differ from one copy of a row to the next.
+        let is_volatile = aggregates.iter().flat_map(Aggregate::exprs).any(Expr::is_volatile);
+        (kind.keeps_right() && !on.is_empty() && !is_volatile).then_some(())?;
         let (stages, width) = (Stages::of(aggregates)?, left.width());
         // The side that a column is of, and its place there. The left is side 0.
         let locate = |column: usize| column.checked_sub(width).map_or((0, column), |c| (1, c));
