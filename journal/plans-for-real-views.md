@@ -21,7 +21,7 @@ None needed a new kind of step or of stored table.
 
 ## Four more rules
 
-A seventh schema, of sales over time, and the reads that still grew led to these. The corpus now has 239 reads. Six of them grow, and each of those has a notice.
+A seventh schema, of sales over time, and the reads that still grew led to these. The corpus now has 240 reads. Six of them grow, and each of those has a notice.
 
 | What read too much | The rule | What was not chosen |
 |---|---|---|
@@ -30,7 +30,7 @@ A seventh schema, of sales over time, and the reads that still grew led to these
 | A page with `lag` or `lead` | Each row looks up the nearest row on one side | Doing so always. A whole partition is cheaper to number twice than to look up row by row |
 | A ranking by an aggregate of a `UNION` | A group comes from the first branch that has it, joined to the later ones. Those joins are ranked, and merged | Stored groups with several sources. That would cost writes less, but is a new kind of stored table |
 
-The last stores two more rows for each group of a later branch. What these rules cost writes was not measured.
+The last stores two more rows for each group of a branch. What these rules cost writes was not measured.
 At first the later branches were ranked whole, and a read passed over every group that an earlier branch had. Now only the groups that are left are ranked.
 
 ## At once, or on evidence

@@ -140,7 +140,7 @@ impl<'a> Planner<'a> {
     }
 
     /// An `aggregate` of a union whose branches are grouped already. In this form, each group comes from the
-    /// first branch that has it, joined to the later ones. Each of those joins can be ranked, and the rankings merged.
+    /// first branch that has it, joined to the later ones. Those joins are stored, and their indexes merged.
     fn with_branches_joined(&mut self, aggregate: &Plan, outputs: &[Expr]) -> Option<Plan> {
         let Plan::Aggregate { input, group, aggregates } = aggregate else { return None };
         let Plan::Union(branches) = &**input else { return None };
@@ -167,8 +167,8 @@ impl<'a> Planner<'a> {
             }
             let rows =
                 joined.project(outputs.iter().map(|expr| expr.substitute(&values)).collect());
-            // Earlier branches may have nearly all of this one's groups, so those that are left are stored.
-            if nth == 0 { Some(rows) } else { self.stored_whole(&rows) }
+            // Earlier branches may have nearly all of this one's groups, so only those that are left are kept.
+            self.stored_whole(&rows)
         };
         (0..branches.len()).map(from).collect::<Option<_>>().map(Plan::Union)
     }

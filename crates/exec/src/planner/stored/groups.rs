@@ -59,15 +59,16 @@ impl Planner<'_> {
         }
         if let Plan::Union(branches) = input {
             let stages = Stages::of(aggregates)?;
-            // A branch whose rows are distinct already needs nothing stored.
-            let is_distinct =
-                |branch| aggregates.is_empty() && is_unique(branch, group, &self.catalog);
-            let as_they_are = branches.iter().map(is_distinct).collect_vec();
-            let partial =
-                branches.iter().zip(as_they_are).map(|(branch, as_it_is)| match as_it_is {
-                    true => Some(branch.clone().select(group.iter().copied())),
-                    false => self.stored_aggregate(branch, group, &stages.partial),
-                });
+            let is_steady = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable);
+            let partial = branches.iter().map(|branch| {
+                if !(is_steady && is_unique(branch, group, &self.catalog)) {
+                    return self.stored_aggregate(branch, group, &stages.partial);
+                }
+                // Each of its groups is one row, so it needs nothing stored.
+                let values = stages.partial.iter().map(|of| of.of_copies(Expr::literal(1_i64)));
+                let keys = columns(group.iter().copied()).into_iter().map(Some);
+                Some(branch.clone().project(keys.chain(values).collect::<Option<_>>()?))
+            });
             let (merge, finish) = stages.second(group.len());
             let all = Plan::Union(partial.collect::<Option<_>>()?);
             return Some(all.aggregate((0..group.len()).collect(), merge).project(finish));

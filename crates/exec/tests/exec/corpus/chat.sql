@@ -141,3 +141,6 @@ SELECT * FROM v WHERE room_id = 1 ORDER BY id DESC LIMIT 20;
 
 VIEW v (room_id) AS SELECT room_id, id, deleted_at, lag(id) OVER (PARTITION BY room_id ORDER BY deleted_at) FROM messages;
 SELECT * FROM v WHERE room_id = 1 ORDER BY deleted_at LIMIT 20; -- grows: NULLs
+
+VIEW v () AS SELECT id, sum(points) AS points FROM (SELECT id, seen AS points FROM users UNION ALL SELECT user_id, 5 FROM reactions) t GROUP BY 1 ORDER BY points DESC, id LIMIT 10;
+SELECT * FROM v;
