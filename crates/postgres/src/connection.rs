@@ -151,7 +151,7 @@ impl Connection {
 
     /// Waits for more input. The session must hear of it, because reads are fresh as of sending.
     pub(crate) async fn receive(&mut self) -> Result<()> {
-        self.wire.admit(self.session.turnstile()).await?;
+        self.wire.admit(self.session.admission_queue()).await?;
         self.wire.receive().await?;
         self.session.input_arrived();
         Ok(())

@@ -4,7 +4,6 @@
 //! end of that client's connection. What statements mean is for [`weir_worker::Session`] to know.
 
 mod backend;
-mod benches;
 mod cancel;
 mod connection;
 mod copy;
@@ -15,6 +14,7 @@ mod implicit;
 mod login;
 mod pipeline;
 mod startup;
+mod task_pool;
 mod wire;
 
 use std::time::Duration;
@@ -23,9 +23,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use weir_net::Listener;
 use weir_worker::Worker;
 
-use crate::benches::Benches;
 use crate::cancel::Sessions;
 use crate::connection::Connection;
+use crate::task_pool::TaskPool;
 use crate::wire::Wire;
 
 /// How many sessions a worker serves at once, unless it is told otherwise.
@@ -39,7 +39,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
     let sessions = Sessions::new(max_connections);
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
-    let mut benches = Benches::new(worker.threads());
+    let mut tasks = TaskPool::new(worker.threads());
     loop {
         match listener.accept().await {
             Ok(_) if (open.get() as usize).saturating_sub(SPARE_CONNECTIONS) >= max_connections => {
@@ -47,7 +47,7 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
             Ok(socket) => {
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
-                benches.seat(Box::pin(async move {
+                tasks.spawn(Box::pin(async move {
                     let wire = Wire::new(socket, worker.buffer_budget().lease());
                     Connection::serve(wire, worker, &sessions).await;
                     open.dec();

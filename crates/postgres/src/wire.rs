@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
 use weir_plan::OutputColumn;
 use weir_types::{Budget, Error, Result, SqlState};
-use weir_worker::{Interrupt, Lease, Rows, Ticket, TransactionStatus, Turnstile};
+use weir_worker::{Admission, AdmissionQueue, Interrupt, Lease, Rows, TransactionStatus};
 
 use crate::backend::Output;
 use crate::frontend::{announced_length, frame_length, violation};
@@ -78,13 +78,13 @@ pub(crate) struct Wire {
     pub input: BytesMut,
     /// The most that `input` has grown to.
     input_bytes: usize,
-    /// For both buffers, apart from a frame that has a ticket.
+    /// For both buffers, apart from a frame that has an admission.
     lease: Lease,
     /// Whether the lease was refused, so that the buffers must be kept small.
     cramped: bool,
     /// Room for a large frame, while it arrives and is handled.
-    ticket: Option<Ticket>,
-    /// Whether the ticket is for the frame that is arriving.
+    admission: Option<Admission>,
+    /// Whether the admission is for the frame that is arriving.
     admitted: bool,
     pub output: Output,
     /// How many bytes came before `output`.
@@ -103,7 +103,7 @@ impl Wire {
             input_bytes: 0,
             lease,
             cramped: false,
-            ticket: None,
+            admission: None,
             admitted: false,
             output: Output::default(),
             sent: 0,
@@ -160,16 +160,16 @@ impl Wire {
     }
 
     /// Waits until there is room for the frame that is arriving. If there is none, skips the frame.
-    pub(crate) async fn admit(&mut self, turnstile: &Turnstile) -> Result<()> {
+    pub(crate) async fn admit(&mut self, admission_queue: &AdmissionQueue) -> Result<()> {
         if self.admitted {
             return Ok(());
         }
-        self.ticket = None;
+        self.admission = None;
         let Some(length) = self.large_frame() else { return Ok(()) };
         let missing = length - self.input.len();
-        match Box::pin(turnstile.enter(length * FRAME_COPIES)).await {
-            Ok(ticket) => {
-                (self.ticket, self.admitted) = (Some(ticket), true);
+        match Box::pin(admission_queue.enter(length * FRAME_COPIES)).await {
+            Ok(admission) => {
+                (self.admission, self.admitted) = (Some(admission), true);
                 self.input.reserve(missing + READ_BYTES);
                 Ok(())
             }

@@ -34,7 +34,7 @@ pub(crate) async fn explain(
 ) -> Result<Rows> {
     let head = worker.stream().head();
     let text = match statement {
-        Statement::Ddl(ddl) => rehearse(ddl, &head)?,
+        Statement::Ddl(ddl) => dry_run(ddl, &head)?,
         _ => describe(statement, catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
@@ -42,7 +42,7 @@ pub(crate) async fn explain(
 }
 
 /// What a schema change would scan and build. Nothing is changed.
-fn rehearse(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
+fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
     let mut draft = Draft::new(head);
     let mut text = String::new();
     for notice in draft.stage(ddl, head.entry.time)? {

@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use weir_types::{Budget, Error, Lease, Memory, Result, SqlState};
 
-use crate::room::{Hall, crowded};
+use crate::grant::{MemoryGrants, crowded};
 
 /// How long a large message waits for its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -26,7 +26,7 @@ pub(crate) struct Shares {
     pub script_bytes: usize,
     pub pool: Memory,
     /// For the rows of running statements and open transactions.
-    pub statements: Hall,
+    pub statements: MemoryGrants,
     /// For connections and their prepared statements.
     pub sessions: Budget,
     /// For the large unnamed statements of idle connections, which must not shut out new ones.
@@ -39,9 +39,9 @@ pub(crate) struct Shares {
     /// For the large values that the store computes for a read.
     pub selections: Budget,
     /// For large messages from clients.
-    pub messages: Turnstile,
+    pub messages: AdmissionQueue,
     /// For what long statements are parsed into. It is entered after `messages`, never before.
-    pub trees: Turnstile,
+    pub trees: AdmissionQueue,
 }
 
 impl Shares {
@@ -53,14 +53,14 @@ impl Shares {
         Shares {
             window_bytes,
             script_bytes,
-            statements: Hall::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
+            statements: MemoryGrants::new(pool.assured_budget(pool_bytes / 2, pool_bytes / 8)),
             sessions: pool.assured_budget(session_bytes, session_bytes),
             unnamed_statements: pool.assured_budget(pool_bytes / 4, pool_bytes / 32),
             buffers: pool.assured_budget(pool_bytes / 8, pool_bytes / 32),
             fills: pool.assured_budget(pool_bytes / 2, pool_bytes / 16),
             selections: pool.assured_budget(pool_bytes / 2, pool_bytes / 16),
-            messages: Turnstile::new(&pool, pool_bytes / 4),
-            trees: Turnstile::new(&pool, pool_bytes / 4),
+            messages: AdmissionQueue::new(&pool, pool_bytes / 4),
+            trees: AdmissionQueue::new(&pool, pool_bytes / 4),
             pool,
         }
     }
@@ -68,22 +68,22 @@ impl Shares {
 
 /// A budget for work whose size is known before it starts, and which can therefore wait its turn.
 #[derive(Clone)]
-pub struct Turnstile {
+pub struct AdmissionQueue {
     budget: Budget,
     bytes: usize,
     kibibytes: Arc<Semaphore>,
 }
 
-/// Room behind a [`Turnstile`], until it is dropped.
-pub struct Ticket {
+/// Room behind an [`AdmissionQueue`], until it is dropped.
+pub struct Admission {
     // Dropped first, so that whoever is next finds the bytes free.
     _lease: Lease,
     _turn: OwnedSemaphorePermit,
 }
 
-impl Turnstile {
-    fn new(pool: &Memory, bytes: usize) -> Turnstile {
-        Turnstile {
+impl AdmissionQueue {
+    fn new(pool: &Memory, bytes: usize) -> AdmissionQueue {
+        AdmissionQueue {
             budget: pool.assured_budget(bytes, bytes / 8),
             bytes,
             kibibytes: Arc::new(Semaphore::new(bytes >> 10)),
@@ -92,7 +92,7 @@ impl Turnstile {
 
     /// Waits for room for `bytes`. Fails with `53200` if there never could be any, and with `57P03`
     /// if there has been none for long.
-    pub async fn enter(&self, bytes: usize) -> Result<Ticket> {
+    pub async fn enter(&self, bytes: usize) -> Result<Admission> {
         let Some(kibibytes) = u32::try_from(bytes >> 10).ok().filter(|_| bytes <= self.bytes)
         else {
             let detail = format!(
@@ -103,14 +103,14 @@ impl Turnstile {
                 .with_detail(detail)
                 .with_hint("Send less at a time, or raise --memory."));
         };
-        let ticket = async {
+        let admission = async {
             let turn = self.kibibytes.clone().acquire_many_owned(kibibytes).await;
             let mut lease = self.budget.lease();
             while lease.resize(bytes).is_err() {
                 sleep(POLL).await;
             }
-            Ticket { _lease: lease, _turn: turn.expect("the semaphore is never closed") }
+            Admission { _lease: lease, _turn: turn.expect("the semaphore is never closed") }
         };
-        timeout(PATIENCE, ticket).await.map_err(|_| crowded())
+        timeout(PATIENCE, admission).await.map_err(|_| crowded())
     }
 }

@@ -17,10 +17,10 @@ use weir_types::fuel::{self, Meter};
 use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId, Value};
 
 use crate::Worker;
+use crate::grant::MemoryGrant;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
-use crate::rehearsal::{Foreseen, Rehearsal};
-use crate::room::Room;
+use crate::prefetch::{Prefetched, Prefetcher};
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::writes::{Job, verb};
@@ -39,19 +39,24 @@ pub(crate) struct Workspace {
 }
 
 impl Workspace {
-    /// A workspace whose rows are charged to `room`.
-    pub(crate) fn within(room: Room, worker: &Worker, step: Arc<Step>, purpose: Purpose) -> Self {
-        let (catalog, budget) = (step.state.catalog.clone(), room.budget().clone());
-        let snapshot = StoreAt::new(worker, step, purpose, room);
+    /// A workspace whose rows are charged to `grant`.
+    pub(crate) fn within(
+        grant: MemoryGrant,
+        worker: &Worker,
+        step: Arc<Step>,
+        purpose: Purpose,
+    ) -> Self {
+        let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
+        let snapshot = StoreAt::new(worker, step, purpose, grant);
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
         Workspace { transaction, snapshot }
     }
 
     /// Moves on to a later `step`, up to which nothing that was read has changed, and to `catalog`.
     pub(crate) fn move_to(&mut self, step: Arc<Step>, catalog: Arc<Catalog>) {
-        let (StoreAt { worker, purpose, room, .. }, stored) =
+        let (StoreAt { worker, purpose, grant, .. }, stored) =
             (&*self.snapshot, step.state.catalog.clone());
-        self.snapshot = StoreAt::new(worker, step, *purpose, room.clone());
+        self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
         self.transaction.move_to(self.snapshot.clone(), stored, catalog);
     }
 
@@ -87,7 +92,7 @@ impl Workspace {
             binding.view_read.as_ref().map(|read| &read.program),
             context,
         )?;
-        Ok(self.snapshot.room.stream(move || planned.clone().run()))
+        Ok(self.snapshot.grant.stream(move || planned.clone().run()))
     }
 
     /// Runs a write statement. If it fails, it has changed nothing.
@@ -121,12 +126,12 @@ impl Workspace {
     }
 
     /// Fetches at once the rows that some writes are likely to start with, if it can.
-    pub(crate) async fn foresee(&self, writes: &[&Job], now: i64) {
+    pub(crate) async fn prefetch(&self, writes: &[&Job], now: i64) {
         use Statement::{Delete, Insert, Update};
         let (store, catalog) = (&*self.snapshot, &self.step().state.catalog);
-        let rehearsal = Rehearsal::new(store.shard_count());
+        let prefetcher = Prefetcher::new(store.shard_count());
         let mut transaction =
-            Transaction::new(rehearsal.clone(), catalog.clone(), store.room.budget().clone());
+            Transaction::new(prefetcher.clone(), catalog.clone(), store.grant.budget().clone());
         for Job { binding, input, .. } in writes {
             if Arc::ptr_eq(&binding.catalog, catalog)
                 && let write @ (Insert(_) | Update(_) | Delete(_)) = &binding.statement
@@ -141,8 +146,8 @@ impl Workspace {
             }
         }
         drop(transaction);
-        if let Ok(foreseen) = rehearsal.fetch(store, store.room.budget().lease()).await {
-            store.foreseen.get_or_init(|| foreseen);
+        if let Ok(prefetched) = prefetcher.fetch(store, store.grant.budget().lease()).await {
+            store.prefetched.get_or_init(|| prefetched);
         }
     }
 
@@ -230,15 +235,15 @@ struct StoreAt {
     worker: Worker,
     step: Arc<Step>,
     purpose: Purpose,
-    room: Room,
-    foreseen: OnceLock<Foreseen>,
+    grant: MemoryGrant,
+    prefetched: OnceLock<Prefetched>,
     _pin: Pin,
 }
 
 impl StoreAt {
-    fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose, room: Room) -> Arc<StoreAt> {
-        let (_pin, foreseen) = (worker.pins().pin(step.position), OnceLock::new());
-        Arc::new(StoreAt { worker: worker.clone(), step, purpose, room, foreseen, _pin })
+    fn new(worker: &Worker, step: Arc<Step>, purpose: Purpose, grant: MemoryGrant) -> Arc<StoreAt> {
+        let (_pin, prefetched) = (worker.pins().pin(step.position), OnceLock::new());
+        Arc::new(StoreAt { worker: worker.clone(), step, purpose, grant, prefetched, _pin })
     }
 
     fn submission(&self) -> Submission {
@@ -265,8 +270,8 @@ impl Snapshot for StoreAt {
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
-        let foreseen = self.foreseen.get().and_then(|rows| rows.answer(range));
-        foreseen.or_else(|| self.worker.views().cell(range, self.step.position))
+        let prefetched = self.prefetched.get().and_then(|rows| rows.answer(range));
+        prefetched.or_else(|| self.worker.views().cell(range, self.step.position))
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

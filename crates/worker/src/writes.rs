@@ -23,11 +23,11 @@ use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
 use crate::Worker;
+use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::migration::{Committing, Readiness};
 use crate::outcome::Outcome;
-use crate::room::Room;
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::workspace::{Purpose, Workspace};
@@ -40,7 +40,7 @@ const LOSSES_BEFORE_A_LINE: u32 = 2;
 const MAX_COMBINED: usize = 1024;
 const MAX_COMBINING_TIME: Duration = Duration::from_millis(20);
 /// So many of them have their first lookups made together, if that takes no longer than this.
-const MAX_REHEARSED: usize = 256;
+const MAX_PREFETCHED: usize = 256;
 const MAX_FORESIGHT: Duration = Duration::from_millis(200);
 /// How long a write waits for a shard that does not answer, and how long between its tries.
 const SHARD_PATIENCE: Duration = Duration::from_secs(10);
@@ -64,7 +64,7 @@ pub(crate) struct Job {
     pub binding: Arc<Binding>,
     pub input: Input,
     pub guard: Guard,
-    pub room: Room,
+    pub grant: MemoryGrant,
     pub last_values: weir_exec::LastValues,
     /// What those were before the first attempt, and must be before each.
     pub values_before: weir_exec::SavedValues,
@@ -301,11 +301,11 @@ impl Worker {
         let started = Instant::now();
         let catalog = step.state.catalog.clone();
         let is_spread = step.state.placement.workers.len() > step.state.placement.replication();
-        let mut workspace = Workspace::within(jobs[0].room.clone(), self, step, Purpose::Writing);
+        let mut workspace = Workspace::within(jobs[0].grant.clone(), self, step, Purpose::Writing);
         if is_spread && jobs.len() > 1 {
             // A shard that does not answer is for the jobs to wait for, since they can be cancelled.
-            let foresee = workspace.foresee(&jobs[..jobs.len().min(MAX_REHEARSED)], self.now());
-            let _ = timeout(MAX_FORESIGHT, foresee).await;
+            let prefetch = workspace.prefetch(&jobs[..jobs.len().min(MAX_PREFETCHED)], self.now());
+            let _ = timeout(MAX_FORESIGHT, prefetch).await;
         }
         jobs.iter().for_each(|job| job.last_values.restore(&job.values_before));
         let began_running = Instant::now();

@@ -18,8 +18,8 @@ use weir_types::{Position, Result, ShardId, SqlState, TableId};
 
 use super::check::{Background, Task, passes};
 use super::{Migrations, cut_off};
+use crate::grant::MemoryGrant;
 use crate::losses::{Losses, NARROW_LOSSES, Retry};
-use crate::room::Room;
 
 #[cfg(test)]
 mod tests;
@@ -115,14 +115,14 @@ impl Migrations {
         shard: ShardId,
         mut since: Position,
     ) -> Result<()> {
-        let (task, room) = (Task::Build(table, began), self.0.hall.room());
-        let (builder, mut turn) = (self.0.endpoint.host().random(), room.turn_to_write());
+        let (task, grant) = (Task::Build(table, began), self.0.grants.grant());
+        let (builder, mut turn) = (self.0.endpoint.host().random(), grant.turn_to_write());
         loop {
             // A pass must see the corrections of the one before it, or it would make them again.
             let step = self.reach(since).await.map_err(|_| cut_off())?;
             let (measured_at, _pin) = (step.position, self.0.pins.pin(step.position));
             let pass = async {
-                let transaction = self.background(task, &step, &room)?;
+                let transaction = self.background(task, &step, &grant)?;
                 let mut pass = transaction.pass((table, shard), &step.state.backfilled())?;
                 while let Some(rows) = pass.next().await? {
                     // Parts of equal size, so that the last is not a few rows with a round trip of their own.
@@ -130,7 +130,7 @@ impl Migrations {
                     for rows in rows.chunks(size.max(1)).map(<[_]>::to_vec) {
                         let corrections =
                             Corrections { table, shard, began, builder, measured_at, rows };
-                        let correction = self.correct(task, corrections, &room);
+                        let correction = self.correct(task, corrections, &grant);
                         since =
                             since.max(self.0.shards.backfills().gently_in_turn(correction).await?);
                     }
@@ -148,12 +148,17 @@ impl Migrations {
 
     /// Gives the position at which the rows are right. If it fails for a reason that passes, they may or
     /// may not have been corrected, and another builder must measure them again.
-    async fn correct(&self, task: Task, corrections: Corrections, room: &Room) -> Result<Position> {
+    async fn correct(
+        &self,
+        task: Task,
+        corrections: Corrections,
+        grant: &MemoryGrant,
+    ) -> Result<Position> {
         let (stream, mut losses) = (&self.0.stream, Losses::default());
         for _ in 0..MAX_TRIES {
             let (step, started) = (stream.head(), Instant::now());
             let (transaction, backfilled) =
-                (self.background(task, &step, room)?, step.state.backfilled());
+                (self.background(task, &step, grant)?, step.state.backfilled());
             let mut submission = self.empty_submission(step.position);
             let _lease = attach(
                 &mut submission,
@@ -176,10 +181,10 @@ impl Migrations {
         Err(cut_off())
     }
 
-    fn background(&self, task: Task, step: &Arc<Step>, room: &Room) -> Result<Transaction> {
+    fn background(&self, task: Task, step: &Arc<Step>, grant: &MemoryGrant) -> Result<Transaction> {
         task.is_running(step).then_some(()).ok_or_else(cut_off)?;
         let snapshot =
             Background { migrations: self.clone(), step: step.clone(), task, part: None };
-        Ok(Transaction::new(Arc::new(snapshot), step.state.catalog.clone(), room.budget().clone()))
+        Ok(Transaction::new(Arc::new(snapshot), step.state.catalog.clone(), grant.budget().clone()))
     }
 }

@@ -139,10 +139,10 @@ impl Migrations {
             }
             let part = (!is_reflexive).then_some((table, shard));
             let snapshot = Background { migrations: self.clone(), step: step.clone(), task, part };
-            let room = self.0.hall.room();
+            let grant = self.0.grants.grant();
             let transaction =
-                Transaction::new(Arc::new(snapshot), catalog.clone(), room.budget().clone());
-            let mut turn = room.turn_to_write();
+                Transaction::new(Arc::new(snapshot), catalog.clone(), grant.budget().clone());
+            let mut turn = grant.turn_to_write();
             while let Err(error) = transaction.verify(constraint, step.entry.time).await {
                 turn.wait_after(error).await?;
             }

@@ -23,9 +23,9 @@ use super::footprint::reshapes;
 use super::phases::Phases;
 use super::{Draft, Migrations, concurrent_change, cut_off, detached};
 use crate::Worker;
+use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
-use crate::room::Room;
 use crate::workspace::{Observed, Purpose, Workspace, check_remain};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,7 +38,7 @@ const COPIES_OF_FLIGHT: usize = 6;
 pub struct Load {
     worker: Worker,
     guard: Guard,
-    room: Room,
+    grant: MemoryGrant,
     hold: Hold,
     observed: Observed,
     copy: CopyIn,
@@ -108,13 +108,13 @@ impl Migrations {
     }
 }
 
-/// Memory for flights as large as `room` can spare, and their size. The smallest take their turn.
-async fn lease_flights(room: &Room) -> Result<(Lease, usize)> {
+/// Memory for flights as large as `grant` can spare, and their size. The smallest take their turn.
+async fn lease_flights(grant: &MemoryGrant) -> Result<(Lease, usize)> {
     let (least, most) = FLIGHT_BYTES;
-    let mut bytes = (room.budget().available() / 4 / COPIES_OF_FLIGHT).clamp(least, most);
-    let mut turn = room.turn_to_write();
+    let mut bytes = (grant.budget().available() / 4 / COPIES_OF_FLIGHT).clamp(least, most);
+    let mut turn = grant.turn_to_write();
     loop {
-        match room.budget().charge(COPIES_OF_FLIGHT * bytes) {
+        match grant.budget().charge(COPIES_OF_FLIGHT * bytes) {
             Ok(lease) => return Ok((lease, bytes)),
             Err(error) => turn.wait_after(error).await?,
         }
@@ -126,12 +126,12 @@ impl Load {
     /// Begins to stage the rows of `copy`. It will commit only if what was `observed` still holds.
     pub(crate) async fn begin(
         worker: &Worker,
-        (guard, room): (Guard, Room),
+        (guard, grant): (Guard, MemoryGrant),
         (copy, premises): (&CopyIn, Premises),
         mut observed: Observed,
         now: i64,
     ) -> Result<Load> {
-        let (flights, flight_bytes) = guard.run(lease_flights(&room)).await?;
+        let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
         let declaring = worker.migrations().declare_load(worker, &copy.bound, &mut observed);
         let (hold, declared) = guard.run(declaring).await.map_err(harmless)?;
         let step = worker.reach(declared).await?;
@@ -144,7 +144,7 @@ impl Load {
             premises,
             reported: (Instant::now(), 0),
             guard,
-            room,
+            grant,
             hold,
             observed,
             now,
@@ -183,8 +183,8 @@ impl Load {
 
     async fn rows_of(&self, lines: &[Row], head: Arc<Step>) -> Result<Vec<Row>> {
         let Workspace { mut transaction, .. } =
-            Workspace::within(self.room.clone(), &self.worker, head, Purpose::Writing);
-        let mut turn = self.room.turn_to_write();
+            Workspace::within(self.grant.clone(), &self.worker, head, Purpose::Writing);
+        let mut turn = self.grant.turn_to_write();
         loop {
             match transaction.rows_of_copy(&self.copy, lines, &Context::at(self.now)).await {
                 Err(error) => turn.wait_after(error).await?,

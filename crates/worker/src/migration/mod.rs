@@ -49,9 +49,9 @@ pub use self::progress::MigrationFacts;
 pub(crate) use self::progress::progress;
 pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
+use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
 use crate::pins::Pins;
-use crate::room::Hall;
 
 /// Even an idle log moves many times a second, so a worker that hears nothing for this long is cut
 /// off.
@@ -69,7 +69,7 @@ struct Parts {
     stream: Stream,
     shards: Shards,
     pins: Pins,
-    hall: Hall,
+    grants: MemoryGrants,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
@@ -88,7 +88,7 @@ impl Migrations {
         stream: Stream,
         shards: Shards,
         pins: Pins,
-        hall: Hall,
+        grants: MemoryGrants,
     ) -> Migrations {
         let (turn, held, rebuilds, fan_out, lessons) = Default::default();
         let learning = Semaphore::new(MAX_LEARNING);
@@ -97,7 +97,7 @@ impl Migrations {
             stream,
             shards,
             pins,
-            hall,
+            grants,
             turn,
             held,
             rebuilds,

@@ -34,7 +34,7 @@ impl Migrations {
     /// Goes on until it fails.
     pub(super) async fn move_windows(&self) -> Result<()> {
         // The stride is the furthest that one move may go. After an outage, it may take many to catch up.
-        let (room, mut stride, mut refusals) = (self.0.hall.room(), i64::MAX, 0);
+        let (grant, mut stride, mut refusals) = (self.0.grants.grant(), i64::MAX, 0);
         loop {
             let step = self.until(|step| step.entry.time > step.state.window_time).await?;
             let (started, pin) = (Instant::now(), self.0.pins.pin(step.position));
@@ -42,7 +42,7 @@ impl Migrations {
             let to = step.entry.time.min(from.saturating_add(stride));
             let snapshot = Arc::new(Foreground { migrations: self.clone(), step: step.clone() });
             let transaction =
-                Transaction::new(snapshot, state.catalog.clone(), room.budget().clone());
+                Transaction::new(snapshot, state.catalog.clone(), grant.budget().clone());
             let mut consequences = transaction.move_windows(to, &state.backfilled()).await?;
             drop(pin);
             let half = MIN_STRIDE_MICROS.max((to - from) / 2);

@@ -144,7 +144,7 @@ impl Session {
         let has_snapshot = self.pinned_catalog().is_some();
         let observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
-        let bounds = (self.guard.clone(), self.room.clone());
+        let bounds = (self.guard.clone(), self.grant.clone());
         let premises = copying.0.premises_under(&copying.0.catalog);
         let mut load =
             Load::begin(&self.worker, bounds, (copying.plan(), premises), observed, self.now())

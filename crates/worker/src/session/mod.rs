@@ -35,14 +35,14 @@ pub use self::load::{Copying, Gathered};
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
 use self::transaction::Transaction;
+use crate::grant::MemoryGrant;
 use crate::interrupt::{Guard, Interrupt};
 use crate::losses::Losses;
 use crate::migration::Request;
 use crate::outcome::{CopyOut, Outcome, Rows};
-use crate::room::Room;
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
-use crate::{Ticket, Turnstile, Worker, explain, writes};
+use crate::{Admission, AdmissionQueue, Worker, explain, writes};
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,11 +110,11 @@ pub struct Session {
     losses: Losses,
     last_values: LastValues,
     guard: Guard,
-    room: Room,
+    grant: MemoryGrant,
     /// Whether the error that is about to be reported has ended a block.
     has_lost_block: bool,
     /// Room for the last long text that was parsed, until the session rests.
-    parsing: Option<Ticket>,
+    parsing: Option<Admission>,
     notices: Vec<Notice>,
 }
 
@@ -122,7 +122,7 @@ impl Session {
     /// A session with the default settings, which has seen nothing. Its client knows it as `process_id`.
     pub fn new(worker: Worker, process_id: i32) -> Session {
         Session {
-            room: worker.shares().statements.room(),
+            grant: worker.shares().statements.grant(),
             has_lost_block: false,
             worker,
             process_id,
@@ -173,12 +173,12 @@ impl Session {
 
     /// Memory for the rows that a statement brings, out of what all statements share.
     pub fn lease(&self) -> Lease {
-        self.room.budget().lease()
+        self.grant.budget().lease()
     }
 
     /// What the session's statements, cursors and portals are charged to.
     pub fn budget(&self) -> &weir_types::Budget {
-        self.room.budget()
+        self.grant.budget()
     }
 
     /// Charges for a result that stays open, as a cursor or a portal, and for `bytes` besides.
@@ -188,7 +188,7 @@ impl Session {
     }
 
     /// What a large message must pass before it is read from the client.
-    pub fn turnstile(&self) -> &Turnstile {
+    pub fn admission_queue(&self) -> &AdmissionQueue {
         &self.worker.shares().messages
     }
 
@@ -286,7 +286,7 @@ impl Session {
 
     /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
     pub fn abort(&mut self, error: Error) -> Error {
-        let mut error = self.room.excuse(error);
+        let mut error = self.grant.excuse(error);
         self.conceal_values(&mut error);
         let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
         // Only a client that said BEGIN expects 40001. All else that can be run again has been.

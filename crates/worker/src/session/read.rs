@@ -280,7 +280,7 @@ impl Session {
     }
 
     pub(super) fn workspace(&self, step: Arc<Step>, purpose: Purpose) -> Workspace {
-        let mut workspace = Workspace::within(self.room.clone(), &self.worker, step, purpose);
+        let mut workspace = Workspace::within(self.grant.clone(), &self.worker, step, purpose);
         workspace.transaction.draw_for(&self.last_values);
         workspace
     }

@@ -350,7 +350,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = self.binding_of_write(statement, input).await?;
         let (guard, now) = (self.guard.clone(), self.now());
-        let mut turn = self.room.turn_to_write();
+        let mut turn = self.grant.turn_to_write();
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;

@@ -53,7 +53,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.batching.apart = self.batching.apart.saturating_sub(1);
         self.await_news().await?;
-        let mut turn = self.room.turn_to_write();
+        let mut turn = self.grant.turn_to_write();
         let saved = self.last_values.save();
         loop {
             match self.run_write(statement, input, &saved).await {
@@ -130,9 +130,9 @@ impl Session {
     }
 
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
-        let (guard, room) = (self.guard.clone(), self.room.clone());
+        let (guard, grant) = (self.guard.clone(), self.grant.clone());
         let (last_values, values_before) = (self.last_values.clone(), saved.clone());
-        Job { binding, input, guard, room, last_values, values_before }
+        Job { binding, input, guard, grant, last_values, values_before }
     }
 
     /// The result of a job, unless it is to be run again.

@@ -2,8 +2,8 @@
 //!
 //! The runtime serves its tasks in turn. Were each of ten thousand busy connections a task, the stream
 //! and the proofs of freshness would wait behind all of them at every step, until no read could be
-//! served. So connections share *benches*: a bench is one task, and runs one of its connections in each
-//! turn. While there are few connections, each has a bench to itself.
+//! served. So connections share tasks, each of which runs one of its connections in each
+//! turn. While there are few connections, each has a task to itself.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,21 +16,21 @@ use parking_lot::Mutex;
 use slab::Slab;
 
 /// Enough that their replies from other workers still come in batches.
-const BENCHES_PER_THREAD: usize = 64;
+const TASKS_PER_THREAD: usize = 64;
 
 type Work = BoxFuture<'static, ()>;
 
-pub(crate) struct Benches {
-    benches: Vec<Arc<Bench>>,
+pub(crate) struct TaskPool {
+    tasks: Vec<Arc<SharedTask>>,
     limit: usize,
 }
 
 #[derive(Default)]
-struct Bench {
+struct SharedTask {
     /// Has each connection once at most.
     queue: Mutex<VecDeque<Turn>>,
-    task: AtomicWaker,
-    seated: AtomicUsize,
+    waker: AtomicWaker,
+    connections: AtomicUsize,
 }
 
 enum Turn {
@@ -39,44 +39,45 @@ enum Turn {
 }
 
 /// Wakes one connection.
-struct Seat {
-    bench: Arc<Bench>,
+struct Slot {
+    task: Arc<SharedTask>,
     number: usize,
     is_queued: AtomicBool,
 }
 
-impl Benches {
-    pub(crate) fn new(threads: usize) -> Benches {
-        Benches { benches: Vec::new(), limit: threads * BENCHES_PER_THREAD }
+impl TaskPool {
+    pub(crate) fn new(threads: usize) -> TaskPool {
+        TaskPool { tasks: Vec::new(), limit: threads * TASKS_PER_THREAD }
     }
 
-    /// Runs `work` to its end, on the emptiest bench.
-    pub(crate) fn seat(&mut self, work: Work) {
-        let seated = |bench: &&Arc<Bench>| bench.seated.load(Ordering::Relaxed);
-        let emptiest = self.benches.iter().min_by_key(seated);
-        let bench = match emptiest.filter(|b| seated(b) == 0 || self.benches.len() == self.limit) {
-            Some(bench) => bench,
+    /// Runs `work` to its end, on the emptiest task.
+    pub(crate) fn spawn(&mut self, work: Work) {
+        let connections = |task: &&Arc<SharedTask>| task.connections.load(Ordering::Relaxed);
+        let emptiest = self.tasks.iter().min_by_key(connections);
+        let task = match emptiest.filter(|b| connections(b) == 0 || self.tasks.len() == self.limit)
+        {
+            Some(task) => task,
             None => {
-                let bench = self.benches.push_mut(Arc::default());
-                tokio::spawn(bench.clone().run());
-                bench
+                let task = self.tasks.push_mut(Arc::default());
+                tokio::spawn(task.clone().run());
+                task
             }
         };
-        bench.seated.fetch_add(1, Ordering::Relaxed);
-        bench.enqueue(Turn::First(work));
+        task.connections.fetch_add(1, Ordering::Relaxed);
+        task.enqueue(Turn::First(work));
     }
 }
 
-impl Bench {
+impl SharedTask {
     fn enqueue(&self, turn: Turn) {
         self.queue.lock().push_back(turn);
-        self.task.wake();
+        self.waker.wake();
     }
 
     async fn run(self: Arc<Self>) {
-        let mut seats: Slab<(Work, Arc<Seat>, Waker)> = Slab::new();
+        let mut slots: Slab<(Work, Arc<Slot>, Waker)> = Slab::new();
         std::future::poll_fn(|context| {
-            self.task.register(context.waker());
+            self.waker.register(context.waker());
             let mut queue = self.queue.lock();
             let Some(turn) = queue.pop_front() else { return Poll::Pending };
             if !queue.is_empty() {
@@ -86,17 +87,17 @@ impl Bench {
             let number = match turn {
                 Turn::Next(number) => number,
                 Turn::First(work) => {
-                    let (bench, number) = (self.clone(), seats.vacant_key());
-                    let seat = Arc::new(Seat { bench, number, is_queued: AtomicBool::new(false) });
-                    seats.insert((work, seat.clone(), seat.into()))
+                    let (task, number) = (self.clone(), slots.vacant_key());
+                    let slot = Arc::new(Slot { task, number, is_queued: AtomicBool::new(false) });
+                    slots.insert((work, slot.clone(), slot.into()))
                 }
             };
-            // A seat's last holder may have been woken after it had left.
-            let Some((work, seat, waker)) = seats.get_mut(number) else { return Poll::Pending };
-            seat.is_queued.swap(false, Ordering::AcqRel);
+            // A slot's last holder may have been woken after it had left.
+            let Some((work, slot, waker)) = slots.get_mut(number) else { return Poll::Pending };
+            slot.is_queued.swap(false, Ordering::AcqRel);
             if work.as_mut().poll(&mut Context::from_waker(waker)).is_ready() {
-                drop(seats.remove(number));
-                self.seated.fetch_sub(1, Ordering::Relaxed);
+                drop(slots.remove(number));
+                self.connections.fetch_sub(1, Ordering::Relaxed);
             }
             Poll::Pending
         })
@@ -104,26 +105,26 @@ impl Bench {
     }
 }
 
-impl Wake for Seat {
+impl Wake for Slot {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
         if !self.is_queued.swap(true, Ordering::AcqRel) {
-            self.bench.enqueue(Turn::Next(self.number));
+            self.task.enqueue(Turn::Next(self.number));
         }
     }
 }
 
 #[tokio::test]
-async fn busy_connections_all_get_turns_and_delay_another_task_by_one_turn_a_bench() {
-    const CONNECTIONS: usize = 100 * BENCHES_PER_THREAD;
+async fn busy_connections_all_get_turns_and_delay_another_task_by_one_turn_each() {
+    const CONNECTIONS: usize = 100 * TASKS_PER_THREAD;
     const TURNS_EACH: usize = 3;
-    let (mut benches, turns) = (Benches::new(1), Arc::new(AtomicUsize::new(0)));
+    let (mut tasks, turns) = (TaskPool::new(1), Arc::new(AtomicUsize::new(0)));
     for _ in 0..CONNECTIONS {
         let turns = turns.clone();
-        benches.seat(Box::pin(async move {
+        tasks.spawn(Box::pin(async move {
             for _ in 0..TURNS_EACH {
                 turns.fetch_add(1, Ordering::Relaxed);
                 tokio::task::yield_now().await;
@@ -134,7 +135,7 @@ async fn busy_connections_all_get_turns_and_delay_another_task_by_one_turn_a_ben
     while seen < CONNECTIONS * TURNS_EACH {
         tokio::spawn(async {}).await.unwrap();
         let now = turns.load(Ordering::Relaxed);
-        assert!(now - seen <= 4 * BENCHES_PER_THREAD, "waited for {} turns", now - seen);
+        assert!(now - seen <= 4 * TASKS_PER_THREAD, "waited for {} turns", now - seen);
         seen = now;
     }
 }

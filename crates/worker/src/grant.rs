@@ -30,35 +30,35 @@ const MAX_SETTLINGS: u32 = 6;
 
 /// The memory of all statements, and their line for it. Clones share everything.
 #[derive(Clone)]
-pub(crate) struct Hall {
+pub(crate) struct MemoryGrants {
     pub budget: Budget,
     line: Arc<Mutex<()>>,
 }
 
-impl Hall {
-    pub fn new(budget: Budget) -> Hall {
-        Hall { budget, line: Arc::default() }
+impl MemoryGrants {
+    pub fn new(budget: Budget) -> MemoryGrants {
+        MemoryGrants { budget, line: Arc::default() }
     }
 
-    pub fn room(&self) -> Room {
-        Room { account: Account::new(&self.budget), line: self.line.clone() }
+    pub fn grant(&self) -> MemoryGrant {
+        MemoryGrant { account: Account::new(&self.budget), line: self.line.clone() }
     }
 }
 
-/// One session's part of the [`Hall`]. Clones share everything.
+/// One session's part of the [`MemoryGrants`]. Clones share everything.
 #[derive(Clone)]
-pub(crate) struct Room {
+pub(crate) struct MemoryGrant {
     account: Account,
     line: Arc<Mutex<()>>,
 }
 
-impl Room {
+impl MemoryGrant {
     pub fn budget(&self) -> &Budget {
         self.account.budget()
     }
 
     pub fn turn_to_write(&self) -> Turn {
-        Turn { room: self.clone(), is_write: true, reserved: 0, deadline: None, settlings: 0 }
+        Turn { grant: self.clone(), is_write: true, reserved: 0, deadline: None, settlings: 0 }
     }
 
     /// The rows of a query, which `start` runs again for as long as none has been given out.
@@ -71,8 +71,8 @@ impl Room {
                 let error = match batches.try_next().await {
                     Ok(None) => return Ok(stream::empty().boxed()),
                     Ok(first) => {
-                        let room = turn.room.clone();
-                        let rest = batches.map_err(move |error| room.excuse(error));
+                        let grant = turn.grant.clone();
+                        let rest = batches.map_err(move |error| grant.excuse(error));
                         return Ok::<_, Error>(stream::iter(first.map(Ok)).chain(rest).boxed());
                     }
                     Err(error) => error,
@@ -98,7 +98,7 @@ impl Room {
 
 /// One statement's tries. What has been set aside for it goes back when this is dropped.
 pub(crate) struct Turn {
-    room: Room,
+    grant: MemoryGrant,
     is_write: bool,
     reserved: usize,
     deadline: Option<Instant>,
@@ -109,9 +109,11 @@ pub(crate) struct Turn {
 impl Turn {
     /// Returns when the statement that failed with `error` should run again, or gives its last word.
     pub async fn wait_after(&mut self, error: Error) -> Result<()> {
-        let limit = self.room.budget().limit();
+        let limit = self.grant.budget().limit();
         let most = limit / 8 * 7;
-        let Some(Shortfall { needed, .. }) = self.room.shortfall(&error) else { return Err(error) };
+        let Some(Shortfall { needed, .. }) = self.grant.shortfall(&error) else {
+            return Err(error);
+        };
         let has_settled = self.settlings == MAX_SETTLINGS;
         if needed > limit || self.reserved == most && (needed > most || has_settled) {
             return Err(error);
@@ -119,12 +121,12 @@ impl Turn {
         let wanted = (4 * needed.max(self.reserved)).clamp(limit / 64, most);
         if self.reserved == most {
             // The budget had room, so it was the pool or the process that had none.
-            self.reserved = self.room.account.reserve(0);
+            self.reserved = self.grant.account.reserve(0);
             sleep(SETTLING * (1 << self.settlings)).await;
             self.settlings += 1;
         }
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
-        if self.is_write && self.room.account.held() == 0 {
+        if self.is_write && self.grant.account.held() == 0 {
             self.queue(needed, wanted).await;
             return Ok(());
         }
@@ -135,11 +137,11 @@ impl Turn {
     async fn queue(&mut self, needed: usize, wanted: usize) {
         let mut absence = GATHERING;
         loop {
-            self.reserved = self.room.account.reserve(0);
-            let first = self.room.line.lock().await;
+            self.reserved = self.grant.account.reserve(0);
+            let first = self.grant.line.lock().await;
             let until = Instant::now() + GATHERING;
             loop {
-                self.reserved = self.room.account.reserve(wanted);
+                self.reserved = self.grant.account.reserve(wanted);
                 if self.reserved == wanted || Instant::now() >= until {
                     break;
                 }
@@ -148,7 +150,7 @@ impl Turn {
             if self.reserved >= wanted.min(needed + needed / 4) {
                 return;
             }
-            self.reserved = self.room.account.reserve(0);
+            self.reserved = self.grant.account.reserve(0);
             drop(first);
             sleep(absence).await;
             absence = (absence * 2).min(MAX_ABSENCE);
@@ -159,7 +161,7 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         if self.reserved > 0 {
-            self.room.account.reserve(0);
+            self.grant.account.reserve(0);
         }
     }
 }
@@ -177,8 +179,8 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn hall() -> Hall {
-        Hall::new(Budget::new(64 * MIB))
+    fn grants() -> MemoryGrants {
+        MemoryGrants::new(Budget::new(64 * MIB))
     }
 
     async fn grow_to(mebibytes: usize, budget: Budget) -> Result<()> {
@@ -190,67 +192,67 @@ mod tests {
         Ok(())
     }
 
-    async fn write(room: Room, mebibytes: usize) -> Result<(), SqlState> {
-        let mut turn = room.turn_to_write();
-        while let Err(error) = grow_to(mebibytes, room.budget().clone()).await {
+    async fn write(grant: MemoryGrant, mebibytes: usize) -> Result<(), SqlState> {
+        let mut turn = grant.turn_to_write();
+        while let Err(error) = grow_to(mebibytes, grant.budget().clone()).await {
             turn.wait_after(error).await.map_err(|error| error.code)?;
         }
         Ok(())
     }
 
-    async fn read(room: Room, mebibytes: usize) -> Result<(), SqlState> {
-        let budget = room.budget().clone();
+    async fn read(grant: MemoryGrant, mebibytes: usize) -> Result<(), SqlState> {
+        let budget = grant.budget().clone();
         let start = move || stream::once(grow_to(mebibytes, budget.clone())).map_ok(|()| vec![]);
-        let mut rows = room.stream(move || start().boxed());
+        let mut rows = grant.stream(move || start().boxed());
         rows.try_next().await.map(drop).map_err(|error| error.code)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_statement_outwaits_other_work_that_fills_the_pool_but_not_for_ever() {
         let pool = weir_types::Memory::new(64 * MIB);
-        let hall = Hall::new(pool.budget(32 * MIB));
+        let grants = MemoryGrants::new(pool.budget(32 * MIB));
         let others = pool.budget(64 * MIB).charge(60 * MIB).unwrap();
-        assert_eq!(write(hall.room(), 10).await, Err(SqlState::OUT_OF_MEMORY));
+        assert_eq!(write(grants.grant(), 10).await, Err(SqlState::OUT_OF_MEMORY));
         let finish = async {
             sleep(Duration::from_secs(10)).await;
             drop(others);
         };
-        assert_eq!(join(write(hall.room(), 10), finish).await.0, Ok(()));
+        assert_eq!(join(write(grants.grant(), 10), finish).await.0, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn in_a_crowd_only_what_could_not_fit_alone_fails() {
-        let (hall, sizes) = (hall(), [1, 3, 20, 40, 55, 65, 500].repeat(4));
-        let reads = join_all(sizes.iter().map(|&size| read(hall.room(), size)));
-        let writes = join_all(sizes.iter().map(|&size| write(hall.room(), size)));
+        let (grants, sizes) = (grants(), [1, 3, 20, 40, 55, 65, 500].repeat(4));
+        let reads = join_all(sizes.iter().map(|&size| read(grants.grant(), size)));
+        let writes = join_all(sizes.iter().map(|&size| write(grants.grant(), size)));
         let due = |&size: &usize| if size > 64 { Err(SqlState::OUT_OF_MEMORY) } else { Ok(()) };
         let due: Vec<_> = sizes.iter().map(due).collect();
         assert_eq!(join(reads, writes).await, (due.clone(), due));
-        assert_eq!(hall.budget.available(), 64 * MIB);
+        assert_eq!(grants.budget.available(), 64 * MIB);
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_holder_delays_a_write_and_sheds_a_read_but_lets_the_small_pass() {
-        let hall = hall();
-        let held = hall.budget.charge(40 * MIB).unwrap();
+        let grants = grants();
+        let held = grants.budget.charge(40 * MIB).unwrap();
         let others = async {
-            assert_eq!(read(hall.room(), 30).await, Err(SqlState::CANNOT_CONNECT_NOW));
-            assert_eq!(read(hall.room(), 10).await, Ok(()));
+            assert_eq!(read(grants.grant(), 30).await, Err(SqlState::CANNOT_CONNECT_NOW));
+            assert_eq!(read(grants.grant(), 10).await, Ok(()));
             sleep(PATIENCE * 10).await;
             drop(held);
         };
-        assert_eq!(join(write(hall.room(), 30), others).await.0, Ok(()));
+        assert_eq!(join(write(grants.grant(), 30), others).await.0, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn two_that_hold_while_they_wait_do_not_wait_for_ever() {
-        let hall = hall();
-        let transaction = async |room: Room| {
-            let _earlier = room.budget().charge(25 * MIB).unwrap();
+        let grants = grants();
+        let transaction = async |grant: MemoryGrant| {
+            let _earlier = grant.budget().charge(25 * MIB).unwrap();
             tokio::task::yield_now().await;
-            write(room, 25).await
+            write(grant, 25).await
         };
-        let (one, other) = join(transaction(hall.room()), transaction(hall.room())).await;
+        let (one, other) = join(transaction(grants.grant()), transaction(grants.grant())).await;
         assert_eq!(one.and(other), Err(SqlState::CANNOT_CONNECT_NOW));
     }
 }
