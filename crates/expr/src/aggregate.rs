@@ -234,7 +234,8 @@ impl Aggregate {
     /// The parts are added up as numerics, which are exact but have no `-0`.
     fn split_float_sum(&self, ty: &Type) -> Split {
         use AggregateFunction::{BoolAnd, Sum};
-        let test = Expr::Call(Function::known("is minus zero(float8)"), self.args.clone());
+        // The terms need not be floats: this may be the second stage of a sum or of an average.
+        let test = Expr::Call(Function::known("is minus zero(T)"), self.args.clone());
         let [sum, is_minus_zero] = [0, 1].map(Expr::Column);
         Split {
             partial: vec![

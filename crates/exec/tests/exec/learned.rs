@@ -148,3 +148,22 @@ fn a_plan_does_not_multiply_with_each_aggregate_that_is_taken_apart() {
     assert!(steps < 20_000, "{steps} steps");
     assert_eq!(database.run(&nested).unwrap(), ["10|28"]);
 }
+
+/// The second stage of such a sum adds exact parts, or counts, and may itself be taken in two stages.
+#[test]
+fn floats_are_summed_in_more_than_two_stages() {
+    let mut database = Database::after(
+        "CREATE TABLE products (id int PRIMARY KEY, category int, weight float8);
+         CREATE TABLE items (id int PRIMARY KEY, product int, price int);
+         CREATE TABLE reviews (id int PRIMARY KEY, product int, stars int);
+         INSERT INTO products VALUES (1, 1, 0.5), (2, 1, '-0');
+         INSERT INTO items VALUES (1, 1, 3), (2, 1, 4), (3, 2, 5);
+         INSERT INTO reviews VALUES (1, 1, 1), (2, 1, 2);
+         CREATE MATERIALIZED VIEW totals WITH (key = 'category') AS
+           SELECT category, p.id, sum(weight) AS weight, avg(weight), sum(price) AS price FROM products p
+           LEFT JOIN items i ON i.product = p.id LEFT JOIN reviews r ON r.product = p.id GROUP BY p.id",
+    );
+    let read = "SELECT id, weight, price FROM totals WHERE category = 1 ORDER BY id";
+    check(&mut database, read, &["1|2|14", "2|-0|5"]);
+    check(&mut database, "SELECT avg FROM totals WHERE category = 1 AND id = 1", &["0.5"]);
+}

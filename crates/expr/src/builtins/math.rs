@@ -129,7 +129,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("scale(numeric) -> int4", |a| ok(a.numeric(0).is_finite().then(|| i32::from(a.numeric(0).scale())))),
     strict("exact value(float8) -> numeric", |a| ok(Numeric::from_f64_exact(a.float(0)))),
     strict("trim_scale(numeric) -> numeric", |a| ok(a.numeric(0).trimmed())),
-    strict("is minus zero(float8) -> boolean", |a| ok(crate::sum::is_minus_zero(a.float(0)))),
+    strict("is minus zero(T) -> boolean", |a| ok(matches!(a.values[0], Value::Float(x) if crate::sum::is_minus_zero(x)))),
     strict("^(numeric, numeric) -> numeric", |a| ok(a.numeric(0).power(a.numeric(1))?)),
     strict("pow(numeric, numeric) -> numeric", |a| ok(a.numeric(0).power(a.numeric(1))?)),
     strict("power(numeric, numeric) -> numeric", |a| ok(a.numeric(0).power(a.numeric(1))?)),
