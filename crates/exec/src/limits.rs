@@ -83,6 +83,8 @@ pub const BUCKET_BITS: [u8; 4] = [6, 12, 18, 64];
 pub const MAX_REPEATED_OPERATORS: usize = 32;
 /// The most operators in all the copies of its input, when an aggregate is taken apart.
 pub const MAX_COPIED_OPERATORS: usize = 512;
+/// The farthest neighbour that `lag` or `lead` looks up. Each row reads all the rows on the way to it.
+pub const MAX_NEIGHBOUR_DISTANCE: u64 = 64;
 /// The most branches of a union that are each joined to all the others, so as to rank its groups.
 pub const MAX_JOINED_BRANCHES: usize = 4;
 /// The largest expression that a stored table may have.

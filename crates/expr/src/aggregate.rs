@@ -4,7 +4,7 @@
 //! divided, because partial sums are exact.
 
 use serde::{Deserialize, Serialize};
-use weir_types::Type;
+use weir_types::{Type, Value};
 
 use crate::cast::Method;
 use crate::{Cast, Comparison, Expr, Function, SortKey};
@@ -148,6 +148,33 @@ impl Aggregate {
             || !self.distinct && matches!(self.function, Count | Sum(_) | Avg(_))
     }
 
+    /// Whether `aggregates` may be computed for a row which their author is not to see: no choice of constants
+    /// makes them fail, or use up the row's fuel.
+    pub fn are_leakproof(aggregates: &[Aggregate]) -> bool {
+        /// Whether `term` is a column or an integer. A sum of any other constant could be made to overflow.
+        fn is_modest(term: &Expr) -> bool {
+            match term {
+                Expr::Column(_) | Expr::Literal(Value::Null | Value::Int(_)) => true,
+                Expr::Coalesce(terms) => terms.iter().all(is_modest),
+                Expr::Case { branches, otherwise } => {
+                    branches.iter().all(|(_, then)| is_modest(then)) && is_modest(otherwise)
+                }
+                _ => false,
+            }
+        }
+        // This call, which a split adds, cannot fail.
+        let computed = |expr: &Expr| match expr {
+            Expr::Call(function, args) if *function == is_minus_zero() => args[0].clone(),
+            _ => expr.clone(),
+        };
+        let mut exprs = aggregates.iter().flat_map(Self::exprs).map(computed).collect();
+        let adds = |of: &&Self| {
+            matches!(of.function, AggregateFunction::Sum(_) | AggregateFunction::Avg(_))
+        };
+        Expr::keep_leakproof(&mut exprs).is_empty()
+            && aggregates.iter().filter(adds).flat_map(|of| &of.args).all(is_modest)
+    }
+
     /// The same result in two stages, unless the second would need every row.
     pub fn split(&self) -> Option<Split> {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, Max, Min, Sum};
@@ -235,7 +262,7 @@ impl Aggregate {
     fn split_float_sum(&self, ty: &Type) -> Split {
         use AggregateFunction::{BoolAnd, Sum};
         // The terms need not be floats: this may be the second stage of a sum or of an average.
-        let test = Expr::Call(Function::known("is minus zero(T)"), self.args.clone());
+        let test = Expr::Call(is_minus_zero(), self.args.clone());
         let [sum, is_minus_zero] = [0, 1].map(Expr::Column);
         Split {
             partial: vec![
@@ -249,6 +276,10 @@ impl Aggregate {
             finish: Expr::when(is_minus_zero, Expr::literal(-0.0), sum),
         }
     }
+}
+
+fn is_minus_zero() -> Function {
+    Function::known("is minus zero(T)")
 }
 
 /// What divides a sum of this type by a count, and the type that it takes the count in.

@@ -8,11 +8,13 @@ use weir_plan::{JoinKey, JoinKind, Numbering, Plan, Top};
 use weir_types::Result;
 
 use super::Planner;
-use super::estimate::{Planned, Want};
+use super::estimate::{KEY_ROWS, Planned, Want};
 use super::facts::{is_never_null, is_unique};
 use super::stored::{columns, without_padding};
 use crate::caveat::sorts_for_limit;
-use crate::limits::{MAX_JOINED_BRANCHES, MAX_OPERATORS_TRIED, MAX_REPEATED_OPERATORS};
+use crate::limits::{
+    MAX_JOINED_BRANCHES, MAX_NEIGHBOUR_DISTANCE, MAX_OPERATORS_TRIED, MAX_REPEATED_OPERATORS,
+};
 
 /// Gives another form of a projection: of this input, with these expressions.
 type Rule<'a> = fn(&mut Planner<'a>, &Plan, &[Expr]) -> Option<Plan>;
@@ -35,7 +37,9 @@ impl<'a> Planner<'a> {
             }
             self.tries_left = MAX_OPERATORS_TRIED;
             let other = self.plan(&plan, Vec::new(), want)?;
-            if (has_limit || other.is_single) && !sorts(&other) {
+            // An aggregate has a single row too, but wants all of its input.
+            let is_lookup = other.is_single && other.cost < KEY_ROWS;
+            if (has_limit || is_lookup) && !sorts(&other) {
                 best = other;
             }
         }
@@ -79,7 +83,8 @@ impl<'a> Planner<'a> {
         partition.iter().sorted().dedup().eq(top.partition.iter().sorted().dedup()).then_some(())?;
         let [by_number] = numbers[..] else { return None };
         let shifted = &of_right[by_number.right];
-        let distance = shifted.children().last()?.as_literal()?.as_int().filter(|&n| n != 0)?;
+        let distance = shifted.children().last()?.as_literal()?.as_int()?;
+        (1..=MAX_NEIGHBOUR_DISTANCE).contains(&distance.unsigned_abs()).then_some(())?;
         (*shifted == number.minus(Expr::literal(distance))).then_some(())?;
 
         // The keys of the order that tell a row from the others. A NULL in one would leave a scan without bounds.
@@ -108,7 +113,7 @@ impl<'a> Planner<'a> {
         let test = is_beyond(&outwards, top.partition.len());
         let pairs =
             plain.clone().select(key.iter().copied()).join(JoinKind::Inner, plain, on, Some(test));
-        let skipped = distance.checked_abs()? - 1;
+        let skipped = distance.abs() - 1;
         let nearest = pairs.top_k(Top {
             partition: (0..key.len()).collect(),
             order: outwards,

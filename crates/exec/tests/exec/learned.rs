@@ -167,3 +167,53 @@ fn floats_are_summed_in_more_than_two_stages() {
     check(&mut database, read, &["1|2|14", "2|-0|5"]);
     check(&mut database, "SELECT avg FROM totals WHERE category = 1 AND id = 1", &["0.5"]);
 }
+
+/// An aggregate may be moved beneath the join that hides a row.
+#[test]
+fn no_error_of_an_aggregate_tells_of_a_row_that_a_join_hides() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int, secret int);
+         CREATE TABLE drafts (id int PRIMARY KEY, topic int, secret int);
+         CREATE TABLE replies (id int PRIMARY KEY, post int);
+         CREATE TABLE approvals (id int PRIMARY KEY, post int);
+         CREATE TABLE released (id int PRIMARY KEY);
+         INSERT INTO posts VALUES (1, 1, 1), (2, 1, 7);
+         INSERT INTO replies VALUES (1, 1), (2, 2), (3, 2);
+         INSERT INTO approvals VALUES (1, 1);
+         INSERT INTO released VALUES (1);
+         CREATE MATERIALIZED VIEW repeated WITH (key = 'topic') AS SELECT p.* FROM posts p
+           JOIN replies r ON r.post = p.id JOIN approvals a ON a.post = p.id;
+         CREATE MATERIALIZED VIEW united WITH (key = 'topic') AS SELECT p.*
+           FROM (SELECT * FROM posts UNION ALL SELECT * FROM drafts) p JOIN released USING (id)",
+    );
+    let read = |view: &str, value: &str| {
+        format!("SELECT id, {value}, count(*) FROM {view} WHERE topic = 1 GROUP BY id")
+    };
+    check(&mut database, &read("repeated", "max(secret)"), &["1|1|1"]);
+    for view in ["repeated", "united"] {
+        for value in [
+            "max(1 / (secret - 7) + 1)",
+            "count(*) FILTER (WHERE 1 / (secret - 7) = 0)",
+            "sum(CASE WHEN secret = 7 THEN 9e131071 ELSE 1 END)",
+        ] {
+            let read = read(view, value);
+            assert_eq!(database.run(&read).unwrap(), ["1|1|1"], "{read}");
+        }
+    }
+}
+
+/// Each row would otherwise read all the rows between itself and its neighbour.
+#[test]
+fn rows_are_numbered_if_their_neighbours_are_far_or_all_are_wanted() {
+    let database = Database::after(
+        "CREATE TABLE readings (id int PRIMARY KEY, site int, value int);
+         CREATE MATERIALIZED VIEW near WITH (key = 'site') AS
+           SELECT site, id, lag(value, 2) OVER (PARTITION BY site ORDER BY id) FROM readings;
+         CREATE MATERIALIZED VIEW far WITH (key = 'site') AS
+           SELECT site, id, lag(value, 5000) OVER (PARTITION BY site ORDER BY id) FROM readings",
+    );
+    let is_numbered = |sql: &str| explain(&database, sql).steps.contains("numbered");
+    assert!(!is_numbered("SELECT * FROM near WHERE site = 1 ORDER BY id LIMIT 9000"));
+    assert!(is_numbered("SELECT * FROM far WHERE site = 1 ORDER BY id LIMIT 9000"));
+    assert!(is_numbered("SELECT sum(lag) FROM near WHERE site = 1"));
+}

@@ -4,6 +4,10 @@
 //! possible (Yan and Larson's *eager aggregation*), which turns `stories LEFT JOIN votes GROUP BY
 //! stories.id` into a join with one counted row for each story. Otherwise the join is stored first, if
 //! each of its rows is one row of some table with what that refers to.
+//!
+//! Below a join, an aggregate meets rows that the join hides. If it fails there in a stored table, that is
+//! only suspended. But an error of a read would tell of the row, so a read computes only what is
+//! [leakproof](Aggregate::are_leakproof).
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
@@ -59,9 +63,10 @@ impl Planner<'_> {
         }
         if let Plan::Union(branches) = input {
             let stages = Stages::of(aggregates)?;
-            let is_steady = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable);
+            let is_plain = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable)
+                && Aggregate::are_leakproof(aggregates);
             let partial = branches.iter().map(|branch| {
-                if !(is_steady && is_unique(branch, group, &self.catalog)) {
+                if !(is_plain && is_unique(branch, group, &self.catalog)) {
                     return self.stored_aggregate(branch, group, &stages.partial);
                 }
                 // Each of its groups is one row, so it needs nothing stored.

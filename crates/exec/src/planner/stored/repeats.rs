@@ -121,6 +121,8 @@ impl Planner<'_> {
     /// `rows` grouped `by` some columns and stored, unless each group is one row already.
     fn reduced(&mut self, rows: &Plan, by: &[usize], aggregates: &[Aggregate]) -> Option<Reduced> {
         if is_unique(rows, by, &self.catalog) {
+            // The read computes these itself, and this join may be below one that hides some of its rows.
+            Aggregate::are_leakproof(aggregates).then_some(())?;
             return Some(Reduced { plan: rows.clone(), keys: by.to_vec(), values: Vec::new() });
         }
         let counted = [&[Aggregate::count_rows()], aggregates].concat();
