@@ -247,7 +247,10 @@ impl Planner<'_> {
             let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
             // A side that is not keyed might not fit in memory, so it is probed if at all possible.
             // And a view does not read all of a key's list, which may be very long, for a part of it.
-            let is_narrower = self.reads_views && each < whole.cost;
+            // But each probe of numbered rows would number a whole partition again.
+            let numbers_all = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none());
+            let is_narrower =
+                self.reads_views && each < whole.cost && !source.plan.operators().any(numbers_all);
             if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed() || is_narrower) {
                 return Ok(candidate);
             }

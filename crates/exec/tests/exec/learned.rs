@@ -217,3 +217,14 @@ fn rows_are_numbered_if_their_neighbours_are_far_or_all_are_wanted() {
     assert!(is_numbered("SELECT * FROM far WHERE site = 1 ORDER BY id LIMIT 9000"));
     assert!(is_numbered("SELECT sum(lag) FROM near WHERE site = 1"));
 }
+
+#[test]
+fn a_partition_is_not_numbered_again_for_each_of_its_rows() {
+    let database = Database::after(
+        "CREATE TABLE readings (id int PRIMARY KEY, site int, sensor int, value int);
+         CREATE MATERIALIZED VIEW shown WITH (key = 'site') AS SELECT * FROM readings",
+    );
+    let read = "SELECT lag(value) OVER (PARTITION BY sensor ORDER BY id) FROM shown WHERE site = 1";
+    let steps = explain(&database, read).steps;
+    assert!(steps.contains("by hashing") && !steps.contains("by lookups"), "{steps}");
+}
