@@ -57,7 +57,7 @@ impl Transaction {
     }
 
     pub(crate) async fn any(&self, plan: Plan, now: i64) -> Result<Option<Row>> {
-        let planned = self.scope.plan(&plan, &[], &Context::at(now))?;
+        let planned = self.scope.plan(&plan, &[], &Context::at(now)).await?;
         Ok(planned.evaluate().next_batch().await?.and_then(|mut rows| rows.pop()))
     }
 

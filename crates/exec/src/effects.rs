@@ -2,16 +2,20 @@
 //!
 //! An expression cannot wait, but a sequence may have to ask the log. So whoever is about to
 //! evaluate expressions over some rows first stocks every value that they could draw.
+//!
+//! A row that proves too costly is evaluated again, aside. What it took the first time is put back, and it
+//! takes the same again. Otherwise a sequence would skip, and chance would favour the cheap outcomes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use weir_expr::{Context, Effects, Expr};
 use weir_plan::Sequence;
-use weir_types::{Error, Result, SequenceId, SqlState};
+use weir_types::{Error, Result, SequenceId, SqlState, fuel};
 
-use crate::scope::Scope;
+use crate::scope::{Scope, Shared};
 
 /// Draws that are reserved but not yet used.
 #[derive(Default)]
@@ -21,6 +25,22 @@ pub(crate) struct Stock {
     pub private: BTreeMap<SequenceId, u64>,
     /// Sequences that were dropped after a statement that draws from them was bound.
     dropped: BTreeMap<SequenceId, Arc<Sequence>>,
+    /// Random numbers that were put back, the next one last.
+    randoms: Vec<u64>,
+    /// What has been taken since the last [attempt](Shared::attempt) began.
+    taken: Vec<Taken>,
+}
+
+enum Taken {
+    Random(u64),
+    Draw {
+        id: SequenceId,
+        draw: u64,
+        is_shared: bool,
+        session: LastValues,
+        /// That session's `currval` of the sequence, and the sequence of its `lastval`.
+        before: (Option<i64>, Option<SequenceId>),
+    },
 }
 
 /// What one session has last drawn from each sequence. Clones share it, and no rollback undoes it.
@@ -56,6 +76,56 @@ impl LastValues {
     /// Forgets everything.
     pub fn clear(&self) {
         *self.0.lock() = Latest::default();
+    }
+}
+
+impl Shared {
+    /// Runs `work`. If that gives nothing, puts back the random numbers and the draws that it took.
+    #[inline]
+    pub fn attempt<T>(&self, work: impl FnOnce() -> Option<T>) -> Option<T> {
+        self.keep_taken();
+        let outcome = work();
+        if outcome.is_none() {
+            self.stock.lock().put_back();
+        }
+        outcome
+    }
+
+    /// Sees that nothing which has been taken so far is put back.
+    #[inline]
+    pub fn keep_taken(&self) {
+        if self.has_taken.load(Relaxed) {
+            self.has_taken.store(false, Relaxed);
+            self.stock.lock().taken.clear();
+        }
+    }
+
+    fn note(&self, stock: &mut Stock, taken: Taken) {
+        if fuel::is_attempt() {
+            stock.taken.push(taken);
+            self.has_taken.store(true, Relaxed);
+        }
+    }
+}
+
+impl Stock {
+    #[cold]
+    fn put_back(&mut self) {
+        for taken in self.taken.drain(..).rev() {
+            match taken {
+                Taken::Random(number) => self.randoms.push(number),
+                Taken::Draw { id, draw, is_shared, session, before: (value, sequence) } => {
+                    match is_shared {
+                        true => self.draws.entry(id).or_default().push_front(draw),
+                        false => _ = self.private.insert(id, draw),
+                    }
+                    let mut latest = session.0.lock();
+                    latest.values.remove(&id);
+                    latest.values.extend(value.map(|value| (id, value)));
+                    latest.sequence = sequence;
+                }
+            }
+        }
     }
 }
 
@@ -115,7 +185,10 @@ pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope) -> BTreeMap<SequenceId, us
 
 impl Effects for Scope {
     fn random(&self) -> u64 {
-        self.shared.snapshot.random()
+        let stock = &mut *self.shared.stock.lock();
+        let number = stock.randoms.pop().unwrap_or_else(|| self.shared.snapshot.random());
+        self.shared.note(stock, Taken::Random(number));
+        number
     }
 
     fn clock(&self) -> i64 {
@@ -138,10 +211,12 @@ impl Effects for Scope {
         };
         let value = value_of(sequence, draw)?;
         let mut latest = self.last_values.0.lock();
-        if latest.values.insert(id, value).is_none() {
+        let before = latest.values.insert(id, value);
+        if before.is_none() {
             latest.values.retain(|&id, _| self.catalog.sequence(id).is_some());
         }
-        latest.sequence = Some(id);
+        let (before, session) = ((before, latest.sequence.replace(id)), self.last_values.clone());
+        self.shared.note(stock, Taken::Draw { id, draw, is_shared, session, before });
         Ok(value)
     }
 

@@ -103,6 +103,12 @@ pub const MAX_ARGUMENT_FUEL: u64 = MAX_TEST_CONSTANTS / (fuel::ROW / fuel::COMPA
 pub const MAX_CROSSING_ROWS: usize = 16 << 10;
 pub const MAX_CROSSING_BYTES: usize = 8 << 20;
 
+/// About what a changed row costs the stored tables above it.
+pub const DERIVED_ROW_FUEL: u64 = 2048;
+/// About what the planner spends on trying an operator one way, and on a node of an expression.
+pub const PLANNED_OPERATOR_FUEL: u64 = 8192;
+pub const PLANNED_NODE_FUEL: u64 = 512;
+
 const _: () = assert!(ROW_FUEL * SORTED_RUN_ROWS as u64 <= fuel::SLICE);
 const _: () = assert!(MAX_BLOCK_JOINS + 2 * MAX_VARIANTS + 1 < u128::BITS as usize);
 const _: () = assert!(FIRST_ROWS < MAX_HEAD_ROWS && MAX_HEAD_ROWS <= PAGE_ROWS);

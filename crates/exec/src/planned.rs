@@ -13,7 +13,7 @@ use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, Tabl
 
 use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
-use crate::planner::{Compiled, Planner, bound, check_argument};
+use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
 use crate::{RowStream, Snapshot};
@@ -40,6 +40,7 @@ impl Program {
         };
         let reads_view = query.plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
         (reads_view && query.plan.operators().all(is_repeatable)).then_some(())?;
+        foresee(&query.plan).ok()?;
         let compiled =
             Planner::new(catalog, None).compile(query.plan.clone(), &query.order).ok()?;
         let (width, mut hasher) = (query.columns.len(), Fingerprinter(Sha256::new()));
@@ -102,7 +103,7 @@ impl Program {
     ) -> Result<Option<PackedRows>> {
         let scope = Scope::new(Shared::new(snapshot, self.catalog.clone(), budget.clone(), false));
         // A constant that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
-        let Ok((params, mut lease)) = scope.arguments(&self.compiled, context) else {
+        let Ok((params, mut lease)) = scope.arguments(&self.compiled, context).await else {
             return Ok(None);
         };
         let mut evaluation = Evaluation::new(&self.compiled.step, &scope, &params, context.now);
@@ -147,43 +148,47 @@ pub struct Planned {
 
 impl Scope {
     /// The statement's parameters, and then the constants of its plan.
-    fn arguments(&self, compiled: &Compiled, context: &Context) -> Result<(Row, Lease)> {
+    async fn arguments(&self, compiled: &Compiled, context: &Context<'_>) -> Result<(Row, Lease)> {
         let given = context.params[..compiled.params].iter().cloned();
         context.params[..compiled.params].iter().try_for_each(check_argument)?;
         if compiled.constants.is_empty() {
             return Ok((given.collect(), self.shared.budget.lease()));
         }
-        let constants = compiled.constants.iter().map(|constant| {
+        let compute = |constant: &Constant| {
             let value = constant.expr.eval(&[], context)?;
             check_argument(&value)?;
             fuel::keep(value.heap_size()).map(|()| value)
-        });
-        self.shared.metered(|| fuel::for_row(|| given.map(Ok).chain(constants).collect()))
+        };
+        let all = || given.clone().map(Ok).chain(compiled.constants.iter().map(compute)).collect();
+        self.shared.compute(|| fuel::for_row(all)).await
     }
 
     /// Plans `plan` for the parameters and the time of `context`. Its constants share the fuel of one
     /// row. Those that there is none left for are computed with each row instead.
-    pub(crate) fn plan(
+    pub(crate) async fn plan(
         &self,
         plan: &Plan,
         order: &[weir_expr::SortKey],
-        context: &Context,
+        context: &Context<'_>,
     ) -> Result<Planned> {
-        let (bound, mut lease) =
-            self.shared.metered(|| Ok(fuel::for_row(|| bound(plan, context))))?;
-        let compiled = Planner::new(&self.catalog, Some(self)).compile(bound, order)?;
-        let mut planned = self.instance(Arc::new(compiled), plan.width(), context)?;
+        let compile = || {
+            foresee(plan)?;
+            let bound = fuel::for_row(|| bound(plan, context));
+            Planner::new(&self.catalog, Some(self)).compile(bound, order).map(Arc::new)
+        };
+        let (compiled, mut lease) = self.shared.compute(compile).await?;
+        let mut planned = self.instance(compiled, plan.width(), context).await?;
         std::mem::swap(&mut planned._constants, &mut lease);
         Ok(planned)
     }
 
-    pub(crate) fn instance(
+    pub(crate) async fn instance(
         &self,
         compiled: Arc<Compiled>,
         width: usize,
-        context: &Context,
+        context: &Context<'_>,
     ) -> Result<Planned> {
-        let (params, _constants) = self.arguments(&compiled, context)?;
+        let (params, _constants) = self.arguments(&compiled, context).await?;
         Ok(Planned { compiled, params, now: context.now, _constants, scope: self.clone(), width })
     }
 }

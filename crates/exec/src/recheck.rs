@@ -56,7 +56,7 @@ impl Transaction {
                 for (at, row) in changed.iter().enumerate() {
                     let shared = &self.scope.shared;
                     shared.yield_if_due().await;
-                    failure = match shared.metered(|| Ok(check.expr.eval(row, &context)))?.0 {
+                    failure = match shared.compute(|| Ok(check.expr.eval(row, &context))).await?.0 {
                         Ok(Value::Bool(false)) => Some(violation::check(table, check, row)),
                         outcome => outcome.err(),
                     };

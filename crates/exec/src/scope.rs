@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub records_reads: bool,
     pub reads: Mutex<Reads>,
     pub stock: Mutex<Stock>,
+    /// Whether the stock has noted anything as taken. It spares most rows the lock.
+    pub has_taken: AtomicBool,
     pub fuel_since_yield: AtomicU64,
 }
 
@@ -47,7 +49,7 @@ impl Shared {
         budget: Budget,
         records_reads: bool,
     ) -> Shared {
-        let (reads, (backfilled, stock, fuel_since_yield)) =
+        let (reads, (backfilled, stock, has_taken, fuel_since_yield)) =
             (Reads::new(&budget).into(), Default::default());
         Shared {
             snapshot,
@@ -57,6 +59,7 @@ impl Shared {
             records_reads,
             reads,
             stock,
+            has_taken,
             fuel_since_yield,
         }
     }

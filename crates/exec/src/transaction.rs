@@ -77,17 +77,17 @@ impl Transaction {
     /// and the time are used.
     ///
     /// The stream does not see later writes. What it reads is recorded as it goes.
-    pub fn query(&self, query: &Query, context: &Context) -> Result<RowStream> {
-        Ok(self.plan(query, None, context)?.run())
+    pub async fn query(&self, query: &Query, context: &Context<'_>) -> Result<RowStream> {
+        Ok(self.plan(query, None, context).await?.run())
     }
 
     /// Plans a [`query`](Self::query), which can then be run any number of times. It needs no planning if
     /// it has a `program`, unless that reads what the transaction has written, or goes by the window time.
-    pub fn plan(
+    pub async fn plan(
         &self,
         query: &Query,
         program: Option<&Program>,
-        context: &Context,
+        context: &Context<'_>,
     ) -> Result<Arc<Planned>> {
         let scope = self.source();
         let suits = |program: &&Program| {
@@ -98,12 +98,14 @@ impl Transaction {
                 && (scope.overlay.is_empty()
                     || !program.tables().into_iter().any(|t| scope.overlay.touches(t)))
         };
-        let instance = |program: &Program| {
-            scope.instance(program.compiled.clone(), program.width, context).ok()
-        };
-        let planned = program.filter(suits).and_then(instance);
-        let planned = planned.map_or_else(|| scope.plan(&query.plan, &query.order, context), Ok)?;
-        Ok(planned.with_width(query.columns.len()))
+        let width = query.columns.len();
+        if let Some(program) = program.filter(suits)
+            && let Ok(planned) =
+                scope.instance(program.compiled.clone(), program.width, context).await
+        {
+            return Ok(planned.with_width(width));
+        }
+        Ok(scope.plan(&query.plan, &query.order, context).await?.with_width(width))
     }
 
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.

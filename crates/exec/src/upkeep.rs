@@ -9,10 +9,14 @@ use weir_expr::{Context, Expr};
 use weir_plan::{
     Corrections, Derivation, Derived, Fact, Plan, Question, Range, Read, Top, WindowTime,
 };
-use weir_types::{Change, Error, IndexId, Key, Lease, PackedRow, Result, SqlState, TableId};
+use weir_types::{
+    Change, Error, IndexId, Key, Lease, PackedRow, Result, SqlState, TableId, aside, fuel,
+};
 
 use crate::Transaction;
-use crate::limits::{FIRST_LOOKAHEAD, FIRST_ROWS, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES};
+use crate::limits::{
+    DERIVED_ROW_FUEL, FIRST_LOOKAHEAD, FIRST_ROWS, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES,
+};
 use crate::overlay::{Overlay, Version};
 use crate::scope::{Scope, Shared};
 
@@ -126,10 +130,16 @@ impl Transaction {
         known: &mut Known,
     ) -> Result<Consequences> {
         let catalog = &self.scope.shared.stored;
+        let rows =
+            changes.len() + time.crossing.len() + corrections.as_ref().map_or(0, |c| c.rows.len());
+        let mut is_long = rows as u64 * DERIVED_ROW_FUEL > fuel::SLICE;
         loop {
             known.facts.values_mut().for_each(|answer| answer.is_used = false);
-            let flow = Flow::new(catalog, (changes, corrections.as_ref(), &time));
-            let Some(changes) = self.complete(flow, &mut unfit, backfilled, known).await? else {
+            let begin = || Flow::new(catalog, (changes, corrections.as_ref(), &time));
+            let flow = if is_long { aside::run(begin).await } else { begin() };
+            let Some(changes) =
+                self.complete((flow, &mut is_long), &mut unfit, backfilled, known).await?
+            else {
                 continue;
             };
             // A row that is right stays right, so the log need not hear of it.
@@ -151,10 +161,10 @@ impl Transaction {
     }
 
     /// Answers the questions of `flow` until it has all the changes. Gives `None` if it finds more tables
-    /// to be `unfit`: it must then start again without them.
+    /// to be `unfit`, or that the flow `is_long`: it must then start again, without them or aside.
     async fn complete(
         &self,
-        mut flow: Flow<'_>,
+        (mut flow, is_long): (Flow<'_>, &mut bool),
         unfit: &mut Vec<TableId>,
         backfilled: &[IndexId],
         known: &mut Known,
@@ -174,7 +184,16 @@ impl Transaction {
                 };
                 known.insert(question.clone(), (fact, Vec::new()));
             };
-            match self.scope.shared.metered(|| Ok(flow.advance(unfit, &mut facts)))?.0 {
+            let advance = || self.scope.shared.metered(|| Ok(flow.advance(unfit, &mut facts)));
+            let outcome = match *is_long {
+                true => Some(aside::run(advance).await),
+                false => fuel::attempt(fuel::SLICE, advance),
+            };
+            let Some(outcome) = outcome else {
+                *is_long = true;
+                break;
+            };
+            match outcome?.0 {
                 Ok(()) => return Ok(Some(flow.derived)),
                 Err(Stop::Unfit(table)) => unfit.push(table),
                 Err(Stop::Unanswered) => {
@@ -306,7 +325,7 @@ impl Transaction {
             }
             _ => unreachable!("{question:?} is not for a search of such a table"),
         };
-        let planned = scope.plan(&plan, &[], &Context::default())?;
+        let planned = scope.plan(&plan, &[], &Context::default()).await?;
         let rows = planned.evaluate().collect(&mut budget.lease()).await?;
         let fact = match question {
             Question::Referrers(..) => {

@@ -99,6 +99,11 @@ impl Aggregate {
     }
 }
 
+/// Fails if an attempt ran out of fuel while it computed `value`. Its row will be added again, so it must not be now.
+fn uncut<T>(value: T) -> Result<T> {
+    if fuel::is_attempt() { fuel::spend(0).map(|()| value) } else { Ok(value) }
+}
+
 impl Accumulator {
     /// Adds `diff` copies of a row. If an argument or the filter fails, nothing changes.
     pub fn update(
@@ -108,19 +113,18 @@ impl Accumulator {
         diff: i64,
         context: &Context,
     ) -> Result<()> {
-        if diff == 0
-            || !aggregate.filter.as_ref().map_or(Ok(true), |filter| filter.holds(row, context))?
-        {
+        let passes = |filter: &crate::Expr| filter.holds(row, context).and_then(uncut);
+        if diff == 0 || !aggregate.filter.as_ref().map_or(Ok(true), passes)? {
             return Ok(());
         }
         match (&mut self.0, aggregate.args.first()) {
             (State::Rows(rows), _) => {
-                let args = aggregate.args.iter().map(|arg| arg.eval(row, context));
+                let args = aggregate.args.iter().map(|arg| arg.eval(row, context).and_then(uncut));
                 let sorted_by = aggregate.order.iter().map(|key| Ok(row[key.column].clone()));
                 rows.add(args.chain(sorted_by).collect::<Result<_>>()?, diff, Row::heap_size);
             }
             (_, Some(arg)) => {
-                let value = arg.operand(row, context)?;
+                let value = uncut(arg.operand(row, context)?)?;
                 // What adding costs depends on the other rows, so it must not make this one fail.
                 fuel::exempt(|| self.add(&value, diff));
             }

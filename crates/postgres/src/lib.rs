@@ -47,11 +47,15 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
             Ok(socket) => {
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
-                tasks.spawn(Box::pin(async move {
-                    let wire = Wire::new(socket, worker.buffer_budget().lease());
-                    Connection::serve(wire, worker, &sessions).await;
-                    open.dec();
-                }));
+                let aside = worker.aside().clone();
+                tasks.spawn(Box::pin(aside.movable(
+                    None,
+                    Box::pin(async move {
+                        let wire = Wire::new(socket, worker.buffer_budget().lease());
+                        Connection::serve(wire, worker, &sessions).await;
+                        open.dec();
+                    }),
+                )));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a SQL connection");

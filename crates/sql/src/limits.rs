@@ -13,6 +13,8 @@ use weir_types::{Error, Result, SqlState, ViewId};
 const MAX_PLAN_DEPTH: usize = 256;
 const MAX_OPERATORS: usize = 5000;
 const MAX_COPIED_NODES: usize = 1_000_000;
+/// About what each of those costs, from its copying to its optimizing.
+const COPIED_NODE_FUEL: u64 = 1024;
 
 /// PostgreSQL's limit on the columns of a join.
 const MAX_WIDTH: usize = 32767;
@@ -38,7 +40,7 @@ impl Default for Budget {
 impl Budget {
     pub fn charge(&mut self, nodes: usize) -> Result<()> {
         self.nodes = self.nodes.checked_sub(nodes).ok_or_else(too_complex)?;
-        Ok(())
+        weir_types::fuel::foresee(nodes as u64 * COPIED_NODE_FUEL)
     }
 
     /// A copy that is sure to have the same value as `expr`.

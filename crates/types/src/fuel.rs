@@ -7,6 +7,7 @@
 //! - One row may spend [`ROW`]. Its evaluation cannot pause, so beyond that it fails with `54000`.
 //! - A loop over rows reads a [`Meter`], and ends its batch or its page when that says so.
 //! - A shortcut that must not wait is an [`attempt`], and leaves costly work to the general path.
+//!   Work that cannot pause is also attempted first, and is done [aside](crate::aside) if it proves long.
 //! - Large values are built [on a lease](on_lease), where a statement can be refused memory.
 //!
 //! The count belongs to the thread, since the work is done deep inside parsers and arithmetic. Each
@@ -89,7 +90,16 @@ fn deduct(fuel: u64) {
 #[inline]
 pub fn spend(fuel: u64) -> Result<()> {
     count(fuel);
-    if TANK.with(|tank| tank.left.get()) == 0 { Err(exhausted()) } else { Ok(()) }
+    if TANK.with(|tank| tank.left.get()) == 0 { Err(refuse(fuel)) } else { Ok(()) }
+}
+
+/// What an attempt could not pay for will be counted when it is done.
+#[cold]
+fn refuse(fuel: u64) -> Error {
+    if is_attempt() {
+        TANK.with(|tank| tank.spent.set(tank.spent.get().wrapping_sub(fuel)));
+    }
+    exhausted()
 }
 
 /// Pays for work whose result a cache may have. The row always pays, so that its outcome does not
@@ -97,6 +107,18 @@ pub fn spend(fuel: u64) -> Result<()> {
 pub fn spend_unless_cached(fuel: u64, is_cached: bool) -> Result<()> {
     deduct(if is_cached { fuel } else { 0 });
     spend(if is_cached { 0 } else { fuel })
+}
+
+/// Pays for work that is about to be done and is no part of a row's, such as planning. Only an [`attempt`] fails.
+#[inline]
+pub fn foresee(fuel: u64) -> Result<()> {
+    if is_attempt() { spend(fuel) } else { exempt(|| spend(fuel)) }
+}
+
+/// Whether the work at hand is an [`attempt`], and so may be thrown away.
+#[inline]
+pub fn is_attempt() -> bool {
+    TANK.with(|tank| tank.is_attempt.get())
 }
 
 /// Runs `work` on the fuel of one row. Inside another limit, it shares that one.
@@ -126,6 +148,15 @@ pub fn attempt<T>(fuel: u64, work: impl FnOnce() -> T) -> Option<T> {
     drop(restore);
     deduct(allowed - left);
     (left > 0).then_some(result)
+}
+
+/// Like [`attempt`], for `work` that changes something, but only once it can no longer run out of fuel.
+/// So if it succeeds it is never thrown away.
+#[inline]
+pub fn attempt_change(fuel: u64, work: impl FnOnce() -> Result<()>) -> Option<Result<()>> {
+    let mut is_done = false;
+    let outcome = attempt(fuel, || work().inspect(|()| is_done = true));
+    outcome.or(is_done.then_some(Ok(())))
 }
 
 /// Puts the limit back as it was, even after a panic.

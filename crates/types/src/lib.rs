@@ -3,6 +3,7 @@
 //! A [`Value`] does not know its [`Type`]. Types are settled when a statement is bound, and are
 //! needed again only where values meet a client.
 
+pub mod aside;
 pub mod datetime;
 mod decode;
 mod error;

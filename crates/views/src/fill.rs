@@ -25,7 +25,7 @@ use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlS
 
 use crate::answers::{Cached, Name};
 use crate::cell::Version;
-use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, MAX_FLIGHTS, MAX_UNBROKEN_FUEL};
+use crate::limits::{FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, MAX_FLIGHTS};
 use crate::version::Dependency;
 use crate::{Answer, Config, ReadError, ViewQuery, Views};
 
@@ -166,7 +166,8 @@ impl Views {
         if let Some(flight) = self.0.flights.lock().get(&name) {
             return Err(flight.subscribe());
         }
-        let mut fill = self.clone().fill(query.clone(), params.into(), name.clone()).boxed();
+        let fill = self.clone().fill(query.clone(), params.into(), name.clone()).boxed();
+        let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
         if let Poll::Ready(outcome) = futures::poll!(&mut fill) {
             return Ok(outcome);
         }
@@ -205,7 +206,7 @@ impl Views {
         }
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (rows, mut used) = self.compute_somewhere(&query, params, &step).await;
+        let (rows, mut used) = self.compute(&query, params, &step).await;
         let rows = match rows.transpose() {
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
@@ -258,34 +259,10 @@ impl Views {
         answer
     }
 
-    /// Computes the rows on this thread, unless that would hold it for too long.
-    async fn compute_somewhere(
-        &self,
-        query: &Arc<ViewQuery>,
-        params: Row,
-        step: &Arc<Step>,
-    ) -> Computed {
-        let compute = || self.clone().compute(query.clone(), params.clone(), step.clone());
-        if !query.is_set_aside.load(Relaxed) {
-            let mut work = pin!(compute());
-            let attempt = poll_fn(|context| {
-                let poll = fuel::attempt(MAX_UNBROKEN_FUEL, || work.poll_unpin(context));
-                poll.map_or(Poll::Ready(None), |poll| poll.map(Some))
-            });
-            if let Some(computed) = attempt.await {
-                return computed;
-            }
-        }
-        self.0.metrics.set_aside.inc();
-        let (rows, used) = Box::pin(self.0.scheduler.aside(query.reader, compute().boxed())).await;
-        query.is_set_aside.store(used.fuel >= MAX_UNBROKEN_FUEL, Relaxed);
-        (rows, used)
-    }
-
-    async fn compute(self, query: Arc<ViewQuery>, params: Row, step: Arc<Step>) -> Computed {
+    async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
-        let (context, mut spent) = (Context::new(&params, clock_of(&query, &step).0), 0);
-        let used = Mutex::new(Used::new(keeping.max_dependencies()));
+        let (context, mut spent) = (Context::new(&params, clock_of(query, step).0), 0);
+        let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));

@@ -10,6 +10,7 @@
 //! All that is here can be dropped at any moment, and no worker depends on another's.
 
 mod answers;
+mod aside;
 mod cache;
 mod cell;
 mod cells;
@@ -40,6 +41,7 @@ use weir_types::{
 };
 
 use crate::answers::{Cached, Name, Verdict};
+pub use crate::aside::{AsideThreads, Movable};
 use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
@@ -65,6 +67,8 @@ pub struct Config {
     pub keeping: Keeping,
     /// How many threads run the worker's tasks.
     pub threads: usize,
+    /// Where fills compute their costly rows.
+    pub aside: Arc<AsideThreads>,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
     /// Is told of a read that has taken far more rows than it gave. Returns false if it is to be told again.
@@ -142,7 +146,7 @@ impl Views {
             ),
             answers: Cache::new(config.view_memory / 2),
             flights: Mutex::default(),
-            scheduler: Scheduler::start(host.clone(), config.threads),
+            scheduler: Scheduler::start(config.threads),
             shards,
             metrics,
             config,

@@ -47,8 +47,6 @@ pub const REFRESH_MICROS: i64 = 400_000;
 
 /// The fuel of a round of fills on one thread. A hit waits for about that long.
 pub const ROUND_FUEL: u64 = fuel::SLICE / 4;
-/// A fill that spends this much without being able to pause is started again, aside.
-pub const MAX_UNBROKEN_FUEL: u64 = 4 * fuel::SLICE;
 /// What a fill costs apart from its rows.
 pub const FILL_FUEL: u64 = 8_000;
 /// How many fills may have outlasted their first turn, in all and for one view.

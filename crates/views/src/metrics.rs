@@ -14,7 +14,6 @@ pub struct Metrics {
     pub misses: Counter,
     pub shed: Counter,
     pub wasted_fuel: Counter,
-    pub set_aside: Counter,
     pub evictions: Counter,
     pub upqueries: Counter,
     pub cells_sought: Counter,
@@ -31,10 +30,6 @@ impl Metrics {
             hits: host.metric("view_hits", "Reads whose answer was cached"),
             misses: host.metric("view_misses", "Answers computed"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
-            set_aside: host.metric(
-                "view_fills_set_aside",
-                "Answers too costly to compute on a thread that serves clients",
-            ),
             wasted_fuel: host.metric(
                 "view_wasted_fuel",
                 "About the nanoseconds of the fills that read far more rows than they gave",

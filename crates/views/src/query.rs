@@ -23,8 +23,6 @@ pub struct ViewQuery {
     pub(crate) has_asked: AtomicBool,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
-    /// Whether its last fill was too costly for a thread that serves clients.
-    pub(crate) is_set_aside: AtomicBool,
 }
 
 impl ViewQuery {
@@ -65,7 +63,6 @@ impl ViewQuery {
             lesson,
             has_asked: AtomicBool::new(false),
             usual_fuel: AtomicU64::new(FILL_FUEL),
-            is_set_aside: AtomicBool::new(false),
         })
     }
 

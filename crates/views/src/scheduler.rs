@@ -4,19 +4,14 @@
 //! the runtime reads its sockets and runs whatever is ready. So however many misses are waiting, a hit or the
 //! stream waits for one round, and so does a miss of a quiet view.
 //!
-//! Work that cannot be cut into slices, such as one row's costly expression, is done aside on other threads.
-//!
 //! Whoever is let through holds nothing, so one who is slow to go on delays nobody. [`FairQueue`] decides, and
 //! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, Wake};
+use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
-use weir_net::Host;
+use tokio::sync::{Notify, oneshot};
 use weir_types::{HashMap, ReaderId};
 
 use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
@@ -136,20 +131,6 @@ pub struct Scheduler {
     queue: Mutex<FairQueue<oneshot::Sender<()>>>,
     /// Is told when another round may be of use.
     wanted: Notify,
-    /// One for each thread that may be working aside.
-    aside: Arc<Semaphore>,
-    /// For each view with work aside, the lock that is held by the one of its fills that is next for a thread.
-    next_aside: Mutex<HashMap<ReaderId, Weak<tokio::sync::Mutex<()>>>>,
-    host: Host,
-}
-
-/// Wakes work that is being done aside.
-struct Alarm(Notify);
-
-impl Wake for Alarm {
-    fn wake(self: Arc<Self>) {
-        self.0.notify_one();
-    }
 }
 
 /// Counts a fill against its view's share, until it is dropped.
@@ -157,10 +138,9 @@ pub struct InFlight(Arc<Scheduler>, ReaderId);
 
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
-    pub fn start(host: Host, threads: usize) -> Arc<Scheduler> {
-        let (queue, aside) = (Mutex::new(FairQueue::new()), Arc::new(Semaphore::new(threads)));
-        let (wanted, next_aside) = Default::default();
-        let scheduler = Arc::new(Scheduler { queue, wanted, aside, next_aside, host });
+    pub fn start(threads: usize) -> Arc<Scheduler> {
+        let scheduler =
+            Arc::new(Scheduler { queue: Mutex::new(FairQueue::new()), wanted: Notify::new() });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -183,40 +163,6 @@ impl Scheduler {
     pub fn begin_flight(self: &Arc<Self>, view: ReaderId) -> InFlight {
         self.queue.lock().begin_flight(view);
         InFlight(self.clone(), view)
-    }
-
-    /// Does `work` on threads that serve no client. It has one only while it computes, and not while it waits.
-    /// The views take turns at those threads too.
-    pub async fn aside<T: Send + 'static>(
-        &self,
-        view: ReaderId,
-        mut work: BoxFuture<'static, T>,
-    ) -> T {
-        let (alarm, next) = (Arc::new(Alarm(Notify::new())), self.next_aside(view));
-        loop {
-            let is_next = next.lock().await;
-            let (permit, waker) = (self.aside.clone().acquire_owned().await, alarm.clone().into());
-            drop(is_next);
-            let step = self.host.blocking(move || {
-                let _permit = permit;
-                (work.as_mut().poll(&mut Context::from_waker(&waker)), work)
-            });
-            work = match step.await {
-                (Poll::Ready(result), _) => return result,
-                (Poll::Pending, work) => work,
-            };
-            alarm.0.notified().await;
-        }
-    }
-
-    fn next_aside(&self, view: ReaderId) -> Arc<tokio::sync::Mutex<()>> {
-        let mut locks = self.next_aside.lock();
-        locks.get(&view).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let lock = Arc::default();
-            locks.retain(|_, other| other.strong_count() > 0);
-            locks.insert(view, Arc::downgrade(&lock));
-            lock
-        })
     }
 
     async fn give_rounds(self: Arc<Self>) {
@@ -324,22 +270,5 @@ mod tests {
             queue.wait(Work::Fill(BUSY), ROUND_FUEL, waiter);
         }
         assert_eq!([queue.round(), queue.round()], [vec!["first"], vec!["gone", "second"]]);
-    }
-
-    /// Law 12.
-    #[tokio::test]
-    async fn views_take_turns_aside() {
-        let (scheduler, order) =
-            (Scheduler::start(Host::real(), 1), Arc::new(Mutex::new(Vec::new())));
-        let all_threads = scheduler.aside.clone().acquire_owned().await;
-        let fill = |view| {
-            let order = order.clone();
-            scheduler.aside(view, Box::pin(async move { order.lock().push(view) }))
-        };
-        let mut fills = futures::future::join_all([BUSY, BUSY, BUSY, QUIET].map(fill));
-        assert!(futures::poll!(&mut fills).is_pending());
-        drop(all_threads);
-        fills.await;
-        assert_eq!(*order.lock(), [BUSY, QUIET, BUSY, BUSY]);
     }
 }

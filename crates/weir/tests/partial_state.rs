@@ -202,7 +202,7 @@ fn a_page_asks_for_its_viewers_marks_as_one_list() {
 /// Law 12.
 #[test]
 fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
-    const SET_ASIDE: &str = "weir_view_fills_set_aside_total";
+    const SET_ASIDE: &str = "weir_set_aside_total";
     let (cluster, mut client) = start(options());
     client
         .batch_execute(

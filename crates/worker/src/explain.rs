@@ -9,7 +9,7 @@ use weir_plan::{Catalog, Lookup, OutputColumn, Reader, Table, Target, View};
 use weir_sql::Statement;
 use weir_sql::ddl::Ddl;
 use weir_store::Priority;
-use weir_types::{Error, PackedRow, Result, Row, ShardId, TableId, Type, Value};
+use weir_types::{Error, PackedRow, Result, Row, ShardId, TableId, Type, Value, aside};
 use weir_views::ViewQuery;
 
 use crate::Worker;
@@ -34,7 +34,7 @@ pub(crate) async fn explain(
 ) -> Result<Rows> {
     let head = worker.stream().head();
     let text = match statement {
-        Statement::Ddl(ddl) => dry_run(ddl, &head)?,
+        Statement::Ddl(ddl) => aside::run(|| dry_run(ddl, &head)).await?,
         _ => describe(statement, catalog, (worker, &head), may_read).await?,
     };
     let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
@@ -77,7 +77,7 @@ async fn describe(
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let (heading, order) = match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-            let cached = ViewQuery::of(query, catalog).and_then(|read| {
+            let cached = aside::if_long(|| ViewQuery::of(query, catalog)).await.and_then(|read| {
                 let (view, reader) = catalog.reader(read.reader)?;
                 let end =
                     if read.program.reads_clock() { "the time moves" } else { "its rows change" };
@@ -90,7 +90,7 @@ async fn describe(
         _ => ("Delete the rows of".to_owned(), &[][..]),
     };
     let (Explanation { steps, stored, caveats }, mut text) =
-        (Explanation::of(plan, order, catalog)?, String::new());
+        (aside::if_long(|| Explanation::of(plan, order, catalog)).await?, String::new());
     section(&mut text, &heading, steps);
     for table in stored.into_iter().filter_map(|id| catalog.table(id)) {
         // A count of stored rows includes those that the view hides.

@@ -10,7 +10,7 @@ use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_store::{Engine, EngineError, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
-use weir_views::Views;
+use weir_views::{AsideThreads, Views};
 
 use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
@@ -21,6 +21,10 @@ use crate::sequences::Sequences;
 use crate::session::Recalled;
 use crate::statement::ScriptCache;
 use crate::writes::Claims;
+
+/// How many more threads work aside than serve clients. Even on a small worker, a few costly statements
+/// then leave one for a commit that is merely large.
+const SPARE_THREADS: usize = 3;
 
 /// How long a read waits for a proof of freshness. An election fits well inside this.
 pub(crate) const PROOF_PATIENCE: Duration = Duration::from_secs(1);
@@ -59,6 +63,7 @@ struct Parts {
     stream: Stream,
     shards: Shards,
     views: Views,
+    aside: Arc<AsideThreads>,
     migrations: Migrations,
     sequences: Sequences,
     shares: Shares,
@@ -103,12 +108,14 @@ impl Worker {
         );
         let (pins, keeper) = (Pins::default(), shards.clone());
         tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
+        let aside = AsideThreads::new(&host, threads + SPARE_THREADS);
         let migrations = Migrations::start(
             endpoint.clone(),
             stream.clone(),
             shards.clone(),
             pins.clone(),
             shares.statements.clone(),
+            aside.clone(),
         );
         let learner = migrations.clone();
         let serving = weir_views::Config {
@@ -117,6 +124,7 @@ impl Worker {
             cell_bytes: row_cache_bytes as usize,
             keeping,
             threads,
+            aside: aside.clone(),
             fills: shares.fills.clone(),
             learn: Box::new(move |reader, read| learner.learn(reader, read)),
         };
@@ -146,6 +154,7 @@ impl Worker {
             stream,
             shards,
             views,
+            aside,
         }));
         crate::survey::serve(&worker);
         Ok(worker)
@@ -184,6 +193,11 @@ impl Worker {
     /// Its connection to the log.
     pub fn stream(&self) -> &Stream {
         &self.0.stream
+    }
+
+    /// The threads for work that is long and cannot pause.
+    pub fn aside(&self) -> &Arc<AsideThreads> {
+        &self.0.aside
     }
 
     /// Its views.

@@ -80,18 +80,21 @@ impl Workspace {
     }
 
     /// Computes a query, in its turn if memory is short.
-    pub(crate) fn query(&self, binding: &Binding, context: &Context) -> Result<RowStream> {
+    pub(crate) async fn query(
+        &self,
+        binding: &Binding,
+        context: &Context<'_>,
+    ) -> Result<RowStream> {
         let (Statement::Query { query, .. } | Statement::CopyOut { query, .. }) =
             &binding.statement
         else {
             unreachable!("{:?} is not a query", binding.statement)
         };
         self.transaction.rely_on(binding.premises.iter().copied());
-        let planned = self.transaction.plan(
-            query,
-            binding.view_read.as_ref().map(|read| &read.program),
-            context,
-        )?;
+        let planned = self
+            .transaction
+            .plan(query, binding.view_read.as_ref().map(|read| &read.program), context)
+            .await?;
         Ok(self.snapshot.grant.stream(move || planned.clone().run()))
     }
 

@@ -231,7 +231,8 @@ impl Worker {
 
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
     fn pass_on(&self, rows: Vec<RowId>, line: VecDeque<Waiter>, committed: Position) {
-        tokio::spawn(self.clone().serve_line(rows, line, committed));
+        let serve = Box::pin(self.clone().serve_line(rows, line, committed));
+        tokio::spawn(self.aside().movable(None, serve));
     }
 
     async fn serve_line(

@@ -3,10 +3,10 @@
 
 use weir_expr::{Accumulator, Aggregate};
 use weir_plan::Group;
-use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
+use weir_types::{HashMap, Key, Lease, Result, Row, Value};
 
 use super::pushdown::{PushdownCursor, Sent};
-use super::{BoxCursor, Cursor, Next, Run, give, open};
+use super::{BoxCursor, Cursor, Next, Run, give, open, put_back};
 use crate::step::{Grouping, Step};
 
 pub(super) struct Groups<'a> {
@@ -21,6 +21,8 @@ pub(super) struct Groups<'a> {
     /// Groups that are complete, and a row that came after them.
     complete: std::vec::IntoIter<Group>,
     held_back: Option<Row>,
+    /// How many aggregates have taken in the next row, if it has been put back.
+    updated: usize,
     lease: Option<Lease>,
 }
 
@@ -39,9 +41,20 @@ impl<'a> Groups<'a> {
             }
             input => Input::Rows(open(input, params)),
         });
-        let (groups, by_key, sorted_key, complete, held_back, lease) = Default::default();
+        let (groups, by_key, sorted_key, complete, held_back, updated, lease) = Default::default();
         let params = params.clone();
-        Groups { grouping, params, input, groups, by_key, sorted_key, complete, held_back, lease }
+        Groups {
+            grouping,
+            params,
+            input,
+            groups,
+            by_key,
+            sorted_key,
+            complete,
+            held_back,
+            updated,
+            lease,
+        }
     }
 
     fn grow(&mut self, bytes: usize, run: &Run) -> Result<()> {
@@ -64,7 +77,8 @@ impl<'a> Groups<'a> {
         Ok(())
     }
 
-    fn update(&mut self, row: &Row, run: &Run) -> Result<()> {
+    /// Adds a row to its group, and says whether all of that could be [computed](Run::compute).
+    fn update(&mut self, row: &Row, run: &Run) -> Result<bool> {
         let Grouping { group: by, aggregates, .. } = self.grouping;
         let key = row.key(by);
         let at = match self.by_key.get(&key) {
@@ -77,13 +91,22 @@ impl<'a> Groups<'a> {
         let size =
             |group: &Group| group.accumulators.iter().map(Accumulator::heap_size).sum::<usize>();
         let before = size(group);
-        group.count_spelling(by, row);
-        let mut accumulators = group.accumulators.iter_mut().zip(aggregates);
-        fuel::for_row(|| {
-            accumulators.try_for_each(|(state, of)| state.update(of, row, 1, &context))
+        run.compute(|| {
+            for (state, of) in group.accumulators.iter_mut().zip(aggregates).skip(self.updated) {
+                state.update(of, row, 1, &context)?;
+                // It stands, even if the next is cut short.
+                self.updated += 1;
+                run.scope.shared.keep_taken();
+            }
+            Ok(())
         })?;
+        let is_done = self.updated == aggregates.len();
+        if is_done {
+            self.updated = 0;
+            group.count_spelling(by, row);
+        }
         let growth = size(group).saturating_sub(before);
-        self.grow(growth, run)
+        self.grow(growth, run).map(|()| is_done)
     }
 
     fn complete_all(&mut self) {
@@ -126,8 +149,11 @@ impl<'a> Groups<'a> {
                 if self.sorted_key.replace(key).is_some_and(|old| Some(old) != self.sorted_key) {
                     self.held_back = Some(row);
                     self.complete_all();
-                } else {
-                    self.update(&row, run)?;
+                } else if !self.update(&row, run)? {
+                    let Some(Input::Rows(input)) = &mut self.input else {
+                        unreachable!("it has given a row")
+                    };
+                    put_back(input, row);
                 }
             }
         }

@@ -1,5 +1,9 @@
 //! Drives a tree of cursors: runs it for a slice of fuel, makes the requests that it left, and repeats.
+//!
+//! A row's expressions cannot pause. If they need more than a slice, the cursor keeps the row and says that it is
+//! pending. The next slice is then run [aside], where no row is too costly.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -7,7 +11,7 @@ use bytes::Bytes;
 use weir_expr::{Context, Expr, evaluate_into};
 use weir_plan::{Lookup, Prefix, Range};
 use weir_types::fuel::{self, Meter};
-use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value};
+use weir_types::{HashMap, Lease, Result, Row, SequenceId, TableId, Value, aside};
 
 use super::siblings::Siblings;
 use super::{BoxCursor, Next, open};
@@ -29,6 +33,9 @@ pub(crate) struct Run<'a> {
     /// The fuel of this slice: what was spent before its last round of requests, and since.
     spent: u64,
     meter: Meter,
+    /// Whether this slice is being run aside, and whether the next must be.
+    is_aside: bool,
+    is_stuck: Cell<bool>,
     /// Equal ranges are asked for once.
     ranges: HashMap<Range, Ticket<Prefix>>,
     rounds: Vec<(Round, Ticket<Vec<Page>>)>,
@@ -49,7 +56,7 @@ impl Run<'_> {
 
     /// Whether the slice is spent. Otherwise a cursor that is pending waits for a request.
     pub fn is_spent(&self) -> bool {
-        self.spent + self.meter.spent() >= fuel::SLICE
+        self.spent + self.meter.spent() >= fuel::SLICE || self.is_stuck.get()
     }
 
     pub fn context<'c>(&'c self, params: &'c [Value]) -> Context<'c> {
@@ -66,10 +73,27 @@ impl Run<'_> {
         (bytes > UNCHARGED_BYTES).then(|| self.scope.shared.budget.charge(bytes)).transpose()
     }
 
-    /// Whether `row` passes each of `tests` in turn.
-    pub fn passes(&self, tests: &[Expr], row: &[Value], params: &[Value]) -> Result<bool> {
+    /// Runs `work` on the fuel of one row. Gives nothing if it is too costly for this thread, and the slice is
+    /// then spent. The cursor must say that it is pending, and do the same again when it is next asked.
+    #[inline]
+    pub fn compute<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+        if self.is_aside {
+            return fuel::for_row(work).map(Some);
+        }
+        let outcome = self.scope.shared.attempt(|| fuel::attempt(fuel::SLICE, work));
+        if outcome.is_none() {
+            self.is_stuck.set(true);
+        }
+        outcome.transpose()
+    }
+
+    /// Whether `row` passes each of `tests` in turn, if that can be [computed](Self::compute).
+    pub fn passes(&self, tests: &[Expr], row: &[Value], params: &[Value]) -> Result<Option<bool>> {
+        if tests.is_empty() {
+            return Ok(Some(true));
+        }
         let context = self.context(params);
-        fuel::for_row(|| {
+        self.compute(|| {
             for test in tests {
                 if !test.holds(row, &context)? {
                     return Ok(false);
@@ -79,16 +103,33 @@ impl Run<'_> {
         })
     }
 
-    /// Replaces the row at `start` of `out` with what `exprs` compute from it. Gives a lease for that if it
-    /// is large and new.
+    /// Pushes on `out` what `exprs` make of `row`, if that can be [computed](Self::compute).
+    pub fn evaluate(
+        &self,
+        (exprs, params): (&[Expr], &[Value]),
+        row: &[Value],
+        out: &mut Vec<Value>,
+    ) -> Result<Next> {
+        let start = out.len();
+        if self.compute(|| evaluate_into(exprs, row, &self.context(params), out))?.is_none() {
+            out.truncate(start);
+            return Ok(Next::Pending);
+        }
+        Ok(Next::Row(()))
+    }
+
+    /// Replaces the row at `start` of `out` with what `exprs` make of it, if that can be [computed](Self::compute).
+    /// Gives a lease for the new row if it is large.
     pub fn project(
         &mut self,
         exprs: &[Expr],
         params: &[Value],
         (out, start): (&mut Vec<Value>, usize),
-    ) -> Result<Option<Lease>> {
+    ) -> Result<Option<Option<Lease>>> {
         let (meter, mut row) = (Meter::start(), std::mem::take(&mut self.projected));
-        evaluate_into(exprs, &out[start..], &self.context(params), &mut row)?;
+        if let Next::Pending = self.evaluate((exprs, params), &out[start..], &mut row)? {
+            return Ok(None);
+        }
         // Values that are only passed on have their own lease. A byte that is new has cost fuel.
         let new_bytes = match meter.spent() as usize {
             spent @ ..=UNCHARGED_BYTES => spent,
@@ -97,7 +138,7 @@ impl Run<'_> {
         out.truncate(start);
         out.append(&mut row);
         self.projected = row;
-        self.charge(new_bytes)
+        self.charge(new_bytes).map(Some)
     }
 
     pub fn request_range(&mut self, range: Range) -> Ticket<Prefix> {
@@ -174,6 +215,8 @@ impl<'a> Evaluation<'a> {
             now,
             spent: 0,
             meter,
+            is_aside: false,
+            is_stuck: Cell::new(false),
             ranges,
             rounds,
             system_tables,
@@ -207,7 +250,11 @@ impl<'a> Evaluation<'a> {
             shared.snapshot.pause().await?;
             self.run.spent = 0;
         }
-        fuel::on_lease(&shared.budget, || self.slice(take))?.0.map(|()| true)
+        let is_aside = self.run.is_stuck.take();
+        self.run.is_aside = is_aside;
+        let slice = || fuel::on_lease(&shared.budget, || self.slice(take));
+        let (outcome, _) = if is_aside { aside::run(slice).await? } else { slice()? };
+        outcome.map(|()| true)
     }
 
     /// All its rows, whose memory goes on `lease`.

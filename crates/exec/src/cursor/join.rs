@@ -7,7 +7,7 @@ use weir_plan::JoinKind;
 use weir_types::{HashMap, Key, Lease, Result, Row, Value, fuel};
 
 use super::merge::Merge;
-use super::{BoxCursor, Cursor, Next, Run, give, pull};
+use super::{BoxCursor, Cursor, Next, Run, give, pull, put_back};
 use crate::limits::{BATCH_ROWS, CURSOR_BYTES, FIRST_LOOKAHEAD, LOOKAHEAD_BYTES, ROW_FUEL};
 use crate::step::{HashKey, Join, Method, Step};
 
@@ -24,8 +24,8 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
             lease: None,
         }),
         Method::Merge(arguments, order) => {
-            let (merge, (rows, width, lease)) = (Merge::new(order), Default::default());
-            Box::new(MergeJoin { join, arguments, left, params, merge, rows, width, lease })
+            let (merge, (rows, width, held, lease)) = (Merge::new(order), Default::default());
+            Box::new(MergeJoin { join, arguments, left, params, merge, rows, width, held, lease })
         }
         Method::Hash(keys) => Box::new(Hash {
             join,
@@ -40,22 +40,25 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row) -> BoxCursor<'a> {
     }
 }
 
-/// A cursor over the right side of `join` for one `left` row.
+/// A cursor over the right side of `join` for one `left` row, if its arguments can be [computed](Run::compute).
 fn open_right<'a>(
     join: &'a Join,
     arguments: &[Expr],
     (left, params): (&[Value], &Row),
     run: &Run,
-) -> Result<BoxCursor<'a>> {
-    let (context, mut failure) = (run.context(params), None);
-    let value = |argument: &Expr| {
-        argument.eval(left, &context).unwrap_or_else(|error| {
-            failure = Some(error);
-            Value::Null
-        })
-    };
-    let params = params.iter().cloned().chain(arguments.iter().map(value)).collect();
-    failure.map_or_else(|| Ok(super::open(&join.right, &params)), Err)
+) -> Result<Option<BoxCursor<'a>>> {
+    let params = run.compute(|| {
+        let (context, mut failure) = (run.context(params), None);
+        let value = |argument: &Expr| {
+            argument.eval(left, &context).unwrap_or_else(|error| {
+                failure = Some(error);
+                Value::Null
+            })
+        };
+        let params = params.iter().cloned().chain(arguments.iter().map(value)).collect();
+        failure.map_or(Ok(params), Err)
+    })?;
+    Ok(params.map(|params| super::open(&join.right, &params)))
 }
 
 /// A left row, part of the way through its partners.
@@ -74,26 +77,27 @@ struct Meeting {
 
 impl Seeker {
     /// Meets the candidate that is on `out` from `start`, or `None` if there are no more. Leaves in its
-    /// place whatever row comes out.
+    /// place whatever row comes out. If that cannot be [computed](Run::compute), hands the candidate back.
     fn meet(
         &mut self,
         (join, params): (&Join, &Row),
         start: Option<usize>,
         run: &Run,
         out: &mut Vec<Value>,
-    ) -> Result<Meeting> {
+    ) -> Result<Result<Meeting, Row>> {
         let Some(start) = start else {
             let gives = matches!(join.kind, JoinKind::Left | JoinKind::Anti) && !self.is_matched;
             if gives {
                 out.extend_from_slice(&self.row);
                 pad(join, out);
             }
-            return Ok(Meeting { gives, ends: true });
+            return Ok(Ok(Meeting { gives, ends: true }));
         };
         out.extend_from_slice(&self.row);
         out[start..].rotate_right(self.row.len());
-        let is_match =
-            join.residual.is_empty() || run.passes(&join.residual, &out[start..], params)?;
+        let Some(is_match) = run.passes(&join.residual, &out[start..], params)? else {
+            return Ok(Err(out.drain(start..).skip(self.row.len()).collect()));
+        };
         self.is_matched |= is_match;
         let gives = is_match && join.kind != JoinKind::Anti;
         match gives {
@@ -101,7 +105,7 @@ impl Seeker {
             true => out.truncate(start + self.row.len()),
             false => out.truncate(start),
         }
-        Ok(Meeting { gives, ends: is_match && !join.kind.keeps_right() })
+        Ok(Ok(Meeting { gives, ends: is_match && !join.kind.keeps_right() }))
     }
 }
 
@@ -143,8 +147,15 @@ impl<'a> Probe<'a> {
                 return false;
             }
             Ok(Next::Row(row)) => {
-                open_right(self.join, self.arguments, (&row, &self.params), run).map(|right| {
-                    Started { seeker: Seeker { row, is_matched: false }, right, said: None }
+                let right = open_right(self.join, self.arguments, (&row, &self.params), run);
+                let Some(right) = right.transpose() else {
+                    put_back(self.left.as_mut().expect("it has given a row"), row);
+                    return false;
+                };
+                right.map(|right| Started {
+                    seeker: Seeker { row, is_matched: false },
+                    right,
+                    said: None,
                 })
             }
             Err(error) => Err(error),
@@ -217,7 +228,10 @@ impl Cursor for Probe<'_> {
                 match self.look_up((out, start), run) {
                     Some(true) => return Ok(Next::Row(())),
                     Some(false) => continue,
-                    None => _ = self.start(Ok(Next::Row(out.drain(start..).collect())), run),
+                    None => {}
+                }
+                if !self.start(Ok(Next::Row(out.drain(start..).collect())), run) {
+                    return Ok(Next::Pending);
                 }
             }
             let (probe, start) = (self.probes[0].as_mut().map_err(|e| e.clone())?, out.len());
@@ -231,7 +245,10 @@ impl Cursor for Probe<'_> {
                 Next::End => None,
                 Next::Pending => return self.look_ahead(run, out).map(|()| Next::Pending),
             };
-            let meeting = probe.seeker.meet((self.join, &self.params), right, run, out)?;
+            let meeting = match probe.seeker.meet((self.join, &self.params), right, run, out)? {
+                Ok(meeting) => meeting,
+                Err(candidate) => return Ok(put_back(&mut probe.right, candidate)),
+            };
             if meeting.ends {
                 // Whoever has used up all that was started ahead will probably want much more.
                 if self.probes.len() == 2 {
@@ -257,6 +274,8 @@ struct MergeJoin<'a> {
     /// The left row of each list, side by side, and the columns in one.
     rows: Vec<Value>,
     width: usize,
+    /// A joined row that has yet to be tested.
+    held: Option<Row>,
     lease: Option<Lease>,
 }
 
@@ -267,9 +286,13 @@ impl Cursor for MergeJoin<'_> {
             match left.next(run, &mut self.rows)? {
                 Next::Row(()) => {
                     let row = &self.rows[start..];
+                    let Some(list) =
+                        open_right(self.join, self.arguments, (row, &self.params), run)?
+                    else {
+                        return Ok(put_back(left, self.rows.drain(start..).collect()));
+                    };
                     let bytes = size_of_val(row) + row.iter().map(Value::heap_size).sum::<usize>();
                     self.lease.get_or_insert_with(|| run.lease()).grow(CURSOR_BYTES + bytes)?;
-                    let list = open_right(self.join, self.arguments, (row, &self.params), run)?;
                     self.merge.add(list);
                     self.width = row.len();
                 }
@@ -279,17 +302,25 @@ impl Cursor for MergeJoin<'_> {
         }
         loop {
             let (start, residual) = (out.len(), &self.join.residual);
-            let list = match self.merge.next_list(run, out)? {
-                Next::Row(list) => list,
-                Next::End => return Ok(Next::End),
-                Next::Pending => return Ok(Next::Pending),
-            };
-            out.extend_from_slice(&self.rows[list * self.width..][..self.width]);
-            self.merge.take(out);
-            if residual.is_empty() || run.passes(residual, &out[start..], &self.params)? {
-                return Ok(Next::Row(()));
+            if let Some(row) = self.held.take() {
+                give(&row, out);
+            } else {
+                let list = match self.merge.next_list(run, out)? {
+                    Next::Row(list) => list,
+                    Next::End => return Ok(Next::End),
+                    Next::Pending => return Ok(Next::Pending),
+                };
+                out.extend_from_slice(&self.rows[list * self.width..][..self.width]);
+                self.merge.take(out);
             }
-            out.truncate(start);
+            match run.passes(residual, &out[start..], &self.params)? {
+                Some(true) => return Ok(Next::Row(())),
+                Some(false) => out.truncate(start),
+                None => {
+                    self.held = Some(out.drain(start..).collect());
+                    return Ok(Next::Pending);
+                }
+            }
         }
     }
 }
@@ -329,7 +360,11 @@ impl Hash<'_> {
                 Next::End => break,
                 Next::Pending => return Ok(false),
             };
-            let Some(key) = self.key(|key| &key.right, &row, run)? else { continue };
+            let Some(key) = run.compute(|| self.key(|key| &key.right, &row, run))? else {
+                put_back(self.right.as_mut().expect("it has given a row"), row);
+                return Ok(false);
+            };
+            let Some(key) = key else { continue };
             let (lease, key_bytes) =
                 (self.lease.get_or_insert_with(|| run.lease()), key.heap_size());
             let same_key = self.partners.entry(key).or_default();
@@ -355,7 +390,9 @@ impl Cursor for Hash<'_> {
             if self.current.is_none() {
                 let start = pull!(self.left, run, out);
                 let row = Row::from_iter(out.drain(start..));
-                let key = self.key(|key| &key.left, &row, run)?;
+                let Some(key) = run.compute(|| self.key(|key| &key.left, &row, run))? else {
+                    return Ok(put_back(&mut self.left, row));
+                };
                 self.current = Some((Seeker { row, is_matched: false }, key, 0));
             }
             if !self.gather(run, out)? || run.must_yield() {
@@ -363,10 +400,12 @@ impl Cursor for Hash<'_> {
             }
             let (seeker, key, met) = self.current.as_mut().expect("it was set above");
             let right = key.as_ref().and_then(|key| self.partners.get(key)?.get(*met));
-            *met += 1;
             let start = right.map(|_| out.len());
             out.extend_from_slice(right.map_or(&[], |row| row));
-            let meeting = seeker.meet((self.join, &self.params), start, run, out)?;
+            let Ok(meeting) = seeker.meet((self.join, &self.params), start, run, out)? else {
+                return Ok(Next::Pending);
+            };
+            *met += 1;
             self.current.take_if(|_| meeting.ends);
             if meeting.gives {
                 return Ok(Next::Row(()));

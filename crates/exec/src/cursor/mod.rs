@@ -18,7 +18,7 @@ mod scan;
 mod siblings;
 mod sort;
 
-use weir_expr::{Expr, evaluate_into};
+use weir_expr::Expr;
 use weir_plan::TableFunction;
 use weir_types::{Lease, Result, Row, Value};
 
@@ -48,6 +48,11 @@ pub(crate) trait Cursor: Send {
             Next::End => Next::End,
             Next::Pending => Next::Pending,
         })
+    }
+
+    /// Takes back the row that it last gave, or else returns it.
+    fn take_back(&mut self, row: Row) -> Option<Row> {
+        Some(row)
     }
 }
 
@@ -113,6 +118,36 @@ fn draws(expr: &Expr) -> bool {
         && expr.contains(&|node| matches!(node, Expr::NextValue(_)))
 }
 
+/// Has `input` give `row` again, which has proved too costly to [compute](Run::compute) in this slice.
+#[cold]
+fn put_back(input: &mut BoxCursor, row: Row) -> Next {
+    if let Some(row) = input.take_back(row) {
+        let rest = Some(std::mem::replace(input, Box::new(PutBack { row: None, rest: None })));
+        *input = Box::new(PutBack { row: Some(row), rest });
+    }
+    Next::Pending
+}
+
+/// A row that was put back, and then the rest of its cursor's.
+struct PutBack<'a> {
+    row: Option<Row>,
+    rest: Option<BoxCursor<'a>>,
+}
+
+impl Cursor for PutBack<'_> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
+        match self.row.take() {
+            Some(row) => Ok(give(&row, out)),
+            None => self.rest.as_mut().map_or(Ok(Next::End), |rest| rest.next(run, out)),
+        }
+    }
+
+    fn take_back(&mut self, row: Row) -> Option<Row> {
+        assert!(self.row.replace(row).is_none(), "only the last row can be put back");
+        None
+    }
+}
+
 /// Gives a row that a step has held.
 fn give(row: &[Value], out: &mut Vec<Value>) -> Next {
     out.extend_from_slice(row);
@@ -152,8 +187,11 @@ impl Cursor for Values<'_> {
         {
             return Ok(Next::Pending);
         }
-        self.rows.next();
-        evaluate_into(exprs, &[], &run.context(&self.params), out).map(Next::Row)
+        let next = run.evaluate((exprs, &self.params), &[], out)?;
+        if let Next::Row(()) = next {
+            self.rows.next();
+        }
+        Ok(next)
     }
 }
 
@@ -167,10 +205,11 @@ impl Cursor for Filter<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         loop {
             let start = pull!(self.input, run, out);
-            if run.passes(self.tests, &out[start..], &self.params)? {
-                return Ok(Next::Row(()));
+            match run.passes(self.tests, &out[start..], &self.params)? {
+                Some(true) => return Ok(Next::Row(())),
+                Some(false) => out.truncate(start),
+                None => return Ok(put_back(&mut self.input, out.drain(start..).collect())),
             }
-            out.truncate(start);
         }
     }
 }
@@ -187,7 +226,10 @@ impl Cursor for Project<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         self.lease = None;
         let start = pull!(self.input, run, out);
-        self.lease = run.project(self.exprs, &self.params, (out, start))?;
+        let Some(lease) = run.project(self.exprs, &self.params, (out, start))? else {
+            return Ok(put_back(&mut self.input, out.drain(start..).collect()));
+        };
+        self.lease = lease;
         Ok(Next::Row(()))
     }
 }
@@ -228,8 +270,9 @@ impl Cursor for Drawing<'_> {
         if run.must_yield() || !run.has_stock(self.exprs, 1, self.rows.len()) {
             return Ok(Next::Pending);
         }
-        let row = self.rows.pop_front().expect("there is one");
-        evaluate_into(self.exprs, &row, &run.context(&self.params), out).map(Next::Row)
+        let next = run.evaluate((self.exprs, &self.params), &self.rows[0], out)?;
+        self.rows.pop_front_if(|_| matches!(next, Next::Row(())));
+        Ok(next)
     }
 }
 
@@ -279,7 +322,11 @@ impl Cursor for FlatMap<'_> {
             self.current = None;
             let start = pull!(self.input, run, out);
             let row = Row::from_iter(out.drain(start..));
-            let added = self.function.rows(&row, &run.context(&self.params))?;
+            let Some(added) =
+                run.compute(|| self.function.rows(&row, &run.context(&self.params)))?
+            else {
+                return Ok(put_back(&mut self.input, row));
+            };
             self.current = Some((row, Box::new(added)));
         }
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_expr::{Context, Expr};
+use weir_expr::{Context, Expr, evaluate_into};
 use weir_plan::{Found, Lookup, Reduce, Selection, Target};
 use weir_types::{Lease, PackedRow, Result, Row, ShardId, Value};
 
@@ -59,11 +59,15 @@ impl<'a> PushdownCursor<'a> {
         }
     }
 
-    fn start(&mut self, run: &Run) -> Result<Vec<Lookup>> {
+    /// The lookups to make, if they can be [computed](Run::compute).
+    fn start(&mut self, run: &Run) -> Result<Option<Vec<Lookup>>> {
         let (access, scope) = (&self.pushdown.access, run.scope);
-        let Some(key) = key_of(access, run, &self.params)? else { return Ok(Vec::new()) };
+        let Some(key) = key_of(access, run, &self.params)? else { return Ok(Some(Vec::new())) };
         let selection = match scope.is_pristine(scope.table(access.table)?) {
-            true => Arc::new(self.selection(&run.context(&self.params))?),
+            true => match run.compute(|| self.selection(&run.context(&self.params)))? {
+                Some(selection) => Arc::new(selection),
+                None => return Ok(None),
+            },
             false => {
                 assert!(self.pushdown.tests.is_empty() && self.grouping.is_none());
                 let index = scope.catalog.index(access.index).expect("it was planned with this");
@@ -73,11 +77,11 @@ impl<'a> PushdownCursor<'a> {
         };
         let lookup = |target| Lookup { index: access.index, target, selection: selection.clone() };
         let shards = (0..scope.shared.snapshot.shard_count()).map(ShardId);
-        Ok(match scope.record_read(access, &key) {
+        Ok(Some(match scope.record_read(access, &key) {
             false => Vec::new(),
             true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
             true => vec![lookup(Target::Key(key))],
-        })
+        }))
     }
 
     fn selection(&self, context: &Context) -> Result<Selection> {
@@ -102,7 +106,8 @@ impl<'a> PushdownCursor<'a> {
     /// The answers of the next round.
     pub fn next_found(&mut self, run: &mut Run) -> Result<Sent> {
         if self.unread.is_none() {
-            self.unread = Some(self.start(run)?.into_iter().map(|lookup| (lookup, None)).collect());
+            let Some(lookups) = self.start(run)? else { return Ok(Sent::Pending) };
+            self.unread = Some(lookups.into_iter().map(|lookup| (lookup, None)).collect());
         }
         let unread = self.unread.as_mut().expect("it has started");
         let Some((lookups, ticket)) = self.asked.take_if(|(_, ticket)| ticket.get().is_some())
@@ -145,12 +150,10 @@ impl<'a> PushdownCursor<'a> {
         Ok(Sent::Some(all))
     }
 
-    /// What the projection makes of a whole row of the table.
+    /// What the projection makes of a whole row of the table. With own rows, it only picks columns.
     fn project(&self, mut row: Row, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
         fit(&mut row, &run.scope.table(self.pushdown.access.table)?.columns);
-        let start = out.len();
-        out.extend_from_slice(&row);
-        run.project(&self.pushdown.project, &self.params, (out, start)).map(|_| Next::Row(()))
+        evaluate_into(&self.pushdown.project, &row, &run.context(&self.params), out).map(Next::Row)
     }
 }
 

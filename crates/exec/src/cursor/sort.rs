@@ -187,9 +187,10 @@ impl Cursor for Limiter<'_> {
         let Limit { partition, order, with_ties, numbering, .. } = self.limit;
         if self.edges.is_none() {
             let context = run.context(&self.params);
-            self.edges = Some((self.limit.offset(&context)?, self.limit.end(&context)?));
+            self.edges =
+                run.compute(|| Ok((self.limit.offset(&context)?, self.limit.end(&context)?)))?;
         }
-        let (offset, end) = self.edges.expect("they were set above");
+        let Some((offset, end)) = self.edges else { return Ok(Next::Pending) };
         let is_full = |seen: usize| end.is_some_and(|end| seen >= end);
         loop {
             // This is what spares the input from being read any further.

@@ -51,6 +51,7 @@ impl Planner<'_> {
         want: &Want,
     ) -> Result<(Planned, Vec<usize>)> {
         self.tries_left = self.tries_left.saturating_sub(1);
+        weir_types::fuel::foresee(crate::limits::PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
         let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));
         let pins = pins.sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);

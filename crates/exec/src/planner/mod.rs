@@ -26,7 +26,7 @@ use std::collections::BTreeSet;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
-use weir_types::{Error, Result, SqlState, TableId, Value};
+use weir_types::{Error, Result, SqlState, TableId, Value, fuel};
 
 use self::advice::Advisor;
 pub use self::advice::advise;
@@ -36,7 +36,7 @@ use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
 pub use self::pattern::pattern_of;
 use crate::limits::{
     MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
-    MAX_TEST_CONSTANTS,
+    MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL,
 };
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
@@ -130,6 +130,7 @@ impl<'a> Planner<'a> {
 
     /// The rows of `plan` that pass `tests`, none of which can fail.
     fn plan(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
+        fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         match Block::of(plan, &tests, &want.order)? {
             Some(mut block) => {
                 let (gates, width) = (block.take_constant_tests(), block.outputs.len());
@@ -323,6 +324,18 @@ fn can_send(expr: &Expr) -> bool {
     let mut bytes = 0;
     expr.visit(&mut |node| bytes += node.as_literal().map_or(0, |value| value.heap_size()));
     bytes <= MAX_SENT_BYTES && !expr.is_volatile()
+}
+
+/// Pays for planning `plan` once, before that is begun. So an attempt at a large one ends at once.
+pub(crate) fn foresee(plan: &Plan) -> Result<()> {
+    plan.operators().try_for_each(|operator| {
+        fuel::foresee(PLANNED_OPERATOR_FUEL)?;
+        operator.exprs().into_iter().try_for_each(|expr| {
+            let mut nodes = 0;
+            expr.visit(&mut |_| nodes += 1);
+            fuel::foresee(nodes * PLANNED_NODE_FUEL)
+        })
+    })
 }
 
 /// `plan` with the parameters and the time of `context` written in, and its constants computed.

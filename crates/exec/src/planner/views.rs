@@ -157,7 +157,9 @@ impl Planner<'_> {
         }
         if let Plan::View { id, width } = *plan {
             let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
-            let mut definition = self.catalog.view(id).ok_or_else(gone)?.query.plan.clone();
+            let definition = &self.catalog.view(id).ok_or_else(gone)?.query.plan;
+            super::foresee(definition)?;
+            let mut definition = definition.clone();
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
             self.expand(

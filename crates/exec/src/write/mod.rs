@@ -91,7 +91,8 @@ impl Transaction {
         let check = |at: usize| {
             writer.check_row(&table, &rows[at])?;
             let mut exclusive = indexes.iter().filter(|index| index.is_exclusive());
-            exclusive.try_for_each(|index| index.covers(&rows[at]).map(drop))
+            exclusive.try_for_each(|index| index.covers(&rows[at]).map(drop))?;
+            fuel::spend(0)
         };
         writer.transaction.scope.shared.for_each(0..rows.len(), check).await?;
         Ok(rows)
@@ -161,7 +162,7 @@ impl Writer<'_> {
     }
 
     async fn read_in(&mut self, scope: &Scope, plan: &Plan) -> Result<Vec<Row>> {
-        scope.plan(plan, &[], self.context)?.evaluate().collect(&mut self.lease).await
+        scope.plan(plan, &[], self.context).await?.evaluate().collect(&mut self.lease).await
     }
 
     /// The rows of `source`, which start with a row of `table`: one for each such row.
@@ -181,13 +182,14 @@ impl Writer<'_> {
     async fn compute(&mut self, exprs: &[Expr], rows: &[Row]) -> Result<Vec<Row>> {
         let scope = &self.transaction.scope;
         let bind = || Ok(Vec::from_iter(exprs.iter().map(|expr| expr.bind(self.context))));
-        let (exprs, _constants) = scope.shared.metered(|| fuel::for_row(bind))?;
+        let (exprs, _constants) = scope.shared.compute(|| fuel::for_row(bind)).await?;
         scope.stock(&exprs, rows.len()).await?;
         let mut computed = Vec::with_capacity(rows.len());
         let compute = |row: &Row| {
             // Values that are only passed on have their own lease. A byte that is new has cost fuel.
             let meter = fuel::Meter::start();
             let row = weir_expr::evaluate(&exprs, row, &scope.context())?;
+            fuel::spend(0)?;
             self.lease.grow(row.heap_size().min(meter.spent() as usize))?;
             computed.push(row);
             Ok(())
@@ -224,10 +226,12 @@ impl Writer<'_> {
             let row = edit.new.as_ref().expect("an insert has a row");
             let shared = self.transaction.scope.shared.clone();
             shared.yield_if_due().await;
-            shared.metered(|| fuel::for_row(|| self.check_row(table, row)))?;
-            let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
-            let found = covering.find_map(|i| Some((i.id, self.holder(i, &row.key(&i.columns))?)));
-            let (arbiter, existing) = found.unzip();
+            let find = || {
+                fuel::for_row(|| self.check_row(table, row))?;
+                let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
+                Ok(covering.find_map(|i| Some((i.id, self.holder(i, &row.key(&i.columns))?))))
+            };
+            let (arbiter, existing) = shared.compute(find).await?.0.unzip();
             self.transaction.rely_on(arbiter.map(Premise::Arbiter));
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
@@ -240,12 +244,12 @@ impl Writer<'_> {
                     let context = Context { effects: Some(scope), ..*self.context };
                     let both: Row = old.iter().chain(row.iter()).cloned().collect();
                     let holds = || filter.as_ref().map_or(Ok(true), |f| f.holds(&both, &context));
-                    if !shared.metered(holds)?.0 {
+                    if !shared.compute(holds).await?.0 {
                         continue;
                     }
                     scope.stock(exprs, 1).await?;
                     let (new, _) =
-                        shared.metered(|| weir_expr::evaluate(exprs, &both, &context))?;
+                        shared.compute(|| weir_expr::evaluate(exprs, &both, &context)).await?;
                     Edit::new(table, Some(old), new)
                 }
             };

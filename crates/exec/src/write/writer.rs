@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_expr::Context;
 use weir_plan::{Index, Plan, Range, RowOrder, Table};
-use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value};
+use weir_types::{HashMap, HashSet, IndexId, Key, Lease, Result, Row, Value, fuel};
 
 use crate::limits::{BATCH_ROWS, FIRST_ROWS};
 use crate::overlay::{Version, fit};
@@ -143,8 +143,10 @@ impl<'a> Writer<'a> {
                     true => overlay.get(&id).map_or(Some(old), Version::origin),
                     false => overlay.get(&id).and_then(|version| version.moved_from.as_ref()),
                 };
+                let leaves = leaves(&edits[at]);
+                fuel::spend(0)?;
                 moved.extend(edits[at].new.as_ref().and(origin).map(|row| (at, row.clone())));
-                match leaves(&edits[at]) {
+                match leaves {
                     true => self.transaction.put(id, Some(old), None, None),
                     false => Ok(()),
                 }
@@ -162,6 +164,7 @@ impl<'a> Writer<'a> {
                 }
             }
             let current = edit.old.as_ref().filter(|_| !leaves(edit));
+            fuel::spend(0)?;
             self.transaction.put(id(new), current, Some(new.clone()), moved.remove(&at))
         };
         shared.for_each(0..edits.len(), occupy).await?;
@@ -226,7 +229,9 @@ impl<'a> Writer<'a> {
         let mut wanted = Vec::new();
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
             let take = |at: usize| {
-                wanted.extend(edits[at].enters(index).map(|key| (&**index, key, Need::Row)));
+                let key = edits[at].enters(index);
+                fuel::spend(0)?;
+                wanted.extend(key.map(|key| (&**index, key, Need::Row)));
                 Ok(())
             };
             // A partial index has a predicate to evaluate.
@@ -319,7 +324,7 @@ impl<'a> Writer<'a> {
     async fn fetch_by_scanning(&mut self, index: &Index) -> Result<()> {
         let scope = &self.transaction.scope;
         let plan = Plan::Table { id: index.table, width: scope.table(index.table)?.columns.len() };
-        let planned = scope.plan(&plan, &[], self.context)?;
+        let planned = scope.plan(&plan, &[], self.context).await?;
         let mut batches = planned.evaluate();
         while let Some(rows) = batches.next_batch().await? {
             for row in rows {

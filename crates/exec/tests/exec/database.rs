@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use futures::executor::block_on;
 use itertools::Itertools;
 use weir_exec::{MemorySnapshot, Savepoint, Transaction, advise};
 use weir_expr::Context;
@@ -11,6 +10,8 @@ use weir_plan::{Catalog, Constraint, Edit};
 use weir_sql::ddl::unused;
 use weir_sql::{Environment, Statement};
 use weir_types::{Result, Row};
+
+use crate::aside::block_on;
 
 struct NoSettings;
 
@@ -38,7 +39,7 @@ impl Open {
         let (transaction, context) = (&mut self.transaction, Context::default());
         let written = match &statement {
             Statement::Query { query, .. } => {
-                let rows = transaction.query(query, &context)?;
+                let rows = block_on(transaction.query(query, &context))?;
                 return Ok(show(&statement, &block_on(rows.try_concat())?));
             }
             Statement::Insert(insert) => block_on(transaction.insert(insert, &context))?,

@@ -69,7 +69,7 @@ fn keyed(view: &View, reader: &Reader) -> Plan {
 }
 
 fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> Result<Vec<Row>> {
-    block_on(transaction.query(query, context)?.try_concat())
+    block_on(block_on(transaction.query(query, context))?.try_concat())
 }
 
 impl Run {

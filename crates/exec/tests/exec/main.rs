@@ -1,5 +1,6 @@
 //! The executor and the DDL under it, driven by SQL over a database in memory.
 
+mod aside;
 mod corpus;
 mod costs;
 mod database;

@@ -320,7 +320,7 @@ fn a_costly_test_tells_nothing_of_a_hidden_row() {
             unreachable!()
         };
         let params = [Value::text("x".repeat(1 << 20))];
-        let rows = database.snapshot.begin().query(&query, &Context::new(&params, 0));
+        let rows = block_on(database.snapshot.begin().query(&query, &Context::new(&params, 0)));
         rows.and_then(|rows| block_on(rows.try_concat())).map_err(|error| error.code)
     };
     for (element, count) in [("body", 2000), ("$1", 200)] {
@@ -376,7 +376,7 @@ fn a_large_parameter_tells_nothing_of_a_hidden_row() {
             else {
                 unreachable!()
             };
-            let rows = database.snapshot.begin().query(&query, &Context::new(&params, 0));
+            let rows = block_on(database.snapshot.begin().query(&query, &Context::new(&params, 0)));
             rows.and_then(|rows| block_on(rows.try_concat())).map_err(|error| error.code)
         };
         assert_eq!(outcome("m"), outcome("z"), "{costly}");

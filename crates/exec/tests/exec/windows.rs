@@ -49,7 +49,7 @@ pub fn miss(database: &Database, sql: &str) -> (Program, [usize; 2]) {
         rows.unwrap().unwrap().iter().map(|row| PackedRow::values_of(row).collect()),
     );
     let stored = snapshot.take_cost().1;
-    let planned = snapshot.begin().plan(&query, Some(&program), &context).unwrap();
+    let planned = block_on(snapshot.begin().plan(&query, Some(&program), &context)).unwrap();
     assert_eq!(rows, block_on(planned.run().try_concat()).unwrap(), "{sql}");
     assert!(!rows.is_empty(), "{sql}");
     (program, [stored, snapshot.take_cost().1])

@@ -74,7 +74,7 @@ impl Database {
         let (mut transaction, context) = (self.snapshot.begin(), Context::default());
         let written = match statement {
             Statement::Query { query, .. } => {
-                let rows: Vec<Row> = transaction.query(query, &context)?.try_concat().await?;
+                let rows: Vec<Row> = transaction.query(query, &context).await?.try_concat().await?;
                 Written { count: rows.len() as u64, rows }
             }
             Statement::Insert(insert) => transaction.insert(insert, &context).await?,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step};
-use weir_types::{Error, Notice, Position, Result, SqlState};
+use weir_types::{Error, Notice, Position, Result, SqlState, aside};
 
 use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
 use super::draft::published;
@@ -50,7 +50,8 @@ impl Migrations {
             let turn = self.0.turn.lock().await;
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
-            let notices = stage(&mut draft, &step)?;
+            // Finding what a view needs takes many plans.
+            let notices = aside::run(|| stage(&mut draft, &step)).await?;
             let attempt = self.attempt(&draft, None).await?;
             drop(turn);
             let position = match attempt {

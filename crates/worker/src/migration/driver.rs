@@ -48,7 +48,7 @@ impl Migrations {
             let jobs = jobs(&step.state, self.0.endpoint.address(), &self.0.held.lock());
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());
             for job in jobs {
-                running.entry(job).or_insert_with(|| tokio::spawn(self.clone().persist(job)));
+                running.entry(job).or_insert_with(|| self.spawn(self.clone().persist(job)));
             }
             // While any migration runs every entry counts, because a hold can end without one.
             let state = step.state.clone();

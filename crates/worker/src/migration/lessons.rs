@@ -61,7 +61,7 @@ impl Migrations {
         let lesson = (reader, read);
         let admission = self.0.lessons.lock().begin(&lesson);
         if admission == Admission::Begun {
-            tokio::spawn(self.clone().study(lesson));
+            self.spawn(self.clone().study(lesson));
         }
         admission != Admission::Declined
     }

@@ -21,7 +21,7 @@ use weir_types::{Error, Position, Result, Row, SqlState, TableId};
 use super::commit::{Hold, MAX_ATTEMPTS, harmless};
 use super::footprint::reshapes;
 use super::phases::Phases;
-use super::{Draft, Migrations, concurrent_change, cut_off, detached};
+use super::{Draft, Migrations, concurrent_change, cut_off};
 use crate::Worker;
 use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
@@ -236,13 +236,15 @@ impl Load {
         if observed.reads != self.observed.reads {
             self.observed = observed;
         }
-        detached(async move {
-            guard.run(self.take_turn()).await.map_err(harmless)?;
-            let (draft, position) = self.publish(&guard).await?;
-            self.worker.migrations().announce(&draft, position, &guard).await;
-            Ok(position)
-        })
-        .await
+        let migrations = self.worker.migrations().clone();
+        migrations
+            .detached(async move {
+                guard.run(self.take_turn()).await.map_err(harmless)?;
+                let (draft, position) = self.publish(&guard).await?;
+                self.worker.migrations().announce(&draft, position, &guard).await;
+                Ok(position)
+            })
+            .await
     }
 
     /// Waits until no other load into the table is being published.

@@ -34,12 +34,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
 use weir_store::Shards;
 use weir_types::{Error, Notice, Position, Result, SqlState};
+use weir_views::AsideThreads;
 
 pub(crate) use self::carry::{Committing, Readiness};
 pub(crate) use self::draft::{Draft, Request};
@@ -70,6 +72,7 @@ struct Parts {
     shards: Shards,
     pins: Pins,
     grants: MemoryGrants,
+    aside: Arc<AsideThreads>,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
@@ -89,6 +92,7 @@ impl Migrations {
         shards: Shards,
         pins: Pins,
         grants: MemoryGrants,
+        aside: Arc<AsideThreads>,
     ) -> Migrations {
         let (turn, held, rebuilds, fan_out, lessons) = Default::default();
         let learning = Semaphore::new(MAX_LEARNING);
@@ -98,6 +102,7 @@ impl Migrations {
             shards,
             pins,
             grants,
+            aside,
             turn,
             held,
             rebuilds,
@@ -122,7 +127,7 @@ impl Migrations {
     /// and is undone if `guard` stops it in time.
     pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
         let this = self.clone();
-        detached(async move {
+        self.detached(async move {
             let request = this.cancel_for(request).await?;
             let stage = |draft: &mut Draft, step: &Step| {
                 request.authorize(&step.state.catalog)?;
@@ -141,7 +146,7 @@ impl Migrations {
         guard: Guard,
     ) -> Result<Position> {
         let this = self.clone();
-        detached(async move { this.run_transaction(&draft, transaction, &guard).await }).await
+        self.detached(async move { this.run_transaction(&draft, transaction, &guard).await }).await
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than
@@ -208,14 +213,23 @@ impl Migrations {
         self.0.stream.submit(Submission { commands: vec![command], ..empty }).await?;
         Ok(())
     }
-}
 
-/// Runs `work` to its end even if the caller stops waiting.
-async fn detached<T: Send + 'static>(
-    work: impl Future<Output = Result<T>> + Send + 'static,
-) -> Result<T> {
-    let stopping = |_| Error::new(SqlState::ADMIN_SHUTDOWN, "the worker is stopping");
-    tokio::spawn(work).await.map_err(stopping)?
+    /// Starts a task that may plan and run statements.
+    fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        tokio::spawn(self.0.aside.movable(None, Box::pin(work)))
+    }
+
+    /// Runs `work` to its end even if the caller stops waiting.
+    async fn detached<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let stopping = |_| Error::new(SqlState::ADMIN_SHUTDOWN, "the worker is stopping");
+        self.spawn(work).await.map_err(stopping)?
+    }
 }
 
 fn cut_off() -> Error {

@@ -6,7 +6,7 @@
 use weir_cluster::Command;
 use weir_exec::Transaction;
 use weir_plan::{Constraint, Edit, Ids};
-use weir_types::{Notice, Result, SqlState, TableId};
+use weir_types::{Notice, Result, SqlState, TableId, aside};
 
 use super::commit::{MAX_ATTEMPTS, harmless};
 use super::{Draft, Migrations, Request, concurrent_change};
@@ -62,7 +62,7 @@ impl Migrations {
         let before = draft.catalog().clone();
         let notices = loop {
             let mut trial = draft.clone();
-            let notices = trial.stage(&request.ddl, now)?;
+            let notices = aside::run(|| trial.stage(&request.ddl, now)).await?;
             if trial.has_reserved_its_ids() {
                 *draft = trial;
                 break notices;

@@ -26,7 +26,7 @@ use weir_exec::{LastValues, Lease, SavedValues};
 use weir_expr::Context;
 use weir_plan::RoleId;
 use weir_sql::{Arguments, Statement};
-use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value};
+use weir_types::{Error, HashMap, Notice, Position, Result, Row, SqlState, Value, aside, fuel};
 use weir_views::Sampler;
 
 use self::ahead::ReadsAhead;
@@ -43,6 +43,9 @@ use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
 use crate::statement::{Binding, Prepared};
 use crate::{Admission, AdmissionQueue, Worker, explain, writes};
+
+/// About what the simplest statement costs, unless its answer is cached.
+const STATEMENT_FUEL: u64 = 8192;
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,7 +204,10 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         // A script or a pipeline of statements that never wait must not keep the thread either.
-        tokio::task::coop::consume_budget().await;
+        fuel::count(STATEMENT_FUEL);
+        if aside::is_slice_spent() {
+            tokio::task::yield_now().await;
+        }
         self.start_clock();
         // The catalog can change what a statement does, but not what kind it is.
         let binding = statement.binding.lock().clone();
@@ -358,8 +364,8 @@ impl Session {
             self.open_implicit();
         }
         let context = Context::new(input.params(), self.now());
-        let compute = || weir_expr::evaluate(&arguments, &[], &context);
-        let (params, mut lease) = weir_types::fuel::on_lease(self.budget(), compute)?;
+        let (budget, compute) = (self.budget(), || weir_expr::evaluate(&arguments, &[], &context));
+        let (params, mut lease) = aside::if_long(|| fuel::on_lease(budget, compute)).await?;
         let params = params?;
         lease.resize(params.heap_size())?;
         let input = Input::Params(params[..].into());

@@ -9,15 +9,17 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
-use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value};
+use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, aside, fuel};
 
 use super::Session;
 use super::configure::show_columns;
 use crate::statement::{Binding, Prepared, Script, Source, too_many_prepared};
 use crate::{explain, literals};
 
-/// Parsing more than this would hold up the other connections on the thread.
-const INLINE_PARSE_BYTES: usize = 16 << 10;
+/// A longer text is mostly data, and must wait for room to be parsed.
+const SHORT_TEXT_BYTES: usize = 16 << 10;
+/// About what a byte of text costs to parse, and again to bind.
+const BYTE_FUEL: u64 = 256;
 /// How many statements a session may keep prepared.
 const MAX_STATEMENTS: usize = 1 << 14;
 /// How long a long one waits for room to be kept, and how often it looks.
@@ -43,14 +45,15 @@ impl Session {
         if let Some(script) = self.worker.scripts().get(text, declared) {
             return Ok(script);
         }
-        let mut parsed = if text.len() <= INLINE_PARSE_BYTES {
-            weir_sql::parse(text)?
-        } else {
+        if text.len() > SHORT_TEXT_BYTES {
             self.parsing = None;
             self.parsing = Some(self.worker.shares().trees.enter(weir_sql::footprint(text)).await?);
-            let text = text.to_owned();
-            self.worker.host().blocking(move || weir_sql::parse(&text)).await?
+        }
+        let parse = || {
+            fuel::foresee(text.len() as u64 * BYTE_FUEL)?;
+            weir_sql::parse(text)
         };
+        let mut parsed = aside::if_long(parse).await?;
         if parsed.is_empty() {
             parsed.push(Parsed::default());
         }
@@ -62,7 +65,7 @@ impl Session {
     /// If `text` is one read of a view with its keys written in, the same read with parameters,
     /// and their values. That saves parsing and binding it for every key.
     pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Source>, Vec<Value>)> {
-        let template = literals::lift(text).filter(|_| text.len() <= INLINE_PARSE_BYTES)?;
+        let template = (text.len() <= SHORT_TEXT_BYTES).then(|| literals::lift(text))??;
         let script = self.parse(&template.text, &template.types).await.ok()?;
         let [source] = &*script else { return None };
         let binding = self.bind_source(source, &self.catalog()).await.ok()?;
@@ -144,7 +147,7 @@ impl Session {
 
     /// A long text is mostly data, which a driver prepares, runs once and closes. So it waits for others.
     async fn charge_for(&mut self, statement: &Prepared, name: &str) -> Result<()> {
-        let is_long = statement.source.parsed.text().len() > INLINE_PARSE_BYTES;
+        let is_long = statement.source.parsed.text().len() > SHORT_TEXT_BYTES;
         let deadline = Instant::now() + if is_long { ROOM_PATIENCE } else { Duration::ZERO };
         loop {
             match statement.charge(self.worker.session_budget(), name) {
@@ -237,12 +240,11 @@ impl Session {
             return Ok(binding);
         }
         let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
-        let (own, catalog) = (source.clone(), catalog.clone());
-        let bind = move || own.bind(catalog, since, &settings);
-        let mut binding = match source.parsed.text().len() {
-            ..=INLINE_PARSE_BYTES => bind()?,
-            _ => self.worker.host().blocking(bind).await?,
+        let bind = || {
+            fuel::foresee(source.parsed.text().len() as u64 * BYTE_FUEL)?;
+            source.bind(catalog.clone(), since, &settings)
         };
+        let mut binding = aside::if_long(bind).await?;
         let is_cached = self.worker.scripts().admits(source, binding.bytes);
         if !is_cached && binding.bytes > source.bytes {
             let lease = self.worker.session_budget().charge(binding.bytes);

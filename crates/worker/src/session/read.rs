@@ -159,7 +159,7 @@ impl Session {
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
             let binding = self.current_binding(statement).await?;
             let context = Context::new(params, self.now());
-            return self.scratch().query(&binding, &context).map(Rows::streamed);
+            return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);
         }
         self.uncounted_reads += 1;
         if self.transaction.is_some() {
@@ -228,12 +228,12 @@ impl Session {
             let rows = if company == Company::Pipeline || self.batch.is_some() {
                 self.open_batch(catalog, step.position, now);
                 let (workspace, now) = self.batch_workspace()?;
-                workspace.query(&binding, &Context::new(params, now))?
+                workspace.query(&binding, &Context::new(params, now)).await?
             } else {
                 self.floor = self.floor.max(step.position);
                 let mut workspace = self.workspace(step, Purpose::Reading);
                 workspace.transaction.will_not_write();
-                workspace.query(&binding, &context)?
+                workspace.query(&binding, &context).await?
             };
             return Ok(Rows::streamed(rows));
         }

@@ -329,7 +329,7 @@ impl Session {
             return answer.rows.map(Rows::cached);
         }
         self.worker.metrics().one_off_reads.inc();
-        self.data().workspace.query(&binding, &context).map(Rows::streamed)
+        self.data().workspace.query(&binding, &context).await.map(Rows::streamed)
     }
 
     /// Moves a snapshot at which nothing has been read on to `position`, if the catalog allows.

@@ -82,7 +82,8 @@ impl ViewReads {
             let binding = &self.bindings[index];
             let program = &binding.view_read.as_ref().expect("a view answered it").program;
             let compute = async {
-                let batches = workspace.query(binding, &Context::new(&self.params[params], now))?;
+                let batches =
+                    workspace.query(binding, &Context::new(&self.params[params], now)).await?;
                 batches.try_for_each(async |_| Ok(())).await
             };
             match compute.await {

@@ -1,0 +1,119 @@
+//! Does work that cannot pause, and turns out to be long, on a thread that serves no client.
+//!
+//! The work is first [attempted](fuel::attempt) in place, on a slice of fuel. If that is not enough, its task
+//! asks to be polled once on another thread, and does the work there. It is the whole task that moves, so the
+//! work may borrow what it likes, and a task that is waiting for a thread can be cancelled as at any other wait.
+//!
+//! This module is only the conversation between the work and whatever polls its task, with [`Requests::poll`].
+//! A task that nothing can move, as in a test of the executor, does the work in place.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::sync::{Arc, Weak};
+use std::task::{Poll, Waker};
+
+use crate::fuel::{self, Meter};
+
+/// Where the running task is being polled.
+#[derive(Clone, Copy)]
+enum Place {
+    /// Where nothing can move it.
+    Fixed,
+    /// On a thread that serves clients, which it has had since this meter was started.
+    Serving(Meter),
+    Aside,
+}
+
+thread_local! {
+    static PLACE: Cell<Place> = const { Cell::new(Place::Fixed) };
+    /// The requests that have been made in the present poll.
+    static REQUESTS: RefCell<Vec<Weak<Waker>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Does `work` in place if it takes at most a slice of fuel, and otherwise does it again, aside.
+pub async fn if_long<T>(mut work: impl FnMut() -> T) -> T {
+    if let Some(result) = fuel::attempt(fuel::SLICE, &mut work) {
+        return result;
+    }
+    run(work).await
+}
+
+/// Does `work` aside if it is expected to take more than a slice of `fuel`. It is done only once.
+pub async fn if_over<T>(fuel: u64, work: impl FnOnce() -> T) -> T {
+    if fuel > fuel::SLICE { run(work).await } else { work() }
+}
+
+/// Does `work` aside.
+pub async fn run<T>(work: impl FnOnce() -> T) -> T {
+    let mut request = None;
+    poll_fn(|context| {
+        let Place::Serving(_) = PLACE.get() else { return Poll::Ready(()) };
+        let request = request.insert(Arc::new(context.waker().clone()));
+        REQUESTS.with_borrow_mut(|requests| requests.push(Arc::downgrade(request)));
+        Poll::Pending
+    })
+    .await;
+    drop(request);
+    let result = work();
+    // The task gives the thread back before it does anything else.
+    poll_fn(|context| {
+        let Place::Aside = PLACE.get() else { return Poll::Ready(()) };
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+    result
+}
+
+/// Whether the running task has spent a slice of fuel since it last let others run.
+pub fn is_slice_spent() -> bool {
+    matches!(PLACE.get(), Place::Serving(meter) if meter.spent() >= fuel::SLICE)
+}
+
+/// The parts of one task that are waiting to be polled aside. A request lapses when its future is dropped.
+#[derive(Default)]
+pub struct Requests(Vec<Weak<Waker>>);
+
+impl Requests {
+    /// Polls the task on a thread that serves clients, and gathers the requests that it makes.
+    #[inline]
+    pub fn poll<T>(&mut self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        // A task within another, as a fill is at first, shares the slice of that one and not its requests.
+        let meter = if let Place::Serving(meter) = PLACE.get() { meter } else { Meter::start() };
+        let (_restore, others) = (Restore(PLACE.replace(Place::Serving(meter))), count_requests());
+        let outcome = poll();
+        if count_requests() > others || !self.is_empty() {
+            REQUESTS.with_borrow_mut(|requests| self.0.extend(requests.drain(others..)));
+            self.0.retain(|request| request.strong_count() > 0);
+        }
+        outcome
+    }
+
+    /// Whether the task has no need of another thread.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Polls the task on a thread that it may keep for long.
+    pub fn poll_aside<T>(self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        // A set of futures polls only those that have been woken.
+        self.0.iter().filter_map(Weak::upgrade).for_each(|waker| waker.wake_by_ref());
+        let _restore = Restore(PLACE.replace(Place::Aside));
+        poll()
+    }
+}
+
+#[inline]
+fn count_requests() -> usize {
+    REQUESTS.with_borrow(Vec::len)
+}
+
+/// Puts the place back as it was, even after a panic.
+struct Restore(Place);
+
+impl Drop for Restore {
+    #[inline]
+    fn drop(&mut self) {
+        PLACE.set(self.0);
+    }
+}
