@@ -222,9 +222,12 @@ impl Views {
         };
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
+        let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
         if query.program.is_wasteful(used.rows, rows.iter().flatten().map(PackedRows::len).sum()) {
             parts.metrics.wasted_fuel.inc_by(fuel);
-            self.learn(&query);
+            if query.lesson.as_ref().is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
+                parts.has_lesson.notify_one();
+            }
         }
         for index in std::mem::take(&mut used.whole) {
             let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, &step);
@@ -274,15 +277,5 @@ impl Views {
         });
         let (rows, used) = (rows.await, std::mem::take(&mut *recorder.used.lock()));
         (rows, Used { fuel: used.fuel + spent, ..used })
-    }
-
-    /// Asks for what would serve `query` better, since it has read far more rows than it gave.
-    fn learn(&self, query: &ViewQuery) {
-        if let Some(lesson) = &query.lesson
-            && !query.has_asked.swap(true, Relaxed)
-            && !(self.0.config.learn)(query.reader, lesson.clone())
-        {
-            query.has_asked.store(false, Relaxed);
-        }
     }
 }

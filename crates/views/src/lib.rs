@@ -16,6 +16,7 @@ mod cell;
 mod cells;
 mod fill;
 mod keeping;
+mod lessons;
 mod limits;
 mod metrics;
 mod query;
@@ -46,6 +47,8 @@ use crate::cache::{Cache, Weigh};
 use crate::cells::Cells;
 use crate::fill::Outcome;
 pub use crate::keeping::Keeping;
+pub use crate::lessons::Lesson;
+use crate::lessons::Lessons;
 use crate::limits::{
     ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, REGROWTH_DELAY,
     RESIZE_INTERVAL, SHORT_QUEUE,
@@ -71,8 +74,6 @@ pub struct Config {
     pub aside: Arc<AsideThreads>,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
-    /// Is told of a read that has taken far more rows than it gave. Returns false if it is to be told again.
-    pub learn: Box<dyn Fn(ReaderId, weir_plan::LearnedRead) -> bool + Send + Sync>,
 }
 
 /// The result of a query, and the positions at which it is true.
@@ -128,6 +129,8 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, watch::Sender<Option<Outcome>>>>,
     scheduler: Arc<Scheduler>,
+    lessons: Mutex<Lessons>,
+    has_lesson: Notify,
     shards: Shards,
     metrics: Arc<Metrics>,
     config: Config,
@@ -147,6 +150,8 @@ impl Views {
             answers: Cache::new(config.view_memory / 2),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
+            lessons: Mutex::default(),
+            has_lesson: Notify::new(),
             shards,
             metrics,
             config,
@@ -304,6 +309,21 @@ impl Views {
         if let Some((turn, _)) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
             let _ = turn.await;
         }
+    }
+
+    /// Waits for a read that is worth providing for, and gives the one that has lately wasted most.
+    pub async fn take_lesson(&self) -> Lesson {
+        loop {
+            if let Some(lesson) = self.0.lessons.lock().take() {
+                return lesson;
+            }
+            self.0.has_lesson.notified().await;
+        }
+    }
+
+    /// Lets a lesson be taken again, should its read go on being wasteful.
+    pub fn release_lesson(&self, lesson: &Lesson) {
+        self.0.lessons.lock().release(lesson);
     }
 
     /// About how long fills have spent, in all, on reading far more rows than they gave.

@@ -45,6 +45,15 @@ pub const FETCHED_ROW_FUEL: u64 = 500;
 /// that its readers need not wait.
 pub const REFRESH_MICROS: i64 = 400_000;
 
+/// A wasteful read is learned once one miss of it costs more than this, or its misses have more than this
+/// share of the fuel of all fills.
+pub const MAX_UNLEARNED_FUEL: u64 = 4 * fuel::SLICE;
+pub const MAX_UNLEARNED_PERCENT: u64 = 3;
+/// What has been wasted counts for half once fills have spent so much more.
+pub const LESSON_HALF_LIFE: u64 = 2000 * fuel::SLICE;
+/// The most lessons that a worker keeps waiting, and the most that it remembers having taken.
+pub const MAX_LESSONS: usize = 1024;
+
 /// The fuel of a round of fills on one thread. A hit waits for about that long.
 pub const ROUND_FUEL: u64 = fuel::SLICE / 4;
 /// What a fill costs apart from its rows.

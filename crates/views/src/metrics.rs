@@ -13,6 +13,7 @@ pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub shed: Counter,
+    pub fuel: Counter,
     pub wasted_fuel: Counter,
     pub evictions: Counter,
     pub upqueries: Counter,
@@ -30,6 +31,7 @@ impl Metrics {
             hits: host.metric("view_hits", "Reads whose answer was cached"),
             misses: host.metric("view_misses", "Answers computed"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
+            fuel: host.metric("view_fill_fuel", "About the nanoseconds of all fills"),
             wasted_fuel: host.metric(
                 "view_wasted_fuel",
                 "About the nanoseconds of the fills that read far more rows than they gave",

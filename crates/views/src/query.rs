@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use weir_exec::{Program, pattern_of};
 use weir_expr::{Context, Expr};
-use weir_plan::{Catalog, LearnedRead, Plan, Query, Reader};
+use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
+use crate::lessons::Lesson;
 use crate::limits::FILL_FUEL;
 
 /// A query whose answers can be cached.
@@ -19,8 +20,7 @@ pub struct ViewQuery {
     /// What it gives for each column of that reader's key, if it gives one value for each.
     key: Vec<Expr>,
     /// What that reader could learn from it, should it prove wasteful.
-    pub(crate) lesson: Option<LearnedRead>,
-    pub(crate) has_asked: AtomicBool,
+    pub(crate) lesson: Option<Lesson>,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
 }
@@ -55,13 +55,12 @@ impl ViewQuery {
         let is_of_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if *id == view);
         let lesson = pattern_of(&query.plan)
             .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
-            .and_then(|pattern| reader.to_learn(pattern));
+            .and_then(|pattern| Some((reader.id, reader.to_learn(pattern)?)));
         Some(ViewQuery {
             program,
             reader: reader.id,
             key,
             lesson,
-            has_asked: AtomicBool::new(false),
             usual_fuel: AtomicU64::new(FILL_FUEL),
         })
     }

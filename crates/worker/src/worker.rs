@@ -117,7 +117,6 @@ impl Worker {
             shares.statements.clone(),
             aside.clone(),
         );
-        let learner = migrations.clone();
         let serving = weir_views::Config {
             view_memory: view_memory_bytes as usize,
             pool: shares.pool.clone(),
@@ -126,9 +125,9 @@ impl Worker {
             threads,
             aside: aside.clone(),
             fills: shares.fills.clone(),
-            learn: Box::new(move |reader, read| learner.learn(reader, read)),
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
+        migrations.learn_from(&views);
         let metrics = Metrics::new(&host);
         let (backfills, reads) = (shards.backfills().clone(), metrics.reads.clone());
         let relief = Relief {

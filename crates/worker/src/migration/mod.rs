@@ -30,10 +30,10 @@ pub(crate) mod tests;
 mod windows;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use weir_cluster::{Command, MigrationId, Submission};
@@ -59,9 +59,6 @@ use crate::pins::Pins;
 /// off.
 const STREAM_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The most that a worker has learned at once.
-const MAX_LEARNING: usize = 2;
-
 /// A worker's part in migrations. Clones share everything.
 #[derive(Clone)]
 pub(crate) struct Migrations(Arc<Parts>);
@@ -79,9 +76,8 @@ struct Parts {
     held: Mutex<Vec<MigrationId>>,
     rebuilds: Mutex<build::Rebuilds>,
     fan_out: Mutex<fan_out::FanOut>,
-    lessons: Mutex<lessons::Lessons>,
-    /// Turns at being learned. A few builds that end soon are of more use than many that end together.
-    learning: Semaphore,
+    /// How many lessons are being learned.
+    learning: AtomicUsize,
 }
 
 impl Migrations {
@@ -94,8 +90,7 @@ impl Migrations {
         grants: MemoryGrants,
         aside: Arc<AsideThreads>,
     ) -> Migrations {
-        let (turn, held, rebuilds, fan_out, lessons) = Default::default();
-        let learning = Semaphore::new(MAX_LEARNING);
+        let (turn, held, rebuilds, fan_out, learning) = Default::default();
         let parts = Parts {
             endpoint,
             stream,
@@ -107,7 +102,6 @@ impl Migrations {
             held,
             rebuilds,
             fan_out,
-            lessons,
             learning,
         };
         let migrations = Migrations(Arc::new(parts));
@@ -119,7 +113,7 @@ impl Migrations {
     /// Whether wasteful reads are waiting for what is being built: for what was learned, or for a rebuild.
     pub fn are_relieving(&self) -> bool {
         let state = &self.0.stream.head().state;
-        self.0.learning.available_permits() < MAX_LEARNING
+        self.0.learning.load(Ordering::Relaxed) > 0
             || state.migrations.is_empty() && !state.catalog.stale().is_empty()
     }
 

@@ -1,0 +1,126 @@
+//! Chooses which wasteful reads to learn from, and in what order.
+//!
+//! To learn a read is to build an index or a stored table for it, which takes a while and then costs every
+//! write beneath it. So the read that has lately wasted most goes first. One that wastes little, both in each
+//! miss and beside all the worker's other fills, is left as it is.
+
+use weir_plan::LearnedRead;
+use weir_types::{HashMap, HashSet, ReaderId};
+
+use crate::limits::{LESSON_HALF_LIFE, MAX_LESSONS, MAX_UNLEARNED_FUEL, MAX_UNLEARNED_PERCENT};
+
+/// What a reader could be provided for.
+pub type Lesson = (ReaderId, LearnedRead);
+
+/// Its clock is the fuel that the worker's fills have spent.
+#[derive(Default)]
+pub struct Lessons {
+    waiting: HashMap<Lesson, Waste>,
+    /// Those that are being learned, and those for which there was nothing to build.
+    taken: HashSet<Lesson>,
+    /// When the waste was last halved, and what fills had spent before then, halved likewise.
+    halved_at: u64,
+    spent_before: u64,
+}
+
+#[derive(Default)]
+struct Waste {
+    fuel: u64,
+    is_worth_learning: bool,
+}
+
+impl Lessons {
+    /// Notes that a miss which ended `now` has wasted `fuel`. Says whether its lesson is worth learning.
+    pub fn note(&mut self, lesson: &Lesson, fuel: u64, now: u64) -> bool {
+        if now > self.halved_at + LESSON_HALF_LIFE {
+            self.halve(now);
+        }
+        if !self.waiting.contains_key(lesson) {
+            // Any reader can make up new lessons faster than they are learned.
+            if self.taken.contains(lesson) || self.waiting.len() >= MAX_LESSONS {
+                return false;
+            }
+            self.waiting.insert(lesson.clone(), Waste::default());
+        }
+        let waste = self.waiting.get_mut(lesson).expect("it is listed");
+        let spent = self.spent_before + now.saturating_sub(self.halved_at);
+        waste.fuel += fuel;
+        waste.is_worth_learning |=
+            fuel > MAX_UNLEARNED_FUEL || 100 * waste.fuel > MAX_UNLEARNED_PERCENT * spent;
+        waste.is_worth_learning
+    }
+
+    fn halve(&mut self, now: u64) {
+        self.spent_before = (self.spent_before + now - self.halved_at) / 2;
+        self.halved_at = now;
+        self.waiting.retain(|_, waste| {
+            waste.fuel /= 2;
+            waste.is_worth_learning || waste.fuel > MAX_UNLEARNED_FUEL
+        });
+    }
+
+    /// The lesson to learn next, which is not given again unless it is [released](Self::release).
+    pub fn take(&mut self) -> Option<Lesson> {
+        let worthy = self.waiting.iter().filter(|(_, waste)| waste.is_worth_learning);
+        let lesson = worthy.max_by_key(|(_, waste)| waste.fuel)?.0.clone();
+        self.waiting.remove(&lesson);
+        if self.taken.len() >= MAX_LESSONS {
+            self.taken.clear();
+        }
+        self.taken.insert(lesson.clone());
+        Some(lesson)
+    }
+
+    /// Lets a lesson be taken again, should its read go on being wasteful.
+    pub fn release(&mut self, lesson: &Lesson) {
+        self.taken.remove(lesson);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lesson(id: u32) -> Lesson {
+        (ReaderId(id), LearnedRead { pattern: weir_plan::Plan::unit(), is_thorough: false })
+    }
+
+    /// The order in which lessons are taken after these misses, each of a reader and with its fuel, when
+    /// other fills have spent so much already.
+    fn order(misses: impl IntoIterator<Item = (u32, u64)>, mut now: u64) -> Vec<u32> {
+        let mut lessons = Lessons::default();
+        for (id, fuel) in misses {
+            now += fuel;
+            lessons.note(&lesson(id), fuel, now);
+        }
+        std::iter::from_fn(|| lessons.take()).map(|(reader, _)| reader.0).collect()
+    }
+
+    #[test]
+    fn a_quiet_worker_learns_from_one_miss_and_the_greatest_waste_first() {
+        assert_eq!(order([(1, 100), (2, 300), (3, 200), (1, 150)], 0), [2, 1, 3]);
+    }
+
+    /// Law 9: however busy the worker is, no miss stays much dearer than its answer.
+    #[test]
+    fn a_busy_worker_learns_only_what_wastes_much_in_one_miss_or_in_all() {
+        let small = MAX_UNLEARNED_FUEL / 2;
+        let misses = [(1, small), (2, 3 * small)].into_iter().chain([(3, small); 1000]);
+        assert_eq!(order(misses, LESSON_HALF_LIFE), [3, 2]);
+    }
+
+    #[test]
+    fn lessons_are_bounded_however_many_are_made_up() {
+        let misses = (0..10_000).map(|id| (id, 2 * MAX_UNLEARNED_FUEL));
+        assert_eq!(order(misses, 0).len(), MAX_LESSONS);
+    }
+
+    #[test]
+    fn a_lesson_is_not_given_again_until_it_is_released() {
+        let mut lessons = Lessons::default();
+        assert!(lessons.note(&lesson(1), 1, 1) && lessons.take().is_some());
+        assert!(!lessons.note(&lesson(1), 1, 2));
+        lessons.release(&lesson(1));
+        assert!(lessons.note(&lesson(1), 1, 3));
+    }
+}
