@@ -168,6 +168,7 @@ impl Transaction<'_> {
         let (ours, names) = (BTreeSet::from_iter(self.texts().flat_map(words)), self.relations());
         let has_star = says("SELECT *") || says("RETURNING *") || says(".*");
         let has_view = names.iter().any(|name| is_view(name));
+        let inserts = says("INSERT") || says("FROM STDIN");
         let has_keys = says("ON CONFLICT") || says("TRUNCATE");
         let has_actions = are_linked && (says("DELETE") || says("UPDATE"));
         // An error that it got over may have been about any part of the schema.
@@ -189,6 +190,8 @@ impl Transaction<'_> {
             let drops = words(sql).contains(&"DROP");
             // The padding lets the last words of the statement begin a window too.
             words(sql).chain(["", ""]).tuple_windows().any(action)
+                // Its new rows would get another time if they came after the column than if they came before.
+                || (is_used && inserts && sql.contains(" ADD ") && sql.contains("DEFAULT now()"))
                 || (has_view && sql.starts_with("CREATE OR REPLACE"))
                 || (has_view && drops && (is_view(subject) || sql.ends_with(" CASCADE")))
                 // That may take a key, or the default of a column.
