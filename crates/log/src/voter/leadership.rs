@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Controller, Status, Submission, SubmissionId};
 use weir_net::{Address, Host};
@@ -55,6 +55,8 @@ pub struct Leadership {
     commands: mpsc::Sender<Ticket>,
     writes: mpsc::Sender<Ticket>,
     proofs: Proofs,
+    /// Is told once an entry with this leader's time has been committed.
+    pub has_set_clock: Notify,
     /// The origin of the controller's clock.
     elected: Instant,
     controller: Mutex<Controller>,
@@ -77,6 +79,7 @@ impl Leadership {
             commands,
             writes,
             proofs: Proofs::default(),
+            has_set_clock: Notify::new(),
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
@@ -137,6 +140,8 @@ impl Leadership {
 
     /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
     async fn prove(&self) {
+        // The log's clock stood still while nobody led. Until it is set, views that read it are not fresh.
+        self.has_set_clock.notified().await;
         loop {
             let as_of = Instant::now();
             match self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await {

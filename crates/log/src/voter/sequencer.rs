@@ -68,6 +68,9 @@ impl<'a> Sequencer<'a> {
 
     /// Returns when an entry has gone astray.
     pub async fn run(mut self, queues: &mut Queues) -> Option<()> {
+        self.propose(Vec::new(), self.leadership.policy().floor).await?;
+        self.in_flight.next().await??;
+        self.leadership.has_set_clock.notify_one();
         loop {
             let policy = self.leadership.policy();
             let interval = policy.interval.max(MIN_INTERVAL);

@@ -5,6 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use postgres::{Client, SimpleQueryMessage};
@@ -184,6 +185,26 @@ fn a_cached_answer_outlasts_moves_but_not_its_mover() -> Result<()> {
     wait_past_votes(&mut client, 1.0)?;
     assert_eq!(number(&mut client, "SELECT count(*) FROM ahead")?, 0);
     cluster.workers[mover].resume()
+}
+
+#[test]
+fn no_read_goes_by_the_time_from_before_an_outage() -> Result<()> {
+    let mut cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(TABLES)?;
+    client.batch_execute("SET weir.consistency = 'strict'")?;
+    let micros = "SELECT (extract(epoch FROM t) * 1e6)::bigint FROM clock";
+    for _ in 0..3 {
+        cluster.voters.iter_mut().try_for_each(|voter| voter.kill())?;
+        let killed_at = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as i64;
+        let first_time = thread::scope(|scope| {
+            let read = scope.spawn(|| wait_for("an answer", || number(&mut client, micros)));
+            cluster.voters.iter_mut().try_for_each(|voter| voter.start())?;
+            read.join().expect("it does not panic")
+        })?;
+        assert!(first_time > killed_at, "{first_time} is before {killed_at}");
+    }
+    Ok(())
 }
 
 #[test]
