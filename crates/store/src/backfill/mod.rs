@@ -64,7 +64,8 @@ struct Parts {
     small_tables: SmallTables,
     /// The bits of an `f32`.
     share: AtomicU32,
-    turn: tokio::sync::Mutex<()>,
+    /// Each piece of work that is waiting for its part of that has a clone.
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Asks how far a worker has come with an index that was declared by the position `since`.

@@ -1,5 +1,6 @@
 //! Keeps work in bulk to its share of the time, by resting after each piece of it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -7,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::Backfills;
 use crate::writer::Writer;
 
+const MIN_REST: Duration = Duration::from_millis(1);
 pub const MAX_REST: Duration = Duration::from_millis(200);
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
 
@@ -20,11 +22,23 @@ impl Backfills {
         Rest::default().after(self, work).await
     }
 
-    /// Likewise, for work of which there may be very many pieces at once. While there are clients they go one at
-    /// a time, or each would take the whole share.
-    pub async fn gently_in_turn<T>(&self, work: impl Future<Output = T>) -> T {
-        let _turn = if self.share() < 1.0 { Some(self.0.turn.lock().await) } else { None };
-        self.gently(work).await
+    /// Likewise, for work of which there may be very many pieces at once, and whose `cost` is mostly on other
+    /// nodes. The pieces that are waiting have equal parts of the share, so a small one is soon done.
+    pub async fn gently_among_others<T>(
+        &self,
+        mut cost: Duration,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let waiting = self.0.turn.clone();
+        while self.share() < 1.0 && cost >= MIN_REST / 2 {
+            let part = self.share() / (Arc::strong_count(&waiting) - 1) as f32;
+            let rest = cost.div_f32(part).min(MAX_REST);
+            sleep(rest).await;
+            cost = cost.saturating_sub(rest.mul_f32(part));
+        }
+        // Pieces that began to wait together would otherwise go together.
+        let _turn = if self.share() < 1.0 { Some(waiting.lock().await) } else { None };
+        work.await
     }
 }
 
@@ -47,7 +61,7 @@ impl Rest {
         let start = Instant::now();
         let result = work.await;
         self.0 += start.elapsed().mul_f32(1.0 / pace.share() - 1.0).min(MAX_REST);
-        if self.0 >= Duration::from_millis(1) {
+        if self.0 >= MIN_REST {
             sleep(std::mem::take(&mut self.0)).await;
         }
         result

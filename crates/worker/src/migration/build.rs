@@ -24,8 +24,11 @@ use crate::losses::{Losses, NARROW_LOSSES, Retry};
 #[cfg(test)]
 mod tests;
 
-/// The most rows that one submission corrects.
+/// The most rows that one submission corrects: on an idle worker, and on one whose clients may wait behind it.
 const MAX_CORRECTIONS: usize = 1024;
+const MAX_CORRECTIONS_AMONG_CLIENTS: usize = 256;
+/// About what correcting a row takes here, and at each of its replicas.
+const CORRECTION_COST: Duration = Duration::from_micros(20);
 /// How often it is tried before its rows are measured again. The `min` or `max` of a busy group can be
 /// corrected only once the log holds its writers back.
 const MAX_TRIES: u32 = 2 * NARROW_LOSSES;
@@ -117,6 +120,7 @@ impl Migrations {
     ) -> Result<()> {
         let (task, grant) = (Task::Build(table, began), self.0.grants.grant());
         let (builder, mut turn) = (self.0.endpoint.host().random(), grant.turn_to_write());
+        let backfills = self.0.shards.backfills();
         loop {
             // A pass must see the corrections of the one before it, or it would make them again.
             let step = self.reach(since).await.map_err(|_| cut_off())?;
@@ -125,14 +129,17 @@ impl Migrations {
                 let transaction = self.background(task, &step, &grant)?;
                 let mut pass = transaction.pass((table, shard), &step.state.backfilled())?;
                 while let Some(rows) = pass.next().await? {
+                    let is_idle = backfills.share() == 1.0;
+                    let most =
+                        if is_idle { MAX_CORRECTIONS } else { MAX_CORRECTIONS_AMONG_CLIENTS };
                     // Parts of equal size, so that the last is not a few rows with a round trip of their own.
-                    let size = rows.len().div_ceil(rows.len().div_ceil(MAX_CORRECTIONS).max(1));
+                    let size = rows.len().div_ceil(rows.len().div_ceil(most).max(1));
                     for rows in rows.chunks(size.max(1)).map(<[_]>::to_vec) {
+                        let cost = CORRECTION_COST * rows.len() as u32;
                         let corrections =
                             Corrections { table, shard, began, builder, measured_at, rows };
                         let correction = self.correct(task, corrections, &grant);
-                        since =
-                            since.max(self.0.shards.backfills().gently_in_turn(correction).await?);
+                        since = since.max(backfills.gently_among_others(cost, correction).await?);
                     }
                 }
                 Result::<_>::Ok(())
