@@ -1,7 +1,7 @@
 //! A statement that reads views, as this crate needs it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 
 use weir_exec::{Program, pattern_of};
 use weir_expr::{Context, Expr};
