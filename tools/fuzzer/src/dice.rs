@@ -9,30 +9,37 @@ use rand::prelude::*;
 pub struct Dice(RefCell<StdRng>);
 
 impl Dice {
+    /// The throws of `seed`.
     pub fn new(seed: u64) -> Dice {
         Dice(RefCell::new(StdRng::seed_from_u64(seed)))
     }
 
+    /// A number in `range`.
     pub fn within(&self, range: RangeInclusive<usize>) -> usize {
         self.0.borrow_mut().random_range(range)
     }
 
+    /// A number under `bound`.
     pub fn below(&self, bound: usize) -> usize {
         self.within(0..=bound - 1)
     }
 
+    /// True once in so many throws.
     pub fn one_in(&self, odds: usize) -> bool {
         self.below(odds) == 0
     }
 
+    /// One of `options`, which must not be empty.
     pub fn pick<T: Clone>(&self, options: &[T]) -> T {
         options[self.below(options.len())].clone()
     }
 
+    /// One of `options`, if there is any.
     pub fn any<T>(&self, options: impl IntoIterator<Item = T>) -> Option<T> {
         options.into_iter().choose(&mut *self.0.borrow_mut())
     }
 
+    /// `items` in any order.
     pub fn shuffled<T>(&self, items: impl IntoIterator<Item = T>) -> Vec<T> {
         let mut items = Vec::from_iter(items);
         items.shuffle(&mut *self.0.borrow_mut());

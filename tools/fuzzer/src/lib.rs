@@ -32,6 +32,7 @@ mod tally;
 mod types;
 mod view;
 
+pub use crate::dice::Dice;
 pub use crate::pair::Pair;
-pub use crate::round::{VIEWS_PER_ROUND, play};
+pub use crate::round::{VIEWS_PER_ROUND, play, schema_with_views};
 pub use crate::tally::Tally;

@@ -29,6 +29,21 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<Tally> {
     Ok(round.tally)
 }
 
+/// Statements that make and fill random tables, and then `count` views whose rows cannot fail. Any may be refused.
+pub fn schema_with_views(dice: &Dice, count: usize) -> Vec<String> {
+    let schema = Schema::new(dice);
+    let (mut script, mut relations) =
+        ([schema.create(dice), schema.fill(dice)].concat(), schema.tables.clone());
+    while relations.len() < schema.tables.len() + count {
+        let view = View::new(dice, format!("v{}", relations.len()), &schema, &relations);
+        if !view.can_fail {
+            script.push(view.create().sql);
+            relations.push(view.relation);
+        }
+    }
+    script
+}
+
 #[derive(Debug)]
 struct Difference(String);
 

@@ -21,7 +21,7 @@ const SIZES: [usize; 2] = [400, 1600];
 const FEW_ROWS: usize = 400;
 
 /// A line of a file as SQL, for a database of `size`.
-fn expand(line: &str, size: usize) -> String {
+pub fn expand(line: &str, size: usize) -> String {
     let line = line.replace("FROM series", "FROM generate_series(1, $N) g");
     let line = line.replace("$N", &size.to_string());
     let Some((name, rest)) = line.strip_prefix("VIEW ").and_then(|v| v.split_once(" (")) else {
@@ -96,12 +96,15 @@ fn check(file: &str) {
 }
 
 macro_rules! files {
-    ($($name:ident),*) => {$(
-        #[test]
-        fn $name() {
-            check(include_str!(concat!("corpus/", stringify!($name), ".sql")));
-        }
-    )*};
+    ($($name:ident),*) => {
+        pub const FILES: &[&str] = &[$(include_str!(concat!("corpus/", stringify!($name), ".sql"))),*];
+        $(
+            #[test]
+            fn $name() {
+                check(include_str!(concat!("corpus/", stringify!($name), ".sql")));
+            }
+        )*
+    };
 }
 
 files!(chat, code, forum, shop, music, games, sales);

@@ -56,7 +56,7 @@ struct Run {
     stored_reads: usize,
 }
 
-fn query_of(plan: Plan, order: Vec<SortKey>) -> Query {
+pub fn query_of(plan: Plan, order: Vec<SortKey>) -> Query {
     let column = OutputColumn { name: String::new(), ty: Type::Int8 };
     Query { columns: vec![column; plan.width()], plan, order }
 }
@@ -68,7 +68,7 @@ fn keyed(view: &View, reader: &Reader) -> Plan {
     whole.filter(Expr::and(reader.key.iter().enumerate().map(pin)))
 }
 
-fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> Result<Vec<Row>> {
+pub fn rows_of(transaction: &Transaction, query: &Query, context: &Context) -> Result<Vec<Row>> {
     block_on(block_on(transaction.query(query, context))?.try_concat())
 }
 
@@ -410,12 +410,16 @@ impl Run {
     }
 }
 
+/// The seeds that `WEIR_SEEDS` chooses, if it is set.
+pub fn chosen_seeds() -> Option<Range<u64>> {
+    let seeds = std::env::var("WEIR_SEEDS").ok()?;
+    let (first, end) = seeds.split_once("..").expect("seeds are given as a..b");
+    Some(first.parse().unwrap()..end.parse().unwrap())
+}
+
 /// Makes a run of each seed, and checks that enough of their reads were of stored tables.
 fn for_seeds(usual: Range<u64>, run: impl Fn(u64) -> Run) {
-    let chosen = std::env::var("WEIR_SEEDS").ok().map(|seeds| {
-        let (first, end) = seeds.split_once("..").expect("seeds are given as a..b");
-        first.parse().unwrap()..end.parse().unwrap()
-    });
+    let chosen = chosen_seeds();
     let runs = chosen.clone().unwrap_or(usual).map(run).map(|run| (run.reads, run.stored_reads));
     let (reads, stored) = runs.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1));
     println!("{reads} reads, of which {stored} found rows in stored tables");

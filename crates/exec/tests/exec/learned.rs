@@ -8,7 +8,7 @@ use weir_sql::Statement;
 use crate::database::{Database, bind};
 use crate::shapes::learn;
 
-fn query(database: &Database, sql: &str) -> Query {
+pub fn query(database: &Database, sql: &str) -> Query {
     match bind(sql, database.snapshot.catalog()).unwrap() {
         Statement::Query { query, .. } => query,
         _ => panic!("{sql} is no query"),

@@ -9,6 +9,7 @@ mod generate;
 mod isolation;
 mod learned;
 mod oracle;
+mod random_reads;
 mod recheck;
 mod reference;
 mod shapes;
