@@ -233,6 +233,24 @@ impl Expr {
         matches!(self, Self::Call(function, _) if function.name() == "bucket of")
     }
 
+    /// `least` or `greatest` of the two, as `side` says. It passes over a NULL.
+    #[must_use]
+    pub fn extreme(self, side: Ordering, other: Self) -> Self {
+        Self::Call(Self::extreme_function(side), vec![self, other])
+    }
+
+    /// Whether it is `other`, or an [`extreme`](Self::extreme) of that and more.
+    pub fn reaches(&self, side: Ordering, other: &Self) -> bool {
+        self == other
+            || matches!(self, Self::Call(function, operands) if *function == Self::extreme_function(side)
+                && operands.iter().any(|operand| operand.reaches(side, other)))
+    }
+
+    fn extreme_function(side: Ordering) -> Function {
+        let name = if side.is_lt() { "least" } else { "greatest" };
+        Function::named(name).next().expect("it is built in")
+    }
+
     /// `self - other`, for integers, as a `bigint`.
     #[must_use]
     pub fn minus(self, other: Self) -> Self {

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::cmp::Ordering;
 
 use weir_expr::{Comparison, Expr, SortKey};
 use weir_plan::{
@@ -145,12 +146,17 @@ fn bounds_of_test(test: &Expr, column: usize) -> Option<Bounds> {
         Expr::And(all) => return bounds(all, column),
         // This is what `(a, b) < (x, y)` becomes.
         Expr::Or(branches) => {
-            let wider = |a: Option<(Expr, bool)>, b: Option<(Expr, bool)>| {
-                a.zip(b).filter(|(a, b)| a.0 == b.0).map(|(a, b)| (a.0, a.1 || b.1))
-            };
             let either = |a: Option<Bounds>, b: Option<Bounds>| {
                 let (a, b) = a.zip(b)?;
-                Some(Bounds { least: wider(a.least, b.least), most: wider(a.most, b.most) })
+                // A keyset may give `x` twice, as two parameters. A list of values is better looked up.
+                let is_keyset = [&a, &b].iter().any(|of| of.least.is_none() || of.most.is_none());
+                let wider = |a: Option<(Expr, bool)>, b: Option<(Expr, bool)>, side| {
+                    let ((a, has_a), (b, has_b)) =
+                        a.zip(b).filter(|(a, b)| is_keyset || a.0 == b.0)?;
+                    Some((if a == b { a } else { a.extreme(side, b) }, has_a || has_b))
+                };
+                let least = wider(a.least, b.least, Ordering::Less);
+                Some(Bounds { least, most: wider(a.most, b.most, Ordering::Greater) })
             };
             return branches.iter().map(|branch| bounds_of_test(branch, column)).reduce(either)?;
         }
@@ -196,7 +202,10 @@ pub(super) fn edge_among_ties(
 fn where_equal(test: &Expr, column: usize, value: &Expr) -> Expr {
     let is_open = |branch: &&Expr| {
         let Bounds { least, most } = bounds_of_test(branch, column).unwrap_or_default();
-        !least.iter().chain(&most).any(|(edge, is_included)| edge == value && !is_included)
+        let excludes = |edge: Option<(Expr, bool)>, side| {
+            edge.is_some_and(|(edge, is_included)| !is_included && value.reaches(side, &edge))
+        };
+        !excludes(least, Ordering::Less) && !excludes(most, Ordering::Greater)
     };
     let within = |part: &Expr| where_equal(part, column, value);
     match test {
