@@ -184,7 +184,19 @@ impl Planner<'_> {
 
         // As a probe, it sees each earlier column that it is tested against as a parameter.
         let is_repeatable = !self.is_volatile(&source.plan);
-        let probing = if is_repeatable { &due.linking[..] } else { &[] };
+        let (left_rows, is_left_single) = match &joined.planned {
+            Some(left) if !left.is_single => (left.rows.max(2.0), false),
+            _ => (1.0, true),
+        };
+        // Each probe of numbered rows would number a whole partition again.
+        let numbers_all = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none());
+        let is_numbered = !is_left_single && source.plan.operators().any(numbers_all);
+        // Planning a subquery in both ways would double the work with each level of nesting. So once the tries
+        // are used up it is planned in one, and whole if probes would each cost much, or be very many.
+        let is_subquery = !matches!(*source.plan, Plan::Table { .. });
+        let prefers_whole = is_numbered || is_subquery && left_rows >= CATEGORY_ROWS;
+        let may_probe = is_repeatable && !(prefers_whole && self.tries_left == 0);
+        let probing = if may_probe { &due.linking[..] } else { &[] };
         let arguments = probing.iter().flat_map(Expr::columns).filter(|c| !is_own(c)).unique();
         let (arguments, first_param) = (arguments.collect_vec(), self.params);
         let as_param = |column| match arguments.iter().position(|&known| known == column) {
@@ -192,15 +204,12 @@ impl Planner<'_> {
             None => Expr::Column(column),
         };
         let tests = probing.iter().map(|test| test.replace_columns(as_param));
-        let tests = tests.chain(due.own.iter().cloned()).collect();
+        let known = due.known.iter().filter(|_| !may_probe);
+        let tests = tests.chain(due.own.iter().chain(known).cloned()).collect();
         let (probe, layout) = self.with_params(arguments.len(), |this| {
             this.read(task, nth, (tests, &due.own_risky), &want)
         })?;
 
-        let (left_rows, is_left_single) = match &joined.planned {
-            Some(left) if !left.is_single => (left.rows.max(2.0), false),
-            _ => (1.0, true),
-        };
         let each = if source.kind.keeps_right() { probe.cost } else { probe.effort(&want) };
         let rows = left_rows
             * match source.kind {
@@ -235,23 +244,20 @@ impl Planner<'_> {
                 Method::Merge(arguments.into_iter().map(Expr::Column).collect(), order);
             return Ok(candidate);
         }
-        if is_keyed && (each <= 2.0 && left_rows < CATEGORY_ROWS || self.tries_left == 0) {
+        let is_settled = self.tries_left == 0 && !prefers_whole;
+        if is_keyed && (each <= 2.0 && left_rows < CATEGORY_ROWS || is_settled) {
             return Ok(candidate);
         }
         if !arguments.is_empty() {
-            // Planning a subquery a second time would double the work with each level of nesting.
-            if self.tries_left == 0 && !matches!(*source.plan, Plan::Table { .. }) {
+            if is_settled && is_subquery {
                 return Ok(candidate);
             }
             let tests = ([&due.own[..], &due.known].concat(), &due.own_risky[..]);
             let (whole, layout) = self.read(task, nth, tests, &Want::default())?;
             // A side that is not keyed might not fit in memory, so it is probed if at all possible.
             // And a view does not read all of a key's list, which may be very long, for a part of it.
-            // But each probe of numbered rows would number a whole partition again.
-            let numbers_all = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none());
-            let is_narrower =
-                self.reads_views && each < whole.cost && !source.plan.operators().any(numbers_all);
-            if is_keyed && (candidate.cost <= whole.cost || !whole.is_keyed() || is_narrower) {
+            let is_too_much = !whole.is_keyed() || self.reads_views && each < whole.cost;
+            if is_keyed && (candidate.cost <= whole.cost || is_too_much && !is_numbered) {
                 return Ok(candidate);
             }
             let is_single = candidate.right.is_single;

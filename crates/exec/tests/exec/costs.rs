@@ -118,3 +118,41 @@ fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
         assert_eq!(run(sql), Ok(()), "{sql}");
     }
 }
+
+/// Each `lag` reads its rows twice. So deep a plan uses up the planner's tries.
+#[test]
+fn nested_windows_are_not_numbered_again_for_each_row() {
+    let mut database = Database::after(
+        "CREATE TABLE t (id int, k int, x int, PRIMARY KEY (k, id));
+         INSERT INTO t SELECT g, g % 2, g FROM generate_series(1, 8) g;
+         CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT * FROM t",
+    );
+    for (from, depth) in [("t", 1), ("t", 6), ("v WHERE k = 1", 6)] {
+        let nested = (0..depth).fold(format!("SELECT * FROM {from}"), |rows, _| {
+            format!("SELECT id, k, lag(x) OVER (PARTITION BY k ORDER BY id) AS x FROM ({rows}) s")
+        });
+        let (_, rows) = cost(&mut database, &nested);
+        assert!(rows <= 8 << depth, "{rows} rows for {depth} over {from}");
+    }
+}
+
+/// Drivers that number their parameters by place give the value twice.
+#[test]
+fn a_keyset_with_two_values_for_one_column_starts_at_the_farther() {
+    let mut database = Database::after(
+        "CREATE TABLE t (id int PRIMARY KEY, k int, x int NOT NULL);
+         INSERT INTO t SELECT g, 1, g / 500 FROM generate_series(1, 2000) g;
+         CREATE MATERIALIZED VIEW v WITH (key = 'k') AS SELECT * FROM t ORDER BY x, id",
+    );
+    for (test, order, first) in [
+        ("x > 3 OR x = 2 AND id > 1400", "x, id", "1401"),
+        ("x > 1 OR x = 2 AND id > 1400", "x, id", "1000"),
+        ("x < 0 OR x = 1 AND id < 600", "x DESC, id DESC", "599"),
+    ] {
+        let read = format!("SELECT id FROM v WHERE k = 1 AND ({test}) ORDER BY {order} LIMIT 1");
+        let (_, rows) = cost(&mut database, &read);
+        assert_eq!(database.run(&read).unwrap(), [first]);
+        // In the second, the scan starts among the rows with 1, and none of them passes.
+        assert!(rows < 100 || first == "1000", "{rows} rows for {read}");
+    }
+}
