@@ -10,7 +10,7 @@
 //! [leakproof](Aggregate::are_leakproof).
 
 use itertools::Itertools;
-use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
+use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
 use weir_types::{Row, TableId, Value};
 
@@ -164,22 +164,20 @@ impl Planner<'_> {
                 && args[1..].iter().all(Expr::is_constant)
                 && order.iter().all(|key| args[0].as_column() == Some(key.column));
             (!function.is_ordered() || is_of_one_value).then_some(())?;
-            if filter.as_ref().is_some_and(has_params) {
-                // The time decides which values count, so each has a count of its rows that pass.
-                let row = [
-                    columns(group.iter().copied()),
-                    vec![args[0].clone()],
-                    Vec::from_iter(filter.clone()),
-                ];
-                let count =
-                    Aggregate { filter: Some(Expr::Column(x + 1)), ..Aggregate::count_rows() };
-                let pairs = input.clone().project(row.concat());
-                let pairs = self.stored_aggregate(&pairs, &(0..=x).collect_vec(), &[count])?;
-                let filter =
-                    Some(Expr::Column(x + 1).compare(Comparison::Gt, Expr::literal(0_i64)));
-                let of_pairs =
-                    Aggregate { filter, ..Aggregate::new(function.clone(), columns([x])) };
-                return self.stored_aggregate(&pairs, &all, &vec![of_pairs; aggregates.len()]);
+            if let Some(filter) = filter.as_ref().filter(|filter| has_params(filter)) {
+                // The time decides which values count, so they are those of a window, which may lack some groups.
+                self.may_copy(&input, 2).then_some(())?;
+                let plain = vec![Aggregate { filter: None, ..first.clone() }; aggregates.len()];
+                let passing = input.clone().filter(filter.clone());
+                let passing = self.stored_aggregate(&passing, group, &plain)?;
+                if group.is_empty() {
+                    return Some(passing);
+                }
+                let on = all.iter().map(|&c| JoinKey { left: c, right: c, null_safe: true });
+                let groups = self.stored_aggregate(&input, group, &[])?;
+                let values = (2 * x..).zip(aggregates).map(|(at, of)| or_of_no_rows(at, of));
+                let joined = groups.join(JoinKind::Left, passing, on.collect(), None);
+                return Some(joined.project(columns(0..x).into_iter().chain(values).collect()));
             }
             let value = counted_value(first);
             let pairs =
