@@ -171,13 +171,21 @@ impl Scope {
         order: &[weir_expr::SortKey],
         context: &Context<'_>,
     ) -> Result<Planned> {
-        let compile = || {
+        let compile = |computes_constants| {
             foresee(plan)?;
             let bound = fuel::for_row(|| bound(plan, context));
-            Planner::new(&self.catalog, Some(self)).compile(bound, order).map(Arc::new)
+            let mut planner = Planner::new(&self.catalog, Some(self));
+            planner.computes_constants = computes_constants;
+            planner.compile(bound, order).map(Arc::new)
         };
-        let (compiled, mut lease) = self.shared.compute(compile).await?;
-        let mut planned = self.instance(compiled, plan.width(), context).await?;
+        let (mut compiled, mut lease) = self.shared.compute(|| compile(true)).await?;
+        let mut planned = self.instance(compiled, plan.width(), context).await;
+        // A view's constant that fails, as `now() + interval '300000 years'` does, may be one that no row reaches.
+        if planned.is_err() {
+            (compiled, lease) = self.shared.compute(|| compile(false)).await?;
+            planned = self.instance(compiled, plan.width(), context).await;
+        }
+        let mut planned = planned?;
         std::mem::swap(&mut planned._constants, &mut lease);
         Ok(planned)
     }

@@ -26,7 +26,7 @@ use std::collections::BTreeSet;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
-use weir_types::{Error, Result, SqlState, TableId, Value, fuel};
+use weir_types::{Error, HashMap, Result, SqlState, TableId, Value, fuel};
 
 use self::advice::Advisor;
 pub use self::advice::advise;
@@ -57,6 +57,10 @@ pub(crate) struct Planner<'a> {
     params: usize,
     first_constant: usize,
     constants: Vec<Constant>,
+    /// The parameter of each constant, by the column that it is compared with, and whether it is a view's.
+    hoisted: HashMap<(Expr, Option<usize>, bool), usize>,
+    /// Whether a constant that might fail may be computed before any row has reached it.
+    pub computes_constants: bool,
     /// The parameters that a view is filtered by, but not keyed by.
     broad_params: BTreeSet<usize>,
     tries_left: usize,
@@ -93,6 +97,8 @@ impl<'a> Planner<'a> {
             params: 0,
             first_constant: 0,
             constants: Vec::new(),
+            hoisted: HashMap::default(),
+            computes_constants: true,
             broad_params: BTreeSet::new(),
             tries_left: MAX_OPERATORS_TRIED,
             aggregates_left: MAX_AGGREGATES_TRIED,
@@ -104,6 +110,7 @@ impl<'a> Planner<'a> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
         self.aggregates_left = MAX_AGGREGATES_TRIED;
         self.broad_params.clear();
+        self.hoisted.clear();
         for operator in plan.operators() {
             self.reads_views |= matches!(operator, Plan::View { .. });
             for expr in operator.exprs() {

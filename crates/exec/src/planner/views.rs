@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
-use weir_types::{Error, HashMap, Result, SqlState, Value};
+use weir_types::{Error, Result, SqlState, Value};
 
 use super::facts::{as_pin, has_params, is_unique};
 use super::{Constant, Planner};
@@ -109,37 +109,32 @@ impl Planner<'_> {
             is_test && matches!(expr, Expr::Compare(..) | Expr::NotDistinct(..) | Expr::Any(..));
         let is_test = is_test && matches!(expr, Expr::And(_) | Expr::Or(_));
         if *expr == Expr::Now {
-            return self.make_param(expr, is_of_view);
+            return self.make_param(expr, None, is_of_view);
         }
-        if let (Expr::Or(branches), true) = (&mut *expr, is_test) {
-            // `(a, b) < (x, y)` names `x` twice, and bounds `a` only if both become one parameter.
-            let first = self.constants.len();
-            branches.iter_mut().for_each(|branch| self.hoist_from(branch, true, is_of_view));
-            let (made, start) =
-                (&self.constants[first..], self.params - (self.constants.len() - first));
-            let mut firsts = HashMap::default();
-            let same =
-                made.iter().zip(start..).map(|(c, own)| *firsts.entry(&c.expr).or_insert(own));
-            return renumber(expr, start, &Vec::from_iter(same));
-        }
+        let column = expr.children().find_map(Expr::as_column);
         for operand in expr.children_mut() {
             let is_hoisted = match operand {
                 Expr::Param(_) | Expr::Literal(Value::Null | Value::Bool(_)) => false,
                 Expr::Literal(_) => !is_of_view,
                 // One that is still here and has no parameter has failed, and must only where it is reached.
-                _ => operand.is_constant() && has_params(operand),
+                _ => self.computes_constants && operand.is_constant() && has_params(operand),
             };
             match compares && is_hoisted {
-                true => self.make_param(operand, is_of_view),
+                true => self.make_param(operand, column, is_of_view),
                 false => self.hoist_from(operand, is_test, is_of_view),
             }
         }
     }
 
-    fn make_param(&mut self, expr: &mut Expr, is_of_view: bool) {
-        let expr = std::mem::replace(expr, Expr::Param(self.params));
-        self.constants.push(Constant { expr, is_of_view });
-        self.params += 1;
+    /// Makes a parameter of `expr`, which is compared with `column`. Copies of a test get the same one, so that
+    /// they can still be seen to be copies.
+    fn make_param(&mut self, expr: &mut Expr, column: Option<usize>, is_of_view: bool) {
+        let number = self.hoisted.entry((expr.clone(), column, is_of_view)).or_insert_with(|| {
+            self.constants.push(Constant { expr: expr.clone(), is_of_view });
+            self.params += 1;
+            self.params - 1
+        });
+        *expr = Expr::Param(*number);
     }
 
     /// Replaces each view by its definition, and the aggregates in those by stored tables.
@@ -202,12 +197,4 @@ struct Place {
     in_view: bool,
     /// Whether there is a join above it, in the same view.
     is_joined: bool,
-}
-
-/// Gives the parameters from `start` on the numbers that are listed.
-fn renumber(expr: &mut Expr, start: usize, numbers: &[usize]) {
-    match expr {
-        Expr::Param(number) if *number >= start => *number = numbers[*number - start],
-        _ => expr.children_mut().for_each(|operand| renumber(operand, start, numbers)),
-    }
 }

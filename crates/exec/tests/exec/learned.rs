@@ -228,3 +228,16 @@ fn a_partition_is_not_numbered_again_for_each_of_its_rows() {
     let steps = explain(&database, read).steps;
     assert!(steps.contains("by hashing") && !steps.contains("by lookups"), "{steps}");
 }
+
+#[test]
+fn a_read_with_a_literal_key_looks_its_neighbours_up() {
+    let database = Database::after(
+        "CREATE TABLE readings (id int PRIMARY KEY, site int, value int);
+         CREATE MATERIALIZED VIEW shown WITH (key = 'site') AS SELECT * FROM readings",
+    );
+    for key in ["$1", "1"] {
+        let rows = format!("SELECT lag(value) OVER (ORDER BY id) FROM shown WHERE site = {key}");
+        let steps = explain(&database, &format!("{rows} ORDER BY id LIMIT 3")).steps;
+        assert!(!steps.contains("numbered"), "{steps}");
+    }
+}

@@ -177,3 +177,27 @@ fn rows_come_back_when_a_month_ago_goes_backwards() {
         assert_eq!(miss(&database, "SELECT count(*) FROM v").1[0], stories);
     }
 }
+
+#[test]
+fn a_time_that_cannot_be_computed_fails_only_the_rows_that_reach_it() {
+    let test = "at < now() + interval '300000 years'";
+    for count in [
+        format!("count(*) FILTER (WHERE story = 1 AND {test})"),
+        format!("count(CASE WHEN story = 1 AND {test} THEN 1 END)"),
+    ] {
+        let mut database = site(1, &count_where("true").replace("count(*)", &count));
+        assert_eq!(database.run("SELECT * FROM v WHERE story = 4").unwrap(), ["4|0"]);
+        database.run("SELECT * FROM v WHERE story = 1").unwrap_err();
+    }
+}
+
+#[test]
+fn a_distinct_value_is_not_computed_for_a_row_that_its_window_drops() {
+    let count = format!("count(DISTINCT 10 / voter) FILTER (WHERE voter <> 0 AND {RECENT})");
+    let mut database = site(1, &count_where("true").replace("count(*)", &count));
+    database.run("INSERT INTO votes VALUES (0, 4, now()), (0, 400, now())").unwrap();
+    assert!(database.snapshot.catalog().stale().is_empty());
+    assert!(
+        miss(&database, "SELECT * FROM v WHERE story IN (4, 400) ORDER BY 1").0.reads_windows()
+    );
+}
