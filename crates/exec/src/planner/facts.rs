@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::cmp::Ordering;
 
+use itertools::{Either, Itertools};
 use weir_expr::{Comparison, Expr, SortKey};
 use weir_plan::{
     Catalog, Column, Derivation, JoinKey, JoinKind, Plan, TableFunction, TableFunctionKind,
@@ -220,10 +221,16 @@ pub(super) fn carry(
     tests: Vec<Expr>,
     origin: impl Fn(usize) -> Option<usize>,
 ) -> (Vec<Expr>, Vec<Expr>) {
-    let can_move = |test: &Expr| test.columns().into_iter().all(|c| origin(c).is_some());
-    let (below, above): (Vec<_>, Vec<_>) = tests.into_iter().partition(can_move);
-    let moved = |test: &Expr| test.map_columns(|c| origin(c).expect("it can move"));
-    (below.iter().map(moved).collect(), above)
+    tests.into_iter().partition_map(|test| match renumbered(&test, &origin) {
+        Some(moved) => Either::Left(moved),
+        None => Either::Right(test),
+    })
+}
+
+/// `expr` with each column in its new `place`, if all have one.
+pub(super) fn renumbered(expr: &Expr, place: impl Fn(usize) -> Option<usize>) -> Option<Expr> {
+    let has_places = !expr.contains(&|node| node.as_column().is_some_and(|c| place(c).is_none()));
+    has_places.then(|| expr.map_columns(|column| place(column).unwrap_or(column)))
 }
 
 pub(super) fn pins<'a>(tests: impl IntoIterator<Item = &'a Expr>, column: usize) -> bool {

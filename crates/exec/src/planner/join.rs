@@ -232,14 +232,13 @@ impl Planner<'_> {
             return Ok(candidate);
         }
         let is_keyed = each < CATEGORY_ROWS && !arguments.is_empty();
+        let placed = |key: &SortKey| {
+            let column = key.column + source.columns.start;
+            Some(SortKey { column: candidate.layout.iter().position(|&c| c == column)?, ..*key })
+        };
+        let order = want.order.iter().take(candidate.right.ordered).map_while(placed).collect_vec();
         // Merging lists of one row each would only be a sort, and would hide the need for a ranking.
-        if leads && is_keyed && candidate.right.ordered > 0 && !candidate.right.is_single {
-            let placed = |key: &SortKey| {
-                let column = key.column + source.columns.start;
-                let column = candidate.layout.iter().position(|&known| known == column);
-                SortKey { column: column.expect("a sorted column is read"), ..*key }
-            };
-            let order = want.order[..candidate.right.ordered].iter().map(placed).collect();
+        if leads && is_keyed && !order.is_empty() && !candidate.right.is_single {
             candidate.method =
                 Method::Merge(arguments.into_iter().map(Expr::Column).collect(), order);
             return Ok(candidate);

@@ -9,7 +9,7 @@ use weir_types::Result;
 
 use super::Planner;
 use super::estimate::{KEY_ROWS, Planned, Want};
-use super::facts::{is_never_null, is_unique};
+use super::facts::{is_never_null, is_unique, renumbered};
 use super::stored::{columns, without_padding};
 use crate::caveat::sorts_for_limit;
 use crate::limits::{
@@ -138,8 +138,7 @@ impl<'a> Planner<'a> {
                     *node = Expr::Column(places.len() - 1).is_null();
                 }
             });
-            let has_places = expr.columns().into_iter().all(|column| places[column].is_some());
-            has_places.then(|| expr.map_columns(|column| places[column].expect("it has one")))
+            renumbered(&expr, |column| places[column])
         };
         Some(joined.project(outputs.iter().map(output).collect::<Option<_>>()?))
     }

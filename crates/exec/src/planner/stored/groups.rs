@@ -20,7 +20,9 @@ use crate::cursor::in_turn;
 use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_STORED_NODES};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
-use crate::planner::facts::{as_equality, carry, equality, has_params, is_unique, nodes};
+use crate::planner::facts::{
+    as_equality, carry, equality, has_params, is_unique, nodes, renumbered,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
@@ -474,24 +476,20 @@ impl Planner<'_> {
             layout.extend(own);
             left &= !(1 << nth);
         }
-        let placed = |expr: &Expr| {
-            expr.map_columns(|c| layout.iter().position(|&k| k == Some(c)).expect("it is used"))
-        };
+        let placed = |expr: &Expr| renumbered(expr, |c| layout.iter().position(|&k| k == Some(c)));
         for class in &block.classes {
-            let others =
-                class.columns[1..].iter().copied().map(Expr::Column).chain(class.value.clone());
-            tests.extend(others.map(|other| {
-                placed(&equality(Expr::Column(class.columns[0]), other, class.null_safe))
-            }));
+            let first = Expr::Column(class.columns[0]);
+            for other in
+                columns(class.columns[1..].iter().copied()).into_iter().chain(class.value.clone())
+            {
+                tests.push(placed(&equality(first.clone(), other, class.null_safe))?);
+            }
         }
-        tests.extend(
-            block.tests.iter().filter(|test| test.owner.is_none()).map(|test| placed(&test.expr)),
-        );
-        Some((
-            StoredJoin { parts, computed: Vec::new() },
-            tests,
-            block.outputs.iter().map(placed).collect(),
-        ))
+        for test in block.tests.iter().filter(|test| test.owner.is_none()) {
+            tests.push(placed(&test.expr)?);
+        }
+        let outputs = block.outputs.iter().map(placed).collect::<Option<_>>()?;
+        Some((StoredJoin { parts, computed: Vec::new() }, tests, outputs))
     }
 }
 

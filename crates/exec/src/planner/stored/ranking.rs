@@ -22,7 +22,7 @@ use crate::cursor::in_turn;
 use crate::planner::Planner;
 use crate::planner::block::{Block, Class, Sources, Test, members};
 use crate::planner::estimate::{Planned, Want};
-use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique};
+use crate::planner::facts::{as_equality, as_pin, equality, is_known, is_unique, renumbered};
 
 /// What a stored join would have to hold for one root.
 struct Ranking {
@@ -94,9 +94,9 @@ impl Planner<'_> {
                 });
                 let Some(id) = found else { continue };
                 let Some(Derivation::Join(join)) = self.table(id)?.derivation.as_deref() else {
-                    unreachable!("it is a stored join")
+                    continue;
                 };
-                variants.push(ranking.added_to(block, self.stored_rows(id), join)?);
+                variants.extend(ranking.added_to(block, self.stored_rows(id), join));
                 break;
             }
         }
@@ -261,7 +261,7 @@ impl Planner<'_> {
         let mut join = StoredJoin { parts, computed: Vec::new() };
         let computed = exprs.iter().filter(|expr| expr.as_column().is_none());
         let computed = computed.map(|expr| placed(expr, (&join, &layout), &join));
-        join.computed = computed.collect::<Option<_>>().expect("their columns are read");
+        join.computed = computed.collect::<Option<_>>()?;
         Some(Ranking {
             root,
             key_columns: root_key.len(),
@@ -295,7 +295,7 @@ impl Partner {
             Some(column) => layout.iter().position(|&known| known == Some(column)),
             None => root.columns.iter().position(|known| known == expr),
         });
-        let key = key.collect::<Option<_>>().expect("its key is read");
+        let key = key.collect::<Option<_>>()?;
         layout.extend([None].into_iter().chain(theirs.map(Some)));
         let filter = in_turn(mapped.tests.clone());
         Some(Part { table: mapped.table, key, null_safe: *null_safe, filter, columns })
@@ -349,10 +349,7 @@ fn placed(
         let (nth, kept) = kept_by(own).nth(layout.iter().position(|&c| c == Some(column))?)?;
         kept_by(join).position(|theirs| theirs == (nth, kept))
     };
-    expr.columns()
-        .into_iter()
-        .all(|c| place(c).is_some())
-        .then(|| expr.map_columns(|c| place(c).expect("it is there")))
+    renumbered(expr, place)
 }
 
 /// For each column of the parts of `join`, the number of its part, and what it keeps of that.
@@ -415,7 +412,7 @@ impl Ranking {
     }
 
     /// `block`, with the `rows` of the stored `join` as one more source.
-    fn added_to<'p>(&self, block: &Block<'p>, rows: Plan, join: &StoredJoin) -> Result<Block<'p>> {
+    fn added_to<'p>(&self, block: &Block<'p>, rows: Plan, join: &StoredJoin) -> Option<Block<'p>> {
         let (mut variant, root) = (block.clone(), &block.sources[self.root].columns);
         let start = variant.add_source(Cow::Owned(rows), JoinKind::Inner).start;
         variant.ranked |= 1 << self.root | 1 << block.sources.len();
@@ -463,7 +460,7 @@ impl Ranking {
             test.after |= if test.after & covered == 0 { 0 } else { 1 << block.sources.len() };
         }
         if !self.verdict.is_empty() {
-            tests.push(copy(&passes(&self.verdict)).expect("the join serves this"));
+            tests.push(copy(&passes(&self.verdict))?);
         }
         for (at, &nth) in self.partners.iter().enumerate() {
             let (marker, kind) =
@@ -480,7 +477,7 @@ impl Ranking {
         for (expr, value, null_safe) in computed_pins(block) {
             tests.extend(stored(expr).map(|column| equality(column, value.clone(), null_safe)));
         }
-        tests.into_iter().try_for_each(|test| variant.add_test(test, 0, None))?;
+        tests.into_iter().try_for_each(|test| variant.add_test(test, 0, None)).ok()?;
         variant.order.iter_mut().for_each(|(expr, _)| *expr = stored(expr).unwrap_or(expr.clone()));
         // What the stored row has need not be looked up in a partner.
         let copied = |column| {
@@ -488,6 +485,6 @@ impl Ranking {
         };
         variant.outputs.iter_mut().for_each(|output| *output = output.map_columns(copied));
         variant.settle();
-        Ok(variant)
+        Some(variant)
     }
 }

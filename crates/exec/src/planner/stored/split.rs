@@ -10,7 +10,9 @@ use super::groups::{through, without_padding};
 use super::{columns, place};
 use crate::planner::Planner;
 use crate::planner::block::Block;
-use crate::planner::facts::{as_pin, has_params, is_never_null, is_unique, without_nulls};
+use crate::planner::facts::{
+    as_pin, has_params, is_never_null, is_unique, renumbered, without_nulls,
+};
 
 impl Planner<'_> {
     /// A plan for this aggregate that reads stored groups for as much of it as can be stored.
@@ -148,13 +150,16 @@ impl Planner<'_> {
             let stored =
                 variant.add_source(Cow::Owned(self.stored_firsts(input, top)?), JoinKind::Left);
             let moved = |c: usize| match source.columns.contains(&c) {
-                true => stored.start + in_partition(c).expect("it is matched"),
-                false => c,
+                true => Some(stored.start + in_partition(c)?),
+                false => Some(c),
             };
-            let same = |&c: &usize| Expr::Column(moved(c)).not_distinct(Expr::Column(c));
-            let conditions = match source.kind {
-                JoinKind::Inner => partition.iter().map(same).collect_vec(),
-                _ => block.conditions(nth).map(|test| test.expr.map_columns(moved)).collect(),
+            let same = |&c: &usize| Some(Expr::Column(moved(c)?).not_distinct(Expr::Column(c)));
+            let conditions: Vec<_> = match source.kind {
+                JoinKind::Inner => partition.iter().map(same).collect::<Option<_>>()?,
+                _ => block
+                    .conditions(nth)
+                    .map(|test| renumbered(&test.expr, moved))
+                    .collect::<Option<_>>()?,
             };
             variant.add_test(Expr::and(conditions), 0, Some(added)).ok()?;
             let value = |c: usize| if c == column { stored.end - 1 } else { c };
