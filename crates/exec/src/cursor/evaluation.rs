@@ -246,11 +246,12 @@ impl<'a> Evaluation<'a> {
             self.run.spent += REQUEST_FUEL * (self.run.ranges.len() + self.run.rounds.len()) as u64;
             Box::pin(self.run.make_requests()).await?;
         }
-        if self.run.spent >= fuel::SLICE {
+        // A slice that is run aside must be a whole one, or it could end before it came to the costly row.
+        let is_aside = self.run.is_stuck.take();
+        if self.run.spent >= fuel::SLICE || is_aside {
             shared.snapshot.pause().await?;
             self.run.spent = 0;
         }
-        let is_aside = self.run.is_stuck.take();
         self.run.is_aside = is_aside;
         let slice = || fuel::on_lease(&shared.budget, || self.slice(take));
         let (outcome, _) = if is_aside { aside::run(slice).await? } else { slice()? };
