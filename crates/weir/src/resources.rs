@@ -12,6 +12,8 @@ use bytesize::{ByteSize, GIB, MIB};
 use weir_types::Headroom;
 
 const LEAST_MEMORY: u64 = 128 * MIB;
+/// A node with less does without huge pages.
+const HUGE_PAGES_MEMORY: u64 = 512 * MIB;
 /// The program itself, its stacks, and what the allocator holds on to.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
 /// What the two engines take to flush and compact, whatever they are given. The store's caches pay.
@@ -78,11 +80,17 @@ impl Limits {
     }
 }
 
-/// Has the allocator keep little that is freed, and on a small node as little as it can.
+/// Has the allocator keep little that is freed, and on a small node as little as it can. Only a large node has
+/// huge pages: they make a lookup in a large cache much quicker, but are taken and given back 2 MiB at a time.
 pub fn tune_allocator(total: u64) {
     use mimalloc::{option_set, sys};
     // With the default of a second, bursts add up past `--memory`.
-    option_set(sys::mi_option_purge_delay, 10);
+    option_set(sys::mi_option_purge_delay, if total < HUGE_PAGES_MEMORY { 10 } else { 100 });
+    if total < HUGE_PAGES_MEMORY {
+        option_set(sys::mi_option_allow_thp, 0);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     if total < 2 * LEAST_MEMORY {
         option_set(sys::mi_option_page_full_retain, 0);
         option_set(sys::mi_option_page_reclaim_on_free, -1);
