@@ -4,6 +4,7 @@
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
 
+mod basis;
 mod caveat;
 mod chain;
 mod constraint;

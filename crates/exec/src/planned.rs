@@ -11,6 +11,7 @@ use weir_expr::Context;
 use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
+use crate::basis::Basis;
 use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
@@ -20,9 +21,11 @@ use crate::{RowStream, Snapshot};
 
 /// A query of views, planned once for all values of its parameters. Its rows depend only on those and
 /// on the snapshot, so they can be cached.
+#[derive(Clone)]
 pub struct Program {
     pub(crate) compiled: Arc<Compiled>,
     catalog: Arc<Catalog>,
+    basis: Arc<Basis>,
     /// How many of its columns are visible.
     pub(crate) width: usize,
     fingerprint: [u8; 16],
@@ -53,8 +56,15 @@ impl Program {
             true => 1,
             false => compiled.step.all().filter(|step| step.access().is_some()).count(),
         };
+        let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
         let (compiled, catalog) = (Arc::new(compiled), catalog.clone());
-        Some(Program { compiled, catalog, width, fingerprint, reads_windows, reads_per_row })
+        Some(Program { compiled, catalog, basis, width, fingerprint, reads_windows, reads_per_row })
+    }
+
+    /// The same for another `catalog`, unless its query might be planned differently there.
+    pub fn carried_to(&self, catalog: &Arc<Catalog>) -> Option<Program> {
+        let holds = self.basis.holds(&self.catalog, catalog);
+        holds.then(|| Program { catalog: catalog.clone(), ..self.clone() })
     }
 
     /// The catalog that it was planned for.

@@ -1,7 +1,7 @@
 //! A statement that reads views, as this crate needs it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use weir_exec::{Program, pattern_of};
 use weir_expr::{Context, Expr};
@@ -62,6 +62,17 @@ impl ViewQuery {
             key,
             lesson,
             usual_fuel: AtomicU64::new(FILL_FUEL),
+        })
+    }
+
+    /// The same for another `catalog`, unless its query might be planned differently there.
+    pub fn carried_to(&self, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
+        Some(ViewQuery {
+            program: self.program.carried_to(catalog)?,
+            reader: self.reader,
+            key: self.key.clone(),
+            lesson: self.lesson.clone(),
+            usual_fuel: self.usual_fuel.load(Relaxed).into(),
         })
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Update};
+use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update};
 use weir_sql::{Bound, Effect, Environment, Needs, Parsed, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, HashMap, Lease, Position, Result, SqlState, Type};
@@ -68,14 +68,13 @@ impl Source {
     ) -> Result<Binding> {
         let Bound { statement, params, zone, reads_settings, needs, premises } =
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
-        let query = match &statement {
-            Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
-            _ => None,
-        };
+        let (query, earlier) = (query_of(&statement), self.latest.lock().clone());
+        let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
+        let carried = earlier.and_then(|earlier| earlier.view_read.as_ref()?.carried_to(&catalog));
         Ok(Binding {
             bytes: footprint::of_statement(&statement, &catalog),
             lease: None,
-            view_read: query.and_then(|query| ViewQuery::of(query, &catalog)).map(Arc::new),
+            view_read: carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new),
             reads_data: query.is_some_and(|query| {
                 needs.names_a_relation()
                     || query
@@ -150,6 +149,13 @@ impl Binding {
             lease: None,
             ..*self
         }
+    }
+}
+
+fn query_of(statement: &Statement) -> Option<&Query> {
+    match statement {
+        Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
+        _ => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The executor and the DDL under it, driven by SQL over a database in memory.
 
 mod aside;
+mod carried;
 mod corpus;
 mod costs;
 mod database;

@@ -1,0 +1,90 @@
+//! Tells whether a change of the schema could change a query's plan.
+//!
+//! Every step of every migration makes a new catalog, and nearly all of those leave nearly all plans alone.
+//! To plan a site's few hundred statements again each time would hold up all of its readers at once.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::{EitherOrBoth, Itertools};
+use weir_plan::{Catalog, Index, Object, Plan, Table};
+use weir_types::{TableId, ViewId};
+
+use crate::step::Step;
+
+/// The relations that a plan was made from.
+pub(crate) struct Basis {
+    views: BTreeSet<ViewId>,
+    /// The tables that the query and those views name, and all that the plan reads.
+    tables: BTreeSet<TableId>,
+}
+
+impl Basis {
+    /// That of `step`, which computes `plan` in `catalog`.
+    pub fn of(plan: &Plan, step: &Step, catalog: &Catalog) -> Basis {
+        let read = step.all().filter_map(Step::access);
+        let tables = read.flat_map(|access| catalog.beneath(access.table)).collect();
+        let (mut basis, mut unvisited) = (Basis { views: BTreeSet::new(), tables }, vec![plan]);
+        while let Some(plan) = unvisited.pop() {
+            for operator in plan.operators() {
+                match *operator {
+                    Plan::Table { id, .. } => _ = basis.tables.insert(id),
+                    Plan::View { id, .. } if basis.views.insert(id) => {
+                        unvisited.extend(catalog.view(id).map(|view| &view.query.plan));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        basis
+    }
+
+    /// Whether the plan, which is right for `old`, is as right and as good for `new`.
+    pub fn holds(&self, old: &Catalog, new: &Catalog) -> bool {
+        let is_same_view = |&id: &ViewId| {
+            old.view(id).zip(new.view(id)).is_some_and(|(old, new)| Arc::ptr_eq(old, new))
+        };
+        let is_of_use = |id: TableId, catalog: &Catalog| {
+            let is_stored = |id| catalog.table(id).is_some_and(|table| table.derivation.is_some());
+            catalog.beneath(id).iter().all(|id| is_stored(*id) || self.tables.contains(id))
+        };
+        let matters = |id: TableId| {
+            (is_of_use(id, old) || is_of_use(id, new)) && readable(id, old) != readable(id, new)
+        };
+        self.views.iter().all(is_same_view) && !touched(old, new).into_iter().any(matters)
+    }
+}
+
+/// What the planner can see of a table, if anything.
+fn readable(id: TableId, catalog: &Catalog) -> Option<(&Arc<Table>, Vec<&Arc<Index>>)> {
+    let ready = catalog.indexes_of(id).iter().filter(|index| index.ready).collect_vec();
+    (!ready.is_empty() && catalog.is_exact(id)).then_some((catalog.table(id)?, ready))
+}
+
+/// The tables whose definitions or indexes may differ, or which may be exact in only one of the two.
+fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
+    // Most objects are shared, which can be told without reading them.
+    let by_id = |a: &&Object, b: &&Object| match a.is_shared_with(b) {
+        true => Ordering::Equal,
+        false => a.id().cmp(&b.id()),
+    };
+    let pairs = old.objects().merge_join_by(new.objects(), by_id);
+    let edited =
+        pairs.filter(|pair| !matches!(pair, EitherOrBoth::Both(a, b) if a.is_shared_with(b)));
+    let mut tables = BTreeSet::from_iter(edited.filter_map(|pair| match pair.into_left() {
+        Object::Table(table) => Some(table.id),
+        Object::Index(index) => Some(index.table),
+        Object::View(_) | Object::Sequence(_) => None,
+    }));
+    let differs = |id: &&TableId| old.stale().contains_key(id) != new.stale().contains_key(id);
+    let mut unvisited = old.stale().keys().chain(new.stale().keys()).filter(differs).collect_vec();
+    let mut above = BTreeSet::new();
+    while let Some(&id) = unvisited.pop() {
+        if above.insert(id) {
+            unvisited.extend(new.derived_from(id));
+        }
+    }
+    tables.append(&mut above);
+    tables
+}

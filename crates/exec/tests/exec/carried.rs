@@ -1,0 +1,78 @@
+//! A program outlasts the changes of the schema that would not change its plan, and no others.
+
+use futures::executor::block_on;
+use weir_exec::Program;
+use weir_plan::{Catalog, Upkeep};
+use weir_sql::Statement;
+use weir_types::Value;
+
+use crate::database::{Database, bind};
+
+const VIEWS: [&str; 3] = ["tallies", "ranked", "names"];
+
+fn program(database: &Database, view: &str) -> Program {
+    let (sql, catalog) =
+        (format!("SELECT * FROM {view} WHERE k = $1"), database.snapshot.catalog());
+    let Statement::Query { query, .. } = bind(&sql, catalog).unwrap() else { unreachable!() };
+    Program::of(&query, catalog).unwrap()
+}
+
+/// The views whose reads must be planned again after `change`. The others' plans must be what they would get.
+fn replanned(database: &mut Database, change: impl FnOnce(&mut Database)) -> Vec<&'static str> {
+    let before = VIEWS.map(|view| (view, program(database, view)));
+    change(database);
+    let name = |program: &Program| {
+        let mut name = Vec::new();
+        program.name(&[Value::Int(1)], &mut name);
+        name
+    };
+    let lost = before.into_iter().filter(|(view, old)| {
+        let carried = old.carried_to(database.snapshot.catalog());
+        carried.inspect(|it| assert_eq!(name(it), name(&program(database, view)))).is_none()
+    });
+    lost.map(|(view, _)| view).collect()
+}
+
+#[test]
+fn only_the_reads_that_a_change_could_affect_are_planned_again() {
+    let mut database = Database::after(
+        "CREATE TABLE users (k int PRIMARY KEY, name text);
+         CREATE TABLE posts (id int PRIMARY KEY, k int, author int);
+         CREATE TABLE votes (id int PRIMARY KEY, k int, voter int);
+         CREATE MATERIALIZED VIEW names WITH (key = 'k') AS SELECT k, name FROM users;
+         CREATE MATERIALIZED VIEW tallies WITH (key = 'k') AS SELECT k, count(*) AS n FROM votes GROUP BY k;
+         CREATE MATERIALIZED VIEW ranked WITH (key = 'k') AS
+           SELECT p.k, id, n FROM posts p JOIN tallies t ON t.k = p.id ORDER BY n DESC",
+    );
+    database.defers_builds = true;
+    let by_author = "CREATE MATERIALIZED VIEW best WITH (key = 'author') AS
+        SELECT author, id, n FROM posts p JOIN tallies t ON t.k = p.id ORDER BY n";
+    let steps: [(&str, &[&str]); 10] = [
+        ("CREATE TABLE other (id int PRIMARY KEY)", &[]),
+        ("CREATE MATERIALIZED VIEW again WITH (key = 'k') AS SELECT k FROM tallies", &[]),
+        ("CREATE INDEX ON users (name)", &["names"]),
+        ("ALTER TABLE posts ADD title text", &["ranked"]),
+        (by_author, &["ranked"]),
+        ("build", &["ranked"]),
+        ("suspend", &["tallies", "ranked"]),
+        ("build", &["tallies", "ranked"]),
+        (
+            "CREATE OR REPLACE MATERIALIZED VIEW names WITH (key = 'k') AS SELECT k, 'x'::text AS name FROM users",
+            &["names"],
+        ),
+        ("DROP TABLE other", &[]),
+    ];
+    for (step, expected) in steps {
+        let change = |database: &mut Database| match step {
+            "build" => block_on(database.snapshot.build()),
+            "suspend" => {
+                let mut catalog = Catalog::clone(database.snapshot.catalog());
+                let counts = catalog.stored_tables().next().unwrap().id;
+                catalog.keep_up(counts, Upkeep::Suspend);
+                database.snapshot.set_catalog(catalog.into());
+            }
+            sql => drop(database.run(sql).unwrap()),
+        };
+        assert_eq!(replanned(&mut database, change), expected, "{step}");
+    }
+}
