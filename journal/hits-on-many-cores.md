@@ -25,7 +25,7 @@ second, against 132,000 and 127,000. The mix is the job, so one runtime stays. T
 
 **Ten thousand connections.** The guess was cache misses. The profile also showed reads on the slow path although every key
 was held. The likely reason: the task that proves freshness waited behind 10,000 others at each step, until the proof was too
-old. Connections now share 64 tasks for each thread (`postgres/benches.rs`). The rate against 100 connections went from 50%
+old. Connections now share 64 tasks for each thread (`postgres/src/task_pool.rs`). The rate against 100 connections went from 50%
 to 79%. With more connections than that, one that computes without yielding holds up the others on its task.
 
 **Link-time optimization** (thin) raised a peak of writes from 11,800 to 13,800 a second, in one run on a busy machine. It is

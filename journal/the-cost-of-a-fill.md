@@ -52,7 +52,7 @@ The site's reads teach it about 25 orders. For 30 s it served a fifteenth of its
 reads with 3.5% of the time and builds with most of the rest: 24 builds ran at once, each in nine lanes, and each lane kept to the share *by itself*. Reads had a p99 of 5 s.
 
 Now a worker learns two reads at a time, and its builds send their corrections in turn. One worker's hits in the first 12 s went from 4,461 to 85,009. Learning takes longer, over a minute on that site.
-The larger share stayed, for large tables, where a wasteful read can cost seconds. We have not measured it there.
+The larger share stayed, for large tables, where a wasteful read can cost seconds. We have not measured it there. Both the order and the pace were [changed again](learning-by-waste.md).
 
 A second stampede came from the catalog. Each step of a build changes it, and a read that had waited for a costly fill then found its plan outdated and computed the answer alone. It now plans again, and shares the next fill.
 
@@ -61,9 +61,21 @@ A second stampede came from the catalog. Each step of a build changes it, and a 
 A write to a row that over 256 stored rows refer to suspended their table, and ordinary traffic did that on both sites. But following a change is always cheaper than building the table again, *once*. What matters
 is how often it comes. So a write may now change 4,096 rows, and a token bucket for each table suspends it only if that goes on (`worker/src/migration/fan_out.rs`).
 
+## Huge pages
+
+We first tried them on a drifting VM, got 1.22 and 0.97 times the rate, and **wrongly** gave them up. Run side by side on one larger machine, with the cores swapped between runs, they gave:
+
+| Reads/s | `merge` | `first-page` | `count` |
+|---|--:|--:|--:|
+| Small pages | 38,358 | 99,531 | 219,265 |
+| Small pages, kept for a second once freed | 35,298 | 100,972 | 169,116 |
+| Huge pages, kept likewise | 49,739; 53,694 | 123,772; 108,547 | 214,555; 224,319 |
+
+A feed looks at some sixty cells, scattered over a gigabyte, and in a virtual machine each miss of the TLB walks two sets of page tables. `count` was near the limit of the load generator.
+A node with at least 512 MiB now has them, and keeps freed ones for 100 ms. A smaller one could not afford their grain.
+
 ## What did not help
 
-- **Huge pages,** with the allocator keeping freed memory for longer. Side by side on one VM they gave 1.22 and 0.97 times the rate. They would cost small nodes memory, and were left off.
 - **Keeping a hit's reply as it is sent** was the plan for hits. Writing the packed row straight to the wire needs no second copy, and now takes about 13% of a pipelined hit.
 
 ## What is left

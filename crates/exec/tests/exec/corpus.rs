@@ -1,4 +1,4 @@
-//! A read costs its answer, for views as applications write them.
+//! Law 9: a read costs its answer, for views as applications write them.
 //!
 //! A file in `corpus/` has a schema with its rows, and then cases, with a blank line between them. A case
 //! makes some views and reads them, alone on two databases of which one has four times the rows.
