@@ -1,6 +1,6 @@
 # Which reads to learn, and how fast to build
 
-**The problem.** The hard site served a third of its later rate for over a minute, and was still building after nearly three. We logged each lesson, and the time of each view's fills.
+**The problem.** The hard site served about two thirds of its later rate for the first minute, and was still building after nearly three. We logged each lesson, and the time of each view's fills.
 Reads of 92 views had asked to be learned, in the order in which they happened to miss. Fourteen lessons were done after 80 s, most of them in 13 to 50 s, since up to eight ran at once.
 Two views had 32% of the time of all fills, and they waited behind lessons for views that had 1%. Every one of those also adds to each write beneath it, for good:
 a write on that site changes 21 rows and 36 index entries, at three replicas each.
@@ -13,7 +13,7 @@ a write on that site changes 21 rows and 36 index entries, at three replicas eac
 - **A share of the worker's fills, or one costly miss.** Chosen. On a quiet worker the first wasteful miss has the whole share, and is learned at once. On a busy one a read must have 3% of the fuel of all fills,
   unless one miss costs 4 ms, which keeps law 9 at any load. The greatest waste goes first. The clock is fuel, so the simulator needs no other.
 
-The other three were argued, not built. In one run each on a busy machine, the site answered 3.6 million reads in its first 80 s against 2.7 million, and had no lesson under way after about three minutes in all.
+The other three were argued, not built. In one run each on a busy machine, the site answered 3.6 million reads in its first 80 s against 2.7 million.
 That includes the change of pace below.
 
 ## The pace of a build
@@ -26,5 +26,5 @@ Now a correction is charged by its rows, and those that are waiting share the al
 
 ## What we looked at and left
 
-Compaction took 27% of one five-second profile, and we meant to try RocksDB's universal style. Over longer stretches it took 1% to 16%, mostly under 7%: each worker rewrites its last level about every 40 s, and the profile had caught
-several at once. Halving that would gain about 3%, and the universal style would rewrite the whole store to reclaim one dropped index.
+Compaction took 27% of one five-second profile, and we meant to try RocksDB's universal style. Over longer stretches it took 1% to 16%, mostly under 7%: it comes in bursts, about every fourth flush, and the profile had caught
+several workers at once. Halving that would gain about 3%, and the universal style would rewrite the whole store to reclaim one dropped index.
