@@ -4,13 +4,14 @@
 //! it came from the extended protocol, everything up to the next Sync is then dropped.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use weir_types::{Error, Result, SqlState, Value};
+use weir_types::{Error, Result, SqlState, Value, aside};
 use weir_worker::{
-    Company, Input, Outcome, Prepared, Rows, Session, Source, TransactionStatus, Worker,
+    Company, Input, Outcome, Prepared, Rows, Session, Source, TransactionStatus, Worker, pace,
 };
 
 use crate::backend::Signal;
@@ -137,9 +138,10 @@ impl Connection {
             let result = match Message::decode(&frame) {
                 Ok(Message::Terminate) => return Ok(()),
                 _ if self.skipping && frame[0] != b'S' => continue,
-                Ok(message) => self.handle(message).await,
+                Ok(message) => aside::once_long(pin!(self.handle(message))).await,
                 Err(error) => Err(error),
             };
+            pace(0).await;
             match result {
                 Ok(()) if self.wire.is_full() => self.wire.flush().await?,
                 Ok(()) => {}
@@ -167,7 +169,7 @@ impl Connection {
 
     async fn handle(&mut self, message: Message<'_>) -> Result<()> {
         match message {
-            Message::Bind(bind) => self.bind(&bind),
+            Message::Bind(bind) => self.bind(&bind).await,
             Message::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
             Message::Sync => self.sync().await,
             Message::Describe(target) => self.describe(target),
@@ -371,8 +373,8 @@ impl Connection {
             if rows.offer_packed(|row| output.short_packed_row(row, columns, formats, zone)) {
                 count += 1;
             } else if let Some(row) = rows.next_row() {
-                delivery.admit(row, columns, self.session.budget())?;
-                output.row(row, columns, formats, zone);
+                let fuel = delivery.admit(row, columns, self.session.budget())?;
+                aside::if_over(fuel, || output.row(row, columns, formats, zone)).await;
                 count += 1;
             } else if rows.is_finished() {
                 output.complete(rows.tag(count as u64));

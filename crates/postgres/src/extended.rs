@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, fuel, utf8};
+use weir_types::datetime::Zone;
+use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, aside, fuel, utf8};
 use weir_worker::{Outcome, Prepared, Rows, Session, TransactionStatus};
 
 use crate::backend::Signal;
 use crate::connection::{Connection, Request};
-use crate::frontend::{Bind, Format, Formats, Target, violation};
+use crate::frontend::{BYTE_FUEL, Bind, Format, Formats, Target, violation};
 
 /// How many named portals a transaction may have open.
 const MAX_PORTALS: usize = 1024;
@@ -112,12 +113,20 @@ impl Connection {
         Ok(())
     }
 
-    pub(crate) fn bind(&mut self, bind: &Bind) -> Result<()> {
+    pub(crate) async fn bind(&mut self, bind: &Bind<'_>) -> Result<()> {
         let statement = self.session.statement(bind.statement)?.clone();
         if bind.portal.is_empty() {
             self.portals.unnamed = None;
         }
-        let params = decode_params(bind, &statement, &self.session)?;
+        let (budget, zone) = (self.session.budget(), self.session.zone());
+        let params = match decode_params(bind, &statement, &self.session) {
+            Some(params) => params?,
+            // An array or a number can be far larger than its text. Few are, and the rest need no lease.
+            None => {
+                let decode = || fuel::for_row(|| decode(bind, &statement, zone));
+                aside::run(|| fuel::on_lease(budget, decode)).await?.0?
+            }
+        };
         // A named portal can outlive the unnamed statement that it was made from.
         let bytes =
             || PORTAL_BYTES + bind.portal.len() + statement.uncounted_bytes() + weight(&params);
@@ -200,12 +209,17 @@ pub(crate) fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
     oids.iter().map(declared).collect()
 }
 
-/// A Bind's parameters, once it is found to suit its statement.
+/// A Bind's parameters, unless they are too long or costly to decode in place.
 pub(crate) fn decode_params(
     bind: &Bind,
     statement: &Prepared,
     session: &Session,
-) -> Result<Params> {
+) -> Option<Result<Params>> {
+    fuel::attempt(fuel::SLICE, || decode(bind, statement, session.zone()))
+}
+
+/// A Bind's parameters, once it is found to suit its statement.
+fn decode(bind: &Bind, statement: &Prepared, zone: &Zone) -> Result<Params> {
     let types = statement.params();
     if bind.parameter_count != types.len() {
         return Err(violation(format!(
@@ -219,25 +233,17 @@ pub(crate) fn decode_params(
     if let Some(columns) = statement.columns() {
         bind.result_formats.check(columns.len(), "result columns")?;
     }
-    let decode = || {
-        let (mut params, mut held) = (Params::new(), 0);
-        for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
-            let value = match (bytes, bind.parameter_formats.get(index)) {
-                (None, _) => Value::Null,
-                (Some(bytes), Format::Text) => {
-                    Value::parse_text_in(ty, utf8(bytes)?, session.zone())?
-                }
-                (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
-            };
-            held += value.heap_size();
-            fuel::hold(held).and(fuel::spend(0))?;
-            params.push(value);
-        }
-        Ok(params)
-    };
-    // An array or a number can be far larger than its text. Few are, and the rest need no lease.
-    match fuel::attempt(fuel::SLICE, decode) {
-        Some(params) => params,
-        None => fuel::on_lease(session.budget(), || fuel::for_row(decode))?.0,
+    let (mut params, mut held) = (Params::new(), 0);
+    for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {
+        fuel::foresee(bytes.map_or(0, <[u8]>::len) as u64 * BYTE_FUEL)?;
+        let value = match (bytes, bind.parameter_formats.get(index)) {
+            (None, _) => Value::Null,
+            (Some(bytes), Format::Text) => Value::parse_text_in(ty, utf8(bytes)?, zone)?,
+            (Some(bytes), Format::Binary) => Value::parse_binary(ty, bytes)?,
+        };
+        held += value.heap_size();
+        fuel::hold(held).and(fuel::spend(0))?;
+        params.push(value);
     }
+    Ok(params)
 }

@@ -5,6 +5,9 @@
 
 use weir_types::{Error, Result, SqlState, utf8};
 
+/// About what it costs to make values of a byte that a client has sent.
+pub(crate) const BYTE_FUEL: u64 = 32;
+
 /// The longest statement, set of parameters or piece of COPY data.
 const LARGE_FRAME_BYTES: usize = 64 << 20;
 /// The longest message of any other kind.

@@ -86,7 +86,7 @@ impl Connection {
             Some(_) => return None,
         };
         statement.columns()?;
-        let params = decode_params(&bind, &statement, &self.session).ok()?;
+        let params = decode_params(&bind, &statement, &self.session)?.ok()?;
         let company = if is_last { Company::Alone } else { Company::Pipeline };
         let rows = match self.session.try_execute(&statement, &params, company) {
             Some(rows) => Ok(rows),

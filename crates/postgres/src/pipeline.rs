@@ -63,7 +63,7 @@ impl Connection {
             writes.push((statement, Input::Params(params.as_slice().into())));
             if let Some(Message::Bind(bind @ Bind { portal: "", .. })) = messages.next()
                 && let Ok(statement) = self.session.statement(bind.statement)
-                && let Ok(params) = decode_params(&bind, statement, &self.session)
+                && let Some(Ok(params)) = decode_params(&bind, statement, &self.session)
             {
                 messages.next_if(is_describe);
                 if let Some(Message::Execute { portal: "", .. }) = messages.next() {
@@ -148,7 +148,7 @@ impl Connection {
                         None => self.session.statement(bind.statement).ok().cloned(),
                     };
                     let Some(statement) = statement else { return };
-                    let Ok(params) = decode_params(&bind, &statement, &self.session) else {
+                    let Some(Ok(params)) = decode_params(&bind, &statement, &self.session) else {
                         return;
                     };
                     if !self.session.read_ahead(&statement, &params) {

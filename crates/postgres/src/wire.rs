@@ -51,18 +51,18 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     /// Makes room to encode a row, which can take far more than it does to hold: its columns may share
-    /// one value, or be padded.
+    /// one value, or be padded. Gives about the fuel that encoding it will take.
     pub(crate) fn admit(
         &mut self,
         row: &[weir_types::Value],
         columns: &[OutputColumn],
         budget: &Budget,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
         match columns.iter().enumerate().map(size).sum() {
-            ..=SLOW_READER_BYTES => Ok(()),
+            bytes @ ..=SLOW_READER_BYTES => Ok(bytes as u64),
             bytes @ ..=MAX_ROW_BYTES => {
-                self.row.get_or_insert_with(|| budget.lease()).resize(bytes)
+                self.row.get_or_insert_with(|| budget.lease()).resize(bytes).map(|()| bytes as u64)
             }
             _ => {
                 let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);

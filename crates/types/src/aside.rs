@@ -3,14 +3,17 @@
 //! The work is first [attempted](fuel::attempt) in place, on a slice of fuel. If that is not enough, its task
 //! asks to be polled once on another thread, and does the work there. It is the whole task that moves, so the
 //! work may borrow what it likes, and a task that is waiting for a thread can be cancelled as at any other wait.
+//! A statement that has already run for long does [all the rest](once_long) of its work in that way.
 //!
 //! This module is only the conversation between the work and whatever polls its task, with [`Requests::poll`].
 //! A task that nothing can move, as in a test of the executor, does the work in place.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::sync::{Arc, Weak};
-use std::task::{Poll, Waker};
+use std::mem::replace;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Context, Poll, Wake, Waker};
 
 use crate::fuel::{self, Meter};
 
@@ -21,7 +24,7 @@ enum Place {
     Fixed,
     /// On a thread that serves clients, which it has had since this meter was started.
     Serving(Meter),
-    Aside,
+    Aside(Meter),
 }
 
 thread_local! {
@@ -40,6 +43,7 @@ pub async fn if_long<T>(mut work: impl FnMut() -> T) -> T {
 
 /// Does `work` aside if it is expected to take more than a slice of `fuel`. It is done only once.
 pub async fn if_over<T>(fuel: u64, work: impl FnOnce() -> T) -> T {
+    fuel::count(fuel);
     if fuel > fuel::SLICE { run(work).await } else { work() }
 }
 
@@ -53,11 +57,10 @@ pub async fn run<T>(work: impl FnOnce() -> T) -> T {
         Poll::Pending
     })
     .await;
-    drop(request);
     let result = work();
-    // The task gives the thread back before it does anything else.
+    // A task that asked for the thread gives it back before it does anything else.
     poll_fn(|context| {
-        let Place::Aside = PLACE.get() else { return Poll::Ready(()) };
+        let Some(_) = request.take() else { return Poll::Ready(()) };
         context.waker().wake_by_ref();
         Poll::Pending
     })
@@ -65,9 +68,56 @@ pub async fn run<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Awaits `statement`, in place until it has spent [`fuel::LONG`], and from then on aside. By that time it may hold
+/// so much that to grow a hash table, pack its rows or free them takes long, and none of those can pause.
+pub async fn once_long<F: Future>(mut statement: Pin<&mut F>) -> F::Output {
+    let mut spent = 0;
+    let in_place = poll_fn(|context| {
+        if spent >= fuel::LONG {
+            return Poll::Ready(None);
+        }
+        let (meter, poll) = (Meter::start(), statement.as_mut().poll(context));
+        spent += meter.spent();
+        poll.map(Some)
+    });
+    if let Some(result) = in_place.await {
+        return result;
+    }
+    loop {
+        // It has a thread only while it computes, and not while it waits.
+        let alarm = Arc::new(Alarm::default());
+        let waker = Waker::from(alarm.clone());
+        let poll = run(|| statement.as_mut().poll(&mut Context::from_waker(&waker)));
+        if let Poll::Ready(result) = poll.await {
+            return result;
+        }
+        poll_fn(|context| alarm.poll(context)).await;
+    }
+}
+
+/// Whether a statement that is run aside has been woken, and else whom to tell.
+#[derive(Default)]
+struct Alarm(Mutex<(bool, Option<Waker>)>);
+
+impl Alarm {
+    fn poll(&self, context: &Context) -> Poll<()> {
+        let (has_rung, waker) = &mut *self.0.lock().expect("nothing panics with it");
+        *waker = (!*has_rung).then(|| context.waker().clone());
+        if *has_rung { Poll::Ready(()) } else { Poll::Pending }
+    }
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        let (_, waker) =
+            replace(&mut *self.0.lock().expect("nothing panics with it"), (true, None));
+        waker.into_iter().for_each(Waker::wake);
+    }
+}
+
 /// Whether the running task has spent a slice of fuel since it last let others run.
 pub fn is_slice_spent() -> bool {
-    matches!(PLACE.get(), Place::Serving(meter) if meter.spent() >= fuel::SLICE)
+    matches!(PLACE.get(), Place::Serving(meter) | Place::Aside(meter) if meter.spent() >= fuel::SLICE)
 }
 
 /// The parts of one task that are waiting to be polled aside. A request lapses when its future is dropped.
@@ -98,7 +148,7 @@ impl Requests {
     pub fn poll_aside<T>(self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         // A set of futures polls only those that have been woken.
         self.0.iter().filter_map(Weak::upgrade).for_each(|waker| waker.wake_by_ref());
-        let _restore = Restore(PLACE.replace(Place::Aside));
+        let _restore = Restore(PLACE.replace(Place::Aside(Meter::start())));
         poll()
     }
 }

@@ -22,6 +22,8 @@ use crate::{Budget, Error, Lease, Result, SqlState};
 pub const ROW: u64 = 1 << 29;
 /// What a task spends before it lets others run.
 pub const SLICE: u64 = 1 << 20;
+/// What a statement spends before it goes on [aside](crate::aside::once_long).
+pub const LONG: u64 = 1 << 23;
 /// What work that cannot pause, such as a page of the store, spends before it stops at the next row.
 pub const PAGE: u64 = 1 << 24;
 /// The most that one comparison of two values spends, unless they hold many long numbers that are equal.
@@ -33,7 +35,8 @@ const SMALL_VALUE_BYTES: usize = 256 << 10;
 /// Stands for the fuel that is left when no limit is in force.
 const UNLIMITED: u64 = u64::MAX;
 
-const _: () = assert!(SLICE < PAGE && PAGE < ROW && (SMALL_VALUE_BYTES as u64) < SLICE);
+const _: () =
+    assert!(SLICE < LONG && LONG < PAGE && PAGE < ROW && (SMALL_VALUE_BYTES as u64) < SLICE);
 
 struct Tank {
     /// All that the thread has ever spent. It wraps around.

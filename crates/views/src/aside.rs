@@ -124,7 +124,7 @@ impl<T: Send + 'static> Future for Movable<T> {
 #[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
-    use weir_types::aside;
+    use weir_types::{aside, fuel};
 
     use super::*;
 
@@ -157,6 +157,28 @@ mod tests {
         for (during, after) in threads.movable(None, task.boxed()).await {
             assert!(during != thread() && after == thread());
         }
+    }
+
+    #[tokio::test]
+    async fn a_long_statement_goes_on_aside_and_has_no_thread_while_it_waits() {
+        let (threads, thread) =
+            (AsideThreads::new(&Host::real(), 1), || std::thread::current().id());
+        let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
+        let statement = async move {
+            let first = thread();
+            fuel::count(fuel::LONG);
+            tokio::task::yield_now().await;
+            ask.send(()).unwrap();
+            answered.await.unwrap();
+            [first, thread()]
+        };
+        let task = async { aside::once_long(std::pin::pin!(statement)).await };
+        let task = tokio::spawn(threads.movable(None, task.boxed()));
+        asked.await.unwrap();
+        drop(threads.permits.acquire().await);
+        answer.send(()).unwrap();
+        assert_eq!(task.await.unwrap().map(|id| id == thread()), [true, false]);
+        assert_eq!(threads.set_aside.get(), 2);
     }
 
     #[tokio::test]

@@ -21,7 +21,9 @@ use weir_log::Step;
 use weir_plan::{Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value};
+use weir_types::{
+    IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, Value, aside,
+};
 
 use crate::answers::{Cached, Name};
 use crate::cell::Version;
@@ -270,12 +272,13 @@ impl Views {
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
         // A meter is the thread's, so it is read around each poll.
-        let rows = poll_fn(|context| {
+        let metered = poll_fn(|context| {
             let (meter, poll) = (Meter::start(), run.poll_unpin(context));
             spent += meter.spent();
             poll
         });
-        let (rows, used) = (rows.await, std::mem::take(&mut *recorder.used.lock()));
+        let rows = aside::once_long(pin!(metered)).await;
+        let used = std::mem::take(&mut *recorder.used.lock());
         (rows, Used { fuel: used.fuel + spent, ..used })
     }
 }

@@ -1,5 +1,7 @@
 //! Views hold only some of their keys, and the work for a miss or a write is as small as promised.
 
+use std::io::Write;
+
 use postgres::{Client, NoTls};
 use weir_harness::{Cluster, Options, text_rows, wait_for};
 
@@ -15,6 +17,7 @@ const ROWS_READ: &str = "weir_store_rows_scanned_total";
 const HEDGES: &str = "weir_store_hedges_total";
 const UPQUERIES: &str = "weir_upqueries_total";
 const MISSES: &str = "weir_view_misses_total";
+const SET_ASIDE: &str = "weir_set_aside_total";
 const CELLS_SOUGHT: &str = "weir_view_cells_sought_total";
 
 fn start(options: Options) -> (Cluster, Client) {
@@ -202,7 +205,6 @@ fn a_page_asks_for_its_viewers_marks_as_one_list() {
 /// Law 12.
 #[test]
 fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
-    const SET_ASIDE: &str = "weir_set_aside_total";
     let (cluster, mut client) = start(options());
     client
         .batch_execute(
@@ -217,6 +219,54 @@ fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
             assert_eq!(i64::from(row.get::<_, i32>(0)), id);
         };
         assert_eq!(cost(&cluster, [SET_ASIDE], read), [set_aside]);
+    }
+}
+
+/// Law 12.
+#[test]
+fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
+    let (cluster, mut client) = start(options());
+    let mut goes_aside =
+        |work: &dyn Fn(&mut Client)| cost(&cluster, [SET_ASIDE], || work(&mut client)) > [0];
+    let doubled = |n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1);
+    let doubling =
+        format!("WITH t0 AS (SELECT 1){} SELECT 1", String::from_iter((1..10).map(doubled)));
+    for (sql, is_long) in [
+        ("INSERT INTO stories VALUES (1, 'a'); SELECT * FROM story_votes WHERE id = 1", false),
+        ("SELECT count(*) FROM generate_series(1, 5000)", false),
+        ("SELECT count(*) FROM generate_series(1, 50000)", true),
+        ("SELECT length(repeat('a', 300000))", true),
+        ("UPDATE stories SET title = left(repeat(title, 300000), 1)", true),
+        ("INSERT INTO votes SELECT n, 1 FROM generate_series(1, 600) n", true),
+        (&doubling, true),
+        (&format!("SELECT 1{}", " ".repeat(5000)), true),
+        ("CREATE TABLE notes (id int PRIMARY KEY)", true),
+    ] {
+        assert_eq!(goes_aside(&|client| client.batch_execute(sql).unwrap()), is_long, "{sql}");
+    }
+    for (count, is_long) in [(100, false), (40_000, true)] {
+        let text = "a".repeat(count);
+        let select =
+            |client: &mut Client| _ = client.query("SELECT $1::text IS NULL", &[&text]).unwrap();
+        assert_eq!(goes_aside(&select), is_long);
+    }
+    assert!(goes_aside(&|client| {
+        let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
+        copy.write_all(format!("{}1\n", "0".repeat(40_000)).as_bytes()).unwrap();
+        copy.finish().unwrap();
+    }));
+    // A large transaction can be made of small statements.
+    for end in ["ROLLBACK", "COMMIT"] {
+        assert!(!goes_aside(&|client| {
+            client.batch_execute("BEGIN").unwrap();
+            for part in 1..100 {
+                let sql = format!(
+                    "INSERT INTO notes SELECT {part}000 + n FROM generate_series(1, 300) n"
+                );
+                client.batch_execute(&sql).unwrap();
+            }
+        }));
+        assert!(goes_aside(&|client| client.batch_execute(end).unwrap()), "{end}");
     }
 }
 

@@ -35,7 +35,7 @@ pub use interrupt::Interrupt;
 pub use memory::{Admission, AdmissionQueue};
 pub use migration::{Load, MigrationFacts};
 pub use outcome::{CopyOut, Outcome, Rows, Tag};
-pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus};
+pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus, pace};
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};
 pub use weir_exec::{Budget, Lease, SavedValues};

@@ -6,14 +6,14 @@ mod encode;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat};
-use weir_types::{Error, Result, Row, SqlState};
-use weir_worker::{CopyOut, Copying, Lease, Load, Tag};
+use weir_types::{Error, Result, Row, SqlState, aside};
+use weir_worker::{CopyOut, Copying, Lease, Load, Tag, pace};
 
 use self::decode::Decoder;
 use self::encode::Encoder;
 use crate::backend::Signal;
 use crate::connection::Connection;
-use crate::frontend::{Message, violation};
+use crate::frontend::{BYTE_FUEL, Message, violation};
 
 /// What the binary format starts with.
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
@@ -61,7 +61,8 @@ impl Connection {
             self.session.interrupt().check()?;
             match Message::decode(&frame)? {
                 Message::CopyData(data) => {
-                    decoder.push(data)?;
+                    aside::if_over(data.len() as u64 * BYTE_FUEL, || decoder.push(data)).await?;
+                    pace(0).await;
                     let gathered = decoder.gathered();
                     if load.is_none() && self.session.should_load(copy, gathered) {
                         load = Some(Box::new(self.session.begin_load(copying).await?));
@@ -104,9 +105,10 @@ impl Connection {
         let (mut count, mut delivery) = (0, crate::wire::Delivery::default());
         while !rows.is_finished() {
             if let Some(row) = rows.next_row() {
-                delivery.admit(row, &columns, self.session.budget())?;
+                let fuel = delivery.admit(row, &columns, self.session.budget())?;
                 let values = (0..columns.len()).map(|index| &row[index]);
-                self.wire.output.frame(b'd', |body| encoder.row(values, body));
+                let encode = || self.wire.output.frame(b'd', |body| encoder.row(values, body));
+                aside::if_over(fuel, encode).await;
                 count += 1;
             } else {
                 self.fetch(&mut rows).await?;

@@ -91,6 +91,7 @@ impl Session {
         if commit {
             self.commit().await?;
         } else {
+            super::pace(self.fuel_to_end()).await;
             self.roll_back();
         }
         if chain {

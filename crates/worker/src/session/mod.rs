@@ -47,6 +47,15 @@ use crate::{Admission, AdmissionQueue, Worker, explain, writes};
 /// About what the simplest statement costs, unless its answer is cached.
 const STATEMENT_FUEL: u64 = 8192;
 
+/// Counts `fuel` for work that is about to be done, and first lets others run if the task has spent a slice.
+/// If that makes its statement [long](aside::once_long), the work is done aside.
+pub async fn pace(fuel: u64) {
+    fuel::count(fuel);
+    if aside::is_slice_spent() {
+        tokio::task::yield_now().await;
+    }
+}
+
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Company {
@@ -204,10 +213,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
         // A script or a pipeline of statements that never wait must not keep the thread either.
-        fuel::count(STATEMENT_FUEL);
-        if aside::is_slice_spent() {
-            tokio::task::yield_now().await;
-        }
+        pace(STATEMENT_FUEL).await;
         self.start_clock();
         // The catalog can change what a statement does, but not what kind it is.
         let binding = statement.binding.lock().clone();

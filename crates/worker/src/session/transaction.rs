@@ -429,7 +429,14 @@ impl Session {
         Ok(())
     }
 
+    /// About what it costs to pack the transaction's writes, or to undo and free them.
+    pub(super) fn fuel_to_end(&self) -> u64 {
+        // That is about two units for each byte that they take.
+        2 * self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write) as u64
+    }
+
     pub(super) async fn commit(&mut self) -> Result<()> {
+        super::pace(self.fuel_to_end()).await;
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
             Box::pin(self.check_references(Due::AtCommit))
                 .await
