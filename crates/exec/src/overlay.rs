@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use weir_plan::{Catalog, Column, Index};
 use weir_types::{Change, IndexId, Key, PackedRow, Row, TableId};
 
@@ -74,16 +74,22 @@ impl Overlay {
     }
 
     /// The written rows whose key in `index` starts with `prefix`.
-    pub fn rows(&self, catalog: &Catalog, index: &Index, prefix: &Key) -> Vec<Row> {
+    pub fn rows<'a>(
+        &'a self,
+        catalog: &Catalog,
+        index: &'a Index,
+        prefix: &'a Key,
+    ) -> impl Iterator<Item = &'a Row> + use<'a> {
         let within = |key: &Key| key.as_bytes().starts_with(prefix.as_bytes());
         if catalog.table(index.table).is_some_and(|table| table.primary == index.id) {
             let versions = self.versions.range((index.table, prefix.clone())..);
-            let versions = versions.take_while(|((id, key), _)| *id == index.table && within(key));
-            versions.filter_map(|(_, version)| version.after.clone()).collect()
+            let versions =
+                versions.take_while(move |((id, key), _)| *id == index.table && within(key));
+            Either::Left(versions.filter_map(|(_, version)| version.after.as_ref()))
         } else {
             let entries = self.secondary.range((index.id, prefix.clone())..);
-            let entries = entries.take_while(|((id, key), _)| *id == index.id && within(key));
-            entries.map(|(_, row)| row.clone()).collect()
+            let entries = entries.take_while(move |((id, key), _)| *id == index.id && within(key));
+            Either::Right(entries.map(|(_, row)| row))
         }
     }
 

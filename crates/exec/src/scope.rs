@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use weir_plan::{Catalog, Found, Index, Lookup, Table};
-use weir_types::{Error, IndexId, Key, PackedRow, Result, SqlState, TableId};
+use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId, fuel};
 
 use crate::effects::{LastValues, Stock};
-use crate::limits::MAX_PAGES;
+use crate::limits::{MAX_PAGES, ROW_FUEL};
 use crate::overlay::Overlay;
 use crate::reads::Reads;
 use crate::step::Access;
@@ -130,6 +130,13 @@ impl Scope {
             false => self.shared.reads.lock().keys(index, std::slice::from_ref(key)),
         }
         true
+    }
+
+    /// The transaction's own rows at `key`. An attempt fails if they are many.
+    pub fn own_rows(&self, index: IndexId, key: &Key) -> Result<Vec<Row>> {
+        let index = self.catalog.index(index).expect("it was planned with this");
+        let copy = |row: &Row| fuel::foresee(2 * ROW_FUEL).map(|()| row.clone());
+        self.overlay.rows(&self.catalog, index, key).map(copy).collect()
     }
 
     /// Whether the snapshot's `row` has been replaced or deleted.

@@ -154,7 +154,12 @@ impl Connection {
     /// Waits for more input. The session must hear of it, because reads are fresh as of sending.
     pub(crate) async fn receive(&mut self) -> Result<()> {
         self.wire.admit(self.session.admission_queue()).await?;
+        let known = self.wire.input.len();
         self.wire.receive().await?;
+        // A long message comes in many reads, none of which need wait.
+        if self.wire.large_frame().is_some() {
+            pace((self.wire.input.len() - known) as u64).await;
+        }
         self.session.input_arrived();
         Ok(())
     }

@@ -213,12 +213,12 @@ fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
              SELECT id, length(repeat(title, id::int)) AS length FROM stories",
         )
         .unwrap();
-    for (id, set_aside) in [(1_i64, 0), (8_000_000, 1)] {
+    for (id, set_aside) in [(1_i64, false), (8_000_000, true)] {
         let read = || {
             let row = client.query_one("SELECT length FROM echo WHERE id = $1", &[&id]).unwrap();
             assert_eq!(i64::from(row.get::<_, i32>(0)), id);
         };
-        assert_eq!(cost(&cluster, [SET_ASIDE], read), [set_aside]);
+        assert_eq!(cost(&cluster, [SET_ASIDE], read) > [0], set_aside);
     }
 }
 
@@ -266,6 +266,7 @@ fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
                 client.batch_execute(&sql).unwrap();
             }
         }));
+        assert!(goes_aside(&|client| client.batch_execute("SELECT * FROM notes LIMIT 1").unwrap()));
         assert!(goes_aside(&|client| client.batch_execute(end).unwrap()), "{end}");
     }
 }

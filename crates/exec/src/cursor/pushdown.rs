@@ -70,8 +70,10 @@ impl<'a> PushdownCursor<'a> {
             },
             false => {
                 assert!(self.pushdown.tests.is_empty() && self.grouping.is_none());
-                let index = scope.catalog.index(access.index).expect("it was planned with this");
-                self.own = Some(scope.overlay.rows(&scope.catalog, index, &key));
+                self.own = run.compute(|| scope.own_rows(access.index, &key))?;
+                if self.own.is_none() {
+                    return Ok(None);
+                }
                 Arc::default()
             }
         };

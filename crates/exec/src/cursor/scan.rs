@@ -56,24 +56,33 @@ impl<'a> ScanCursor<'a> {
     }
 
     /// Begins to read, unless no row can have the key.
-    fn start(&self, run: &mut Run) -> Result<Option<Reading>> {
+    fn start(&self, run: &mut Run) -> Result<Next<Reading>> {
         let Scan { access, order, reverse, bounds, first_rows, .. } = self.scan;
-        let Some(key) = key_of(access, run, &self.params)? else { return Ok(None) };
+        let Some(key) = key_of(access, run, &self.params)? else { return Ok(Next::End) };
         let span = match bounds {
             Some(bounds) => match self.span(bounds, &key, run)? {
-                None => return Ok(None),
+                None => return Ok(Next::End),
                 span => span.map(Box::new),
             },
             None => None,
         };
-        let own = run.scope.overlay.touches(access.table).then(|| {
-            let index = run.scope.catalog.index(access.index).expect("it was planned with this");
-            let rows = run.scope.overlay.rows(&run.scope.catalog, index, &key).into_iter();
+        let own_rows = || {
+            let rows = run.scope.own_rows(access.index, &key)?.into_iter();
             let packed = rows.map(|row| PackedRow::pack(&row));
             let mut own = Vec::from_iter(packed.map(|row| (order.key(row.as_bytes()), row)));
             own.sort_unstable_by(|(a, _), (b, _)| if *reverse { b.cmp(a) } else { a.cmp(b) });
-            Box::new(own.into_iter().peekable())
-        });
+            Ok(Box::new(own.into_iter().peekable()))
+        };
+        let own = match run
+            .scope
+            .overlay
+            .touches(access.table)
+            .then(|| run.compute(own_rows))
+            .transpose()?
+        {
+            Some(None) => return Ok(Next::Pending),
+            own => own.flatten(),
+        };
         let range =
             Range { index: access.index, key, reverse: *reverse, bounds: None, rows: *first_rows };
         let mut reading = Reading {
@@ -91,7 +100,7 @@ impl<'a> ScanCursor<'a> {
         if run.scope.record_read(access, &reading.range.key) {
             reading.ask(self.scan, run)?;
         }
-        Ok(Some(reading))
+        Ok(Next::Row(reading))
     }
 
     /// The sort keys that `bounds` allow among those that start with `key`, unless they allow none.
@@ -262,7 +271,11 @@ impl Cursor for ScanCursor<'_> {
             if run.must_yield() {
                 return Ok(Next::Pending);
             }
-            self.reading = self.start(run)?;
+            self.reading = match self.start(run)? {
+                Next::Row(reading) => Some(reading),
+                Next::End => None,
+                Next::Pending => return Ok(Next::Pending),
+            };
         }
         let (Some(reading), scan) = (&mut self.reading, self.scan) else { return Ok(Next::End) };
         let Some(has_row) = reading.seek(scan, run)? else { return Ok(Next::Pending) };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Derivation, Index, RowOrder, Table};
-use weir_types::{Result, TableId, Value};
+use weir_types::{Result, TableId, Value, fuel};
 
 use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, Planned, RANGE_ROWS,
@@ -14,7 +14,9 @@ use super::estimate::{
 };
 use super::facts::{Pin, as_pin, bounds, edge_among_ties};
 use super::{Planner, can_send};
-use crate::limits::{FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, SPARE_ROWS};
+use crate::limits::{
+    FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, PLANNED_OPERATOR_FUEL, SPARE_ROWS,
+};
 use crate::step::{Access, Bounds, Pushdown, Scan, Step};
 
 /// What is asked of a table.
@@ -51,7 +53,7 @@ impl Planner<'_> {
         want: &Want,
     ) -> Result<(Planned, Vec<usize>)> {
         self.tries_left = self.tries_left.saturating_sub(1);
-        weir_types::fuel::foresee(crate::limits::PLANNED_OPERATOR_FUEL)?;
+        fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
         let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));
         let pins = pins.sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);

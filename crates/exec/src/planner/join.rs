@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{JoinKind, Plan, is_system_table};
-use weir_types::Result;
+use weir_types::{Result, fuel};
 
 use super::Planner;
 use super::block::{Block, Sources};
 use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
 use super::facts::{as_equality, equality, is_unique};
-use crate::limits::MAX_STARTS_TRIED;
+use crate::limits::{MAX_STARTS_TRIED, PLANNED_NODE_FUEL};
 use crate::step::{HashKey, Join, Method, Step};
 
 /// Some of a block's sources, joined.
@@ -175,6 +175,8 @@ impl Planner<'_> {
         nth: usize,
         leads: bool,
     ) -> Result<Candidate> {
+        // Each condition of the block is looked at, and there is about one for each source.
+        fuel::foresee(task.block.sources.len() as u64 * PLANNED_NODE_FUEL)?;
         let (block, source) = (task.block, &task.block.sources[nth]);
         let due = joined.due(block, nth);
         let is_own = |column: &usize| source.columns.contains(column);

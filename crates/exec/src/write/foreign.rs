@@ -191,7 +191,7 @@ impl Writer<'_> {
             }
             let scope = &self.transaction.scope;
             lost.retain(|key, _| {
-                scope.overlay.rows(&scope.catalog, &reference.index, key).is_empty()
+                scope.overlay.rows(&scope.catalog, &reference.index, key).next().is_none()
             });
             let first = Top { limit: Some(Expr::literal(1_i64)), ..Default::default() };
             if let Some(row) = self.read(&referrers(&reference, &lost).top_k(first)).await?.first()

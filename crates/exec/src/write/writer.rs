@@ -219,8 +219,7 @@ impl<'a> Writer<'a> {
         };
         let stored =
             stored.filter(|row| !scope.overlay.hides(primary, row)).cloned().find_map(holds);
-        stored
-            .or_else(|| scope.overlay.rows(&scope.catalog, index, key).into_iter().find_map(holds))
+        stored.or_else(|| scope.overlay.rows(&scope.catalog, index, key).cloned().find_map(holds))
     }
 
     /// Fetches each key that `edits` take on, in a unique index or as a reference.

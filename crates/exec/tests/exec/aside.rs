@@ -22,6 +22,7 @@ pub fn block_on<T>(task: impl Future<Output = T>) -> T {
             (Requests::default(), Meter::start(), POLLS.get());
         let mut outcome = requests.poll(|| task.as_mut().poll(context));
         POLLS.set((longest.max(meter.spent()), aside + usize::from(!requests.is_empty())));
+        assert!(aside < 10_000, "it goes aside and gets no further");
         if outcome.is_pending() && !requests.is_empty() {
             outcome = requests.poll_aside(|| task.as_mut().poll(context));
         }
@@ -104,6 +105,17 @@ fn a_costly_row_is_computed_aside_wherever_it_is() {
         run(&mut costly, "SELECT * FROM sums WHERE g = 7").0,
         run(&mut cheap, "SELECT 7, 6").0
     );
+}
+
+/// Each attempt ends with its slice all but spent, which must not end the next one too.
+#[test]
+fn a_scan_of_many_own_rows_begins_aside() {
+    let mut open = database(0).begin();
+    open.run("INSERT INTO t SELECT n, 5 FROM generate_series(5, 10000) n").unwrap();
+    for sql in ["SELECT 1 FROM t LIMIT 1", "SELECT 1 FROM t WHERE g = 5 ORDER BY id LIMIT 1"] {
+        POLLS.take();
+        assert_eq!((open.run(sql).unwrap().len(), POLLS.take().1), (1, 1), "{sql}");
+    }
 }
 
 /// Were a costly row to draw again, only a quarter of the rows would be costly.
