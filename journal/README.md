@@ -31,6 +31,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
 - [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge.
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly.
+- [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics.
 - [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded.**
 - [answers-are-intervals](answers-are-intervals.md): a session never goes back in time, and seldom waits for it. **Partly superseded:** the intervals remain; graphs and homes are gone.

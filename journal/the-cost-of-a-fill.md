@@ -42,7 +42,7 @@ Views first took turns, which gave a view of long computations a thousand times 
 from 31 ms to 9 and raises its p99 from 112 ms to 700, since the whole backlog gathers at the costliest view. So a read that joins a short queue is not shed for 10 s.
 
 Two things still held a thread. A fill whose upqueries were all answered from the local disk never paused, so requests now cost fuel. And one row's expression cannot pause at all. A fill that
-meets such a row is dropped and run again on another thread. Handing the runtime's thread over (`block_in_place`) would also cover one-off queries, but nothing would bound the threads.
+meets such a row is dropped and run again on another thread. Handing the runtime's thread over (`block_in_place`) would also cover one-off queries, but nothing would bound the threads. [A later design](work-aside.md) covers both.
 
 ## The first half minute
 
