@@ -133,12 +133,17 @@ impl Workspace {
         use Statement::{Delete, Insert, Update};
         let (store, catalog) = (&*self.snapshot, &self.step().state.catalog);
         let prefetcher = Prefetcher::new(store.shard_count());
-        let mut transaction =
-            Transaction::new(prefetcher.clone(), catalog.clone(), store.grant.budget().clone());
         for Job { binding, input, .. } in writes {
             if Arc::ptr_eq(&binding.catalog, catalog)
                 && let write @ (Insert(_) | Update(_) | Delete(_)) = &binding.statement
             {
+                crate::pace(0).await;
+                // Each has a transaction of its own, so that it does not pause for what the others have spent.
+                let mut transaction = Transaction::new(
+                    prefetcher.clone(),
+                    catalog.clone(),
+                    store.grant.budget().clone(),
+                );
                 // One that pauses for breath is too large to run twice.
                 let context = Context::new(input.params(), now);
                 let meter = Meter::start();
@@ -148,7 +153,6 @@ impl Workspace {
                 }
             }
         }
-        drop(transaction);
         if let Ok(prefetched) = prefetcher.fetch(store, store.grant.budget().lease()).await {
             store.prefetched.get_or_init(|| prefetched);
         }
