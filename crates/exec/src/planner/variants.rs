@@ -50,14 +50,10 @@ impl Planner<'_> {
             if !is_poor || !is_repeatable || self.tries_left == 0 {
                 continue;
             }
-            let mut planned = Vec::new();
-            for test in branches {
-                let mut branch = block.clone();
-                replaced.into_iter().for_each(|at| _ = branch.tests.remove(at));
-                branch.add_test(test, block.all(), None)?;
-                branch.settle();
-                planned.push(self.arrange(&branch, want)?);
-            }
+            let branches = branches.into_iter().map(|test| with_test(&block, replaced, test));
+            let Some(branches) = branches.collect::<Option<Vec<_>>>() else { continue };
+            let planned = branches.iter().map(|branch| self.arrange(branch, want));
+            let planned = planned.collect::<Result<_>>()?;
             let planned = union(planned, want);
             best.rows = best.rows.min(planned.rows);
             if planned.effort(want) < 0.5 * best.effort(want) {
@@ -74,6 +70,18 @@ struct Split {
     replaced: Option<usize>,
     /// Each of the block's rows passes exactly one.
     branches: Vec<Expr>,
+}
+
+/// `block` with `test` in place of the one that is `replaced`, if all of it is leakproof. It may be what hides a
+/// row, and would otherwise be tried only after the tests that could tell of that row.
+fn with_test<'p>(block: &Block<'p>, replaced: Option<usize>, test: Expr) -> Option<Block<'p>> {
+    let mut branch = block.clone();
+    replaced.into_iter().for_each(|at| _ = branch.tests.remove(at));
+    let first = branch.tests.len();
+    branch.add_test(test, block.all(), None).ok()?;
+    branch.tests[first..].iter().all(|test| test.is_leakproof).then_some(())?;
+    branch.settle();
+    Some(branch)
 }
 
 /// For a test like `id IN (1, 2, 3)`, the block with that list as a source.

@@ -241,3 +241,33 @@ fn a_read_with_a_literal_key_looks_its_neighbours_up() {
         assert!(!steps.contains("numbered"), "{steps}");
     }
 }
+
+#[test]
+fn no_error_of_a_list_of_distinct_values_tells_of_a_row_that_a_join_hides() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, author int, topic int, title text);
+         CREATE TABLE released (name int PRIMARY KEY);
+         INSERT INTO posts VALUES (1, 1, 1, 'shown'), (2, 2, 2, 'hidden'), (3, 2, 2, 'too');
+         INSERT INTO released VALUES (1);
+         CREATE MATERIALIZED VIEW shown WITH (key = 'author') AS SELECT * FROM posts JOIN released ON name = topic",
+    );
+    let read = |value| format!("SELECT {value} FROM shown WHERE author = 2 GROUP BY topic");
+    check(&mut database, &read("count(DISTINCT title)"), &[]);
+    assert_eq!(database.run(&read("string_agg(DISTINCT title, (1 / 0)::text)")), Ok(Vec::new()));
+}
+
+/// A reader's many harmless tests could leave no room for those of the view, which would then be tried last.
+#[test]
+fn no_error_tells_of_a_row_that_one_branch_of_an_or_hides() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, a int, b int, c int, secret int);
+         CREATE INDEX ON posts (a); CREATE INDEX ON posts (b); CREATE INDEX ON posts (c);
+         INSERT INTO posts VALUES (1, 0, 0, 1, 1), (2, 0, 0, 1, 7);
+         CREATE MATERIALIZED VIEW shown AS SELECT * FROM posts WHERE a = 1 OR a = 2 OR b = 1 OR b = 2 OR c = 1 AND secret <> 7",
+    );
+    for count in [0, 250, 400] {
+        let harmless = (0..count).map(|n| format!("id IS DISTINCT FROM {} AND ", n + 9)).join("");
+        let read = format!("SELECT id FROM shown WHERE {harmless} 1 / (secret - 7) = 0");
+        assert_eq!(database.run(&read), Ok(vec!["1".to_owned()]), "{count}");
+    }
+}

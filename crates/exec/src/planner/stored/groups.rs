@@ -154,7 +154,7 @@ impl Planner<'_> {
             && is_unique(&input, &[group, &[column]].concat(), &self.catalog)
         {
             if function.is_ordered() {
-                return Some(input.aggregate(group.to_vec(), aggregates.to_vec()));
+                return computed_by_read(input, group, aggregates.to_vec());
             }
             let plain = aggregates.iter().map(|a| Aggregate { distinct: false, ..a.clone() });
             return self.stored_aggregate(&input, group, &plain.collect_vec());
@@ -188,7 +188,7 @@ impl Planner<'_> {
             if function.is_ordered() {
                 let mut of_pairs = first.map_columns(|_| x);
                 of_pairs.args[0] = Expr::Column(x);
-                return Some(pairs.aggregate(all, vec![of_pairs; aggregates.len()]));
+                return computed_by_read(pairs, &all, vec![of_pairs; aggregates.len()]);
             }
             let of_pairs = Aggregate::new(function.clone(), columns([x]));
             self.stored_aggregate(&pairs, &all, &vec![of_pairs; aggregates.len()])
@@ -526,6 +526,11 @@ pub(super) fn links(
     let is_exact = block.sources[nth].kind == JoinKind::Inner
         || block.conditions(nth).count() == key.len() && null_safe.iter().all_equal();
     is_exact.then(|| (places, null_safe.contains(&true)))
+}
+
+/// An aggregate that is left to the read, if that is safe below a join which hides some of its `rows`.
+fn computed_by_read(rows: Plan, group: &[usize], aggregates: Vec<Aggregate>) -> Option<Plan> {
+    Aggregate::are_leakproof(&aggregates).then(|| rows.aggregate(group.to_vec(), aggregates))
 }
 
 fn is_distinct(aggregate: &Aggregate) -> bool {
