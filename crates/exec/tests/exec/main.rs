@@ -11,6 +11,7 @@ mod isolation;
 mod learned;
 mod oracle;
 mod random_reads;
+mod random_views;
 mod recheck;
 mod reference;
 mod shapes;

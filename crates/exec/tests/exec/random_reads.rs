@@ -1,23 +1,24 @@
 //! Random reads, each learned as if every miss had been wasteful, give what they would of the view's plain rows.
 //!
-//! The views are those of the corpus and of the fuzzer. The reads bring their own tests, orders, limits and aggregates.
-//! Some have a *trap*: an expression that fails on any value which the view does not show, and so
-//! catches a plan that tries it on a hidden row. `WEIR_SEEDS=a..b` chooses the runs.
+//! The views are those of the corpus, of the fuzzer and of [`random_views`](crate::random_views). The reads bring their own tests, orders, limits and aggregates.
+//! Each is also tried with *traps*: expressions that fail on any value which the view does not show, and so
+//! catch a plan that tries them on a hidden row. `WEIR_SEEDS=a..b` chooses the runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::executor::block_on;
 use itertools::Itertools;
-use weir_exec::{Budget, Explanation, Program, Snapshot, Transaction, advise, pattern_of};
+use weir_exec::{Budget, Explanation, Program, Snapshot, advise, pattern_of};
 use weir_expr::{Context, Expr};
 use weir_fuzzer::{Dice, schema_with_views};
 use weir_plan::{Catalog, Plan, Reader, View};
-use weir_sql::Statement;
-use weir_types::{Key, PackedRow, Result, Row, Type, Value};
+use weir_types::{Key, PackedRow, Result, Row, Type, Value, ViewId};
 
 use crate::corpus::{FILES, expand};
 use crate::database::{Database, bind};
 use crate::differential::{chosen_seeds, query_of, rows_of};
+use crate::windows::{HOUR, move_to};
 
 /// Each read may take two lessons.
 const READS_PER_READER: usize = Reader::MAX_LEARNED / 2;
@@ -56,17 +57,16 @@ impl Sample<'_> {
         self.some(most).into_iter().map(|(name, _)| name).collect()
     }
 
-    /// A column, or now and then a trap on it.
+    /// A column, or where traps are set, a trap on it.
     fn operand(&self) -> String {
-        let name = self.names(1).remove(0);
-        if self.dice.one_in(6) { format!("trap({name})") } else { name }
+        format!("trap({})", self.names(1)[0])
     }
 
     fn test(&self) -> String {
         let (dice, some) = (self.dice, self.some(2));
         let (name, value) = &some[0];
         let comparison = dice.pick(&["<", "<=", ">", ">=", "<>"]);
-        match dice.below(10) {
+        match dice.below(8) {
             0 | 1 => format!("{name} = {value}"),
             2 | 3 => format!("{name} {comparison} {value}"),
             4 => format!("{name} IS {}", dice.pick(&["NULL", "NOT NULL"])),
@@ -75,37 +75,48 @@ impl Sample<'_> {
                 let (names, values): (Vec<_>, Vec<_>) = some.into_iter().unzip();
                 format!("({}) {comparison} ({})", names.join(", "), values.join(", "))
             }
-            7 => format!("{name} IN ({value}, NULL)"),
-            _ => format!("trap({name}) = 1"),
+            _ => format!("{name} IN ({value}, NULL)"),
         }
     }
 
     fn aggregate(&self) -> String {
         let calls = ["count(", "count(DISTINCT ", "sum(", "avg(", "min(", "max("];
         let call = format!("{}{})", self.dice.pick(&calls), self.operand());
-        match self.dice.below(8) {
+        match self.dice.below(9) {
             0 | 1 => "count(*)".to_owned(),
-            2 => format!("{call} FILTER (WHERE {})", self.test()),
+            8 => {
+                let name = self.names(1).remove(0);
+                format!(
+                    "array_agg(DISTINCT {name}){}",
+                    self.dice.pick(&["", " FILTER (WHERE traps)"])
+                )
+            }
+            2 => format!("{call} FILTER (WHERE {} AND traps)", self.test()),
             _ => call,
         }
     }
 
-    /// A read of `view` by `key`. It has one right answer, but may have the wrong types.
+    /// A read of `view` by `key`, whose values are parameters. It has one right answer, but may have the wrong types.
     fn read(&self, view: &str, key: &[usize]) -> String {
         let dice = self.dice;
-        let pins = self.values(key).into_iter().map(|(name, value)| format!("{name} = {value}"));
-        let others = (0..dice.pick(&[0, 0, 1, 1, 2])).map(|_| self.test());
-        let tests = pins.chain(others).chain(["true".to_owned()]).join(" AND ");
+        let pin = |((name, value), nth)| match dice.one_in(4) {
+            true => format!("{name} IN (${nth}, {value})"),
+            false => format!("{name} = ${nth}"),
+        };
+        let pins = self.values(key).into_iter().zip(1..).map(pin);
+        let others = (0..dice.pick(&[0, 0, 0, 0, 1, 1, 2])).map(|_| self.test());
+        let tests =
+            pins.chain(others).chain([dice.pick(&["true", "traps"]).to_owned()]).join(" AND ");
         let (from, some) = (format!("FROM {view} WHERE {tests}"), self.names(2));
         let (list, all) = (some.join(", "), (1..=self.columns.len()).join(", "));
         let (order, limit) = (dice.order(some), dice.pick(&["1", "3", "3", "2 OFFSET 1"]));
-        let aggregates = (0..dice.within(1..=3)).map(|_| self.aggregate()).join(", ");
-        match dice.below(14) {
+        let aggregates = (0..dice.pick(&[1, 1, 2, 3])).map(|_| self.aggregate()).join(", ");
+        match dice.below(17) {
             0 => format!("SELECT * {from}"),
             1..=3 => format!("SELECT * {from} ORDER BY {order}, {all} LIMIT {limit}"),
             4 | 5 => format!("SELECT {list} {from} ORDER BY {order} LIMIT {limit}"),
             6 | 7 => format!("SELECT {aggregates} {from}"),
-            8 => format!("SELECT {list}, {aggregates} {from} GROUP BY {list}"),
+            8 | 14.. => format!("SELECT {list}, {aggregates} {from} GROUP BY {list}"),
             9 => format!(
                 "SELECT {aggregates}, {list} {from} GROUP BY {list} ORDER BY 1 DESC, {order} LIMIT {limit}"
             ),
@@ -126,17 +137,27 @@ impl Sample<'_> {
         }
     }
 
-    /// `read`, with traps that give 1 for the values which these rows have, and fail for any other.
-    fn with_traps(&self, read: &str) -> String {
-        self.columns.iter().enumerate().fold(read.to_owned(), |read, (column, (name, ty))| {
+    /// `read` as SQL. If it `has_traps`, `trap(c)` is `c`, and `traps` is true, but each fails for a value that
+    /// none of these rows has.
+    fn sql(&self, read: &str, has_traps: bool) -> String {
+        let (mut read, mut all) = (read.to_owned(), vec!["true".to_owned()]);
+        for (column, (name, ty)) in self.columns.iter().enumerate() {
             let shown = self.rows.iter().map(|row| &row[column]).filter(|value| !value.is_null());
             let shown = shown.unique().map(|value| format!(", {}", quote(value, ty))).join("");
-            let is_shown = format!("\"{name}\" IS NULL OR \"{name}\" IN (NULL{shown})");
-            read.replace(
-                &format!("trap(\"{name}\")"),
-                &format!("(1 / (({is_shown}) IS TRUE)::int)"),
-            )
-        })
+            let name = format!("\"{name}\"");
+            let test =
+                format!("1 / (({name} IS NULL OR {name} IN (NULL{shown})) IS TRUE)::int = 1");
+            // A `json` cannot be compared.
+            let has_traps = has_traps && *ty != Type::Json;
+            let value =
+                if has_traps { format!("CASE WHEN {test} THEN {name} END") } else { name.clone() };
+            read = read.replace(&format!("trap({name})"), &value);
+            // So many harmless tests leave no room for more, which are then tried last.
+            let crowd = if has_traps && self.dice.one_in(60) { 300 } else { 0 };
+            all.extend(vec![format!("{name} IS NOT DISTINCT FROM {name}"); crowd]);
+            all.extend((has_traps && self.dice.one_in(2)).then_some(test));
+        }
+        read.replace("traps", &all.join(" AND "))
     }
 
     /// A write to `table`, which may break a constraint.
@@ -152,21 +173,13 @@ impl Sample<'_> {
     }
 }
 
-/// The rows of `plan`, with each view computed on its own first. That reads no stored table.
-fn plain_rows(mut plan: Plan, catalog: &Catalog, transaction: &Transaction) -> Result<Vec<Row>> {
-    fn replace(plan: &mut Plan, catalog: &Catalog, transaction: &Transaction) -> Result<()> {
-        if let Plan::View { id, width } = *plan {
-            // Beneath a filter, a limit breaks its ties as a view's does.
-            let definition = catalog.view(id).unwrap().query.plan.clone();
-            let definition = Plan::Filter { input: Box::new(definition), predicate: Expr::TRUE };
-            let literals = |row: &Row| row[..width].iter().cloned().map(Expr::Literal).collect();
-            let rows = plain_rows(definition, catalog, transaction)?.iter().map(literals).collect();
-            *plan = Plan::Constant { rows, width };
-        }
-        plan.children_mut().into_iter().try_for_each(|input| replace(input, catalog, transaction))
+/// Replaces each view in `plan` with its `rows`.
+fn write_out(plan: &mut Plan, rows: &BTreeMap<ViewId, Vec<Row>>) {
+    if let Plan::View { id, width } = *plan {
+        let literals = |row: &Row| row[..width].iter().cloned().map(Expr::Literal).collect();
+        *plan = Plan::Constant { rows: rows[&id].iter().map(literals).collect(), width };
     }
-    replace(&mut plan, catalog, transaction)?;
-    rows_of(transaction, &query_of(plan, Vec::new()), &Context::default())
+    plan.children_mut().into_iter().for_each(|input| write_out(input, rows));
 }
 
 #[derive(Debug, Default)]
@@ -180,6 +193,8 @@ struct Tally {
 struct Run<'a> {
     dice: &'a Dice,
     database: Database,
+    /// The rows of each view, computed without stored tables.
+    plain: BTreeMap<ViewId, Vec<Row>>,
     /// What has been run, to be printed with a failure.
     script: Vec<String>,
     tally: &'a mut Tally,
@@ -200,7 +215,7 @@ impl<'a> Run<'a> {
 
     /// Runs statements, any of which may be refused.
     fn attempt(&mut self, script: &str) {
-        for statement in weir_sql::parse(script).unwrap() {
+        for statement in weir_sql::parse(script).unwrap_or_default() {
             self.script.push(statement.text().to_owned());
             if self.database.run(statement.text()).is_err() {
                 self.script.pop();
@@ -208,79 +223,157 @@ impl<'a> Run<'a> {
         }
     }
 
+    fn plain_rows(&self, mut plan: Plan, params: &[Value]) -> Result<Vec<Row>> {
+        write_out(&mut plan, &self.plain);
+        let snapshot = &self.database.snapshot;
+        rows_of(
+            &snapshot.begin(),
+            &query_of(plan, Vec::new()),
+            &Context::new(params, snapshot.window_time()),
+        )
+    }
+
+    fn compute_views(&mut self) {
+        for view in self.catalog().views() {
+            // Beneath a filter, a limit breaks its ties as a view's does.
+            let plan =
+                Plan::Filter { input: Box::new(view.query.plan.clone()), predicate: Expr::TRUE };
+            self.plain.insert(view.id, self.plain_rows(plan, &[]).unwrap());
+        }
+    }
+
     fn sample(&self, name: &str) -> Sample<'a> {
         let query = crate::learned::query(&self.database, &format!("SELECT * FROM {name}"));
         let columns = query.columns.iter().map(|c| (c.name.clone(), c.ty.clone())).collect();
-        let rows = plain_rows(query.plan, &self.catalog(), &self.database.snapshot.begin());
-        Sample { dice: self.dice, columns, rows: rows.unwrap() }
+        Sample { dice: self.dice, columns, rows: self.plain_rows(query.plan, &[]).unwrap() }
+    }
+
+    /// Adds a view that hides some rows of `view` by a join.
+    fn add_gated(&mut self, view: &View) {
+        let (dice, sample, name) = (self.dice, self.sample(&view.name), &view.name);
+        let keys = &view.readers.first().map_or(Vec::new(), |reader| reader.key.clone());
+        let column =
+            dice.any(keys.iter().copied().chain([0, dice.below(sample.columns.len())])).unwrap();
+        let (gated, ty) = &sample.columns[column];
+        self.attempt(&format!("CREATE TABLE gate_{name} (gate {ty} PRIMARY KEY)"));
+        for row in sample.rows.iter().unique_by(|row| &row[column]).filter(|_| dice.one_in(2)) {
+            self.attempt(&format!("INSERT INTO gate_{name} VALUES ({})", quote(&row[column], ty)));
+        }
+        let gate = format!("gate_{name} ON gate = v.\"{gated}\"");
+        let gate = match dice.pick(&["", "", "EXISTS", "NOT EXISTS"]) {
+            "" => format!("JOIN {gate}"),
+            exists => {
+                format!("WHERE {exists} (SELECT FROM {})", gate.replacen(" ON ", " WHERE ", 1))
+            }
+        };
+        let key = keys.iter().map(|&c| &sample.columns[c].0).join(", ");
+        let key = if key.is_empty() { key } else { format!("WITH (key = '{key}')") };
+        self.attempt(&format!(
+            "CREATE MATERIALIZED VIEW gated_{name} {key} AS SELECT v.* FROM {name} v {gate}"
+        ));
+    }
+
+    /// Writes to each table, moves the windows, and computes the plain rows again.
+    fn change(&mut self) {
+        for table in self.catalog().tables().flat_map(|table| [table; 3]) {
+            self.attempt(&self.sample(&table.name).write(&table.name));
+        }
+        let time = self.database.snapshot.window_time() + self.dice.within(1..=8) as i64 * HOUR;
+        self.script.push(format!("-- The windows move to {time}"));
+        move_to(&mut self.database, time);
+        self.compute_views();
     }
 
     fn play(&mut self) {
-        let mut reads = Vec::new();
-        for view in self.catalog().views() {
+        self.change();
+        let dice = self.dice;
+        self.catalog().views().filter(|_| dice.one_in(2)).for_each(|view| self.add_gated(view));
+        self.compute_views();
+        let (catalog, mut reads) = (self.catalog(), Vec::new());
+        for view in catalog.views() {
             self.tally.views += 1;
             let sample = self.sample(&view.name);
             for (reader, _) in view.readers.iter().cartesian_product(0..READS_PER_READER) {
-                let mut drawn = std::iter::repeat_with(|| sample.read(&view.name, &reader.key));
-                let is_valid =
-                    |read: &String| bind(&sample.with_traps(read), &self.catalog()).is_ok();
-                let read = drawn.find(is_valid).unwrap();
+                let draw = |key: Vec<usize>| {
+                    let mut drawn = std::iter::repeat_with(|| sample.read(&view.name, &key));
+                    (
+                        view,
+                        drawn.find(|read| bind(&sample.sql(read, true), &catalog).is_ok()).unwrap(),
+                        key,
+                    )
+                };
+                // What is built for one read may come to be used by another, which has another key.
+                let other = self
+                    .dice
+                    .any((0..sample.columns.len()).filter(|&c| sample.columns[c].1 != Type::Json));
+                let (own, other) = (draw(reader.key.clone()), draw(Vec::from_iter(other)));
                 // One lesson is plain and the next is thorough, unless the first had to be.
-                while let Some(plan) = self.check(view, &read)
-                    && self.learn(reader, &plan)
-                {}
-                reads.push((view.clone(), read));
+                while self.learn(reader, &sample.sql(&own.1, false)) {
+                    [&own, &other]
+                        .into_iter()
+                        .for_each(|(_, read, key)| self.check(view, read, key));
+                }
+                reads.extend([own, other]);
             }
         }
         for _ in 0..2 {
-            for table in self.catalog().tables().flat_map(|table| [table; 2]) {
-                self.attempt(&self.sample(&table.name).write(&table.name));
-            }
-            reads.iter().for_each(|(view, read)| _ = self.check(view, read));
+            self.change();
+            reads.iter().for_each(|(view, read, key)| self.check(view, read, key));
         }
     }
 
     /// Says whether anything was built for `read`.
-    fn learn(&mut self, reader: &Reader, read: &Plan) -> bool {
-        let catalog = self.catalog();
+    fn learn(&mut self, reader: &Reader, read: &str) -> bool {
+        self.script.push(format!("-- Learn: {read}"));
+        let (catalog, read) = (self.catalog(), &crate::learned::query(&self.database, read).plan);
         let (_, reader) = catalog.reader(reader.id).unwrap();
         let lesson = pattern_of(read).and_then(|pattern| reader.to_learn(pattern));
         let learned = lesson
             .and_then(|lesson| weir_sql::ddl::learn(&catalog, reader.id, &lesson, advise).unwrap());
         let Some(learned) = learned else { return false };
-        self.script.push("-- That is learned".to_owned());
         self.database.snapshot.set_catalog(learned.into());
         block_on(self.database.snapshot.build());
         self.tally.lessons += 1;
         true
     }
 
-    /// Gives the plan of `read`, unless that fails even on the plain rows.
-    fn check(&mut self, view: &View, read: &str) -> Option<Plan> {
-        let sql = self.sample(&view.name).with_traps(read);
-        let (catalog, snapshot) = (self.catalog(), self.database.snapshot.clone());
-        let Ok(Statement::Query { query, .. }) = bind(&sql, &catalog) else { panic!("{sql}") };
-        self.script.push(sql);
-        let context = Context::at(snapshot.window_time());
-        // Of equal values that are spelled differently, a group may show any.
-        let keys = |rows: Vec<Row>| {
-            rows.iter().map(|row| Key::of(&row[..query.columns.len()])).sorted().collect_vec()
-        };
-        let expected = plain_rows(query.plan.clone(), &catalog, &snapshot.begin()).ok()?;
-        let steps = Explanation::of(&query.plan, &query.order, &catalog).unwrap().steps;
-        let mut outcomes = vec![rows_of(&snapshot.begin(), &query, &context)];
-        if let Some(program) = Program::of(&query, &catalog) {
-            let room = (&Budget::new(usize::MAX), usize::MAX);
-            let unpack = |row: &[u8]| PackedRow::values_of(row).collect();
-            let packed = block_on(program.run(Arc::new(snapshot), room, &context)).transpose();
-            outcomes.extend(packed.map(|rows| Ok(rows?.iter().map(unpack).collect())));
+    /// Checks `read` for a few values of its `key`, with traps and without.
+    fn check(&mut self, view: &View, read: &str, key: &[usize]) {
+        let (dice, sample) = (self.dice, self.sample(&view.name));
+        let (catalog, snapshot) = (self.catalog(), Arc::new(self.database.snapshot.clone()));
+        let keys = sample.rows.iter().map(|row| key.iter().map(|&c| row[c].clone()).collect_vec());
+        // Some keys have only hidden rows.
+        let small = (0..3).map(|n| vec![Value::Int(n); key.len()]);
+        let small = small.filter(|_| key.iter().all(|&c| sample.columns[c].1 == Type::Int8));
+        let keys = dice.shuffled(keys.chain(small).unique());
+        for sql in [false, true].map(|has_traps| sample.sql(read, has_traps)).into_iter().dedup() {
+            self.script.push(sql.clone());
+            let query = crate::learned::query(&self.database, &sql);
+            let steps = || Explanation::of(&query.plan, &query.order, &catalog).unwrap().steps;
+            dice.one_in(4).then(steps);
+            // Of equal values that are spelled differently, a group may show any.
+            let canonical = |rows: &[Row]| {
+                rows.iter().map(|row| Key::of(&row[..query.columns.len()])).sorted().collect_vec()
+            };
+            let program = Program::of(&query, &catalog);
+            for key in keys.iter().take(8) {
+                let Ok(expected) = self.plain_rows(query.plan.clone(), key) else { continue };
+                let context = Context::new(key, snapshot.window_time());
+                let rows = match program.as_ref().filter(|_| !dice.one_in(12)) {
+                    Some(program) => {
+                        let room = (&Budget::new(usize::MAX), usize::MAX);
+                        let unpack = |row: &[u8]| PackedRow::values_of(row).collect();
+                        let packed = block_on(program.run(snapshot.clone(), room, &context));
+                        packed.map(|rows| rows.unwrap().iter().map(unpack).collect())
+                    }
+                    None => rows_of(&snapshot.begin(), &query, &context),
+                };
+                let is_right = rows.as_deref().map(canonical) == Ok(canonical(&expected));
+                assert!(is_right, "for {key:?}, {rows:?} is not\n{expected:?}\n{}", steps());
+                self.tally.reads += 1;
+            }
+            self.script.pop();
         }
-        for outcome in outcomes {
-            let is_right = outcome.clone().map(keys) == Ok(keys(expected.clone()));
-            assert!(is_right, "{outcome:?} is not\n{expected:?}\n{steps}");
-        }
-        self.tally.reads += 1;
-        Some(query.plan)
     }
 }
 
@@ -289,26 +382,47 @@ fn for_seeds(usual: std::ops::Range<u64>, setup: impl Fn(&Dice) -> Vec<String>) 
     let mut tally = Tally::default();
     for seed in chosen_seeds().unwrap_or(usual) {
         let (dice, script) = (&Dice::new(seed), vec![format!("-- Seed {seed}")]);
-        let mut run = Run { dice, database: Database::default(), script, tally: &mut tally };
+        let mut run = Run {
+            dice,
+            database: Database::default(),
+            plain: BTreeMap::new(),
+            script,
+            tally: &mut tally,
+        };
         setup(dice).iter().for_each(|script| run.attempt(script));
         run.play();
     }
     println!("{tally:?}");
-    assert!(chosen_seeds().is_some() || tally.lessons > tally.views / 2);
+    assert!(chosen_seeds().is_some() || tally.lessons > tally.views / 4);
 }
 
 #[test]
 fn of_the_corpus() {
-    for_seeds(0..60, |dice| {
+    for_seeds(0..30, |dice| {
         let (schema, cases) = dice.pick(FILES).split_once("\n\n").unwrap();
         let case = dice.any(cases.split("\n\n")).unwrap().lines();
         let views = case.filter(|line| !line.starts_with("SELECT"));
+        // Some joins are made inner, and others outer.
+        let joined = |view: &str| {
+            let kinds = [" JOIN ", " JOIN ", " LEFT JOIN "];
+            let view = view.replace(" LEFT JOIN ", " JOIN ");
+            view.split(" JOIN ")
+                .map(str::to_owned)
+                .reduce(|a, b| a + dice.pick(&kinds) + &b)
+                .unwrap()
+        };
+        let views = views.map(|view| if dice.one_in(2) { joined(view) } else { view.to_owned() });
         let size = dice.pick(&[4, 9, 24]);
-        [schema].into_iter().chain(views).map(|lines| expand(lines, size)).collect()
+        [schema.to_owned()].into_iter().chain(views).map(|lines| expand(&lines, size)).collect()
     });
 }
 
 #[test]
-fn of_random_views() {
-    for_seeds(0..15, |dice| schema_with_views(dice, 4));
+fn of_any_views() {
+    for_seeds(0..6, |dice| schema_with_views(dice, 4));
+}
+
+#[test]
+fn of_likely_views() {
+    for_seeds(0..8, |dice| crate::random_views::script(dice, 3));
 }

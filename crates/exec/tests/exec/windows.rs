@@ -12,7 +12,7 @@ use weir_types::{PackedRow, Row};
 use crate::database::{Database, bind};
 
 const SECOND: i64 = 1_000_000;
-const HOUR: i64 = 3600 * SECOND;
+pub const HOUR: i64 = 3600 * SECOND;
 const DAY: i64 = 24 * HOUR;
 
 /// Its clock starts at the epoch. In the day before, each of 100 stories has had `votes` times `1 + id % 5` votes.
@@ -28,7 +28,7 @@ fn site(votes: usize, view: &str) -> Database {
 }
 
 /// Moves the window time. Gives the requests and the rows that that read, and whether all could follow.
-fn move_to(database: &mut Database, time: i64) -> ((usize, usize), bool) {
+pub fn move_to(database: &mut Database, time: i64) -> ((usize, usize), bool) {
     database.snapshot.take_cost();
     let consequences = block_on(database.snapshot.begin().move_windows(time, &[])).unwrap();
     let is_followed = consequences.unfit.is_empty();
