@@ -191,7 +191,6 @@ impl Planner<'_> {
             _ => (1.0, true),
         };
         // Each probe of numbered rows would number a whole partition again.
-        let numbers_all = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none());
         let is_numbered = !is_left_single && source.plan.operators().any(numbers_all);
         // Planning a subquery in both ways would double the work with each level of nesting. So once the tries
         // are used up it is planned in one, and whole if probes would each cost much, or be very many.
@@ -479,4 +478,9 @@ fn needed_before(visits: &[Visit], leader: usize) -> Vec<usize> {
     }
     sources.reverse();
     sources
+}
+
+/// Whether `plan` numbers every row of its partitions.
+fn numbers_all(plan: &Plan) -> bool {
+    matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some() && top.limit.is_none())
 }
