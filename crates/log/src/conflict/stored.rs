@@ -62,19 +62,20 @@ impl Known<'_> {
             let at = derived.facts.binary_search_by(|(known, _)| known.cmp(question)).ok()?;
             Some(derived.facts[at].1.clone())
         };
-        // Corrections beneath a table count as such writes, and may come out differently this time.
-        let corrects_other_than =
-            |table| derived.corrections.as_ref().is_some_and(|c| c.table != table);
+        // The tables in which the gateway sought a `min` or a `max`, with its changes to them in place.
+        let mut searched = BTreeSet::new();
         let mut facts = |question: &Question| match self.row(question) {
             Some((token, stands)) => {
                 let latest = || self.latest.get(token).cloned().map(Fact::Row);
                 stands.then(|| sent(question)).flatten().or_else(latest)
             }
-            // What the others rest on is among the submission's reads, but an extreme depends on its writes too.
-            None => sent(question).filter(|_| match question {
-                Question::Extreme(table, ..) => !self.is_amended && !corrects_other_than(*table),
-                _ => true,
-            }),
+            // What the others rest on is among the submission's reads.
+            None => {
+                if let Question::Extreme(table, ..) = question {
+                    searched.extend(self.catalog.table(*table)?.derivation.as_ref()?.sources());
+                }
+                sent(question)
+            }
         };
         let (mut inputs, mut skip) = (changes.clone(), suspended_by(commands));
         // A hot count is outdated for nearly every writer, and the many other stored tables seldom are.
@@ -90,8 +91,14 @@ impl Known<'_> {
         // The leader must not be held up by a costly expression.
         let redo = || weir_dataflow::derive(self.catalog, own, &skip, &mut facts).ok();
         let redone = weir_types::fuel::attempt(weir_types::fuel::PAGE, redo)??;
-        derived.changes = inputs.drain(changes.len()..).chain(redone).collect();
-        Some(())
+        let redone = Vec::from_iter(inputs.drain(changes.len()..).chain(redone));
+        // What was found in such a table holds only if those changes have come out the same.
+        let is_as_sent = |&table: &TableId| {
+            let [then, now] = [&derived.changes, &redone]
+                .map(|all| all.iter().filter(move |change| change.table == table));
+            !self.is_amended && then.eq(now)
+        };
+        searched.iter().all(is_as_sent).then(|| derived.changes = redone)
     }
 }
 

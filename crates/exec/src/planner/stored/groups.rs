@@ -314,7 +314,7 @@ impl Planner<'_> {
                 aggregate.args.clear();
             }
             if Groups::is_extreme(aggregate) {
-                self.follows_writes_alone(mapped.table).then_some(())?;
+                (self.is_thorough() || self.is_one_table(mapped.table)).then_some(())?;
                 aggregate.distinct = false;
             } else if !aggregate.is_linear() {
                 return None;
@@ -323,9 +323,9 @@ impl Planner<'_> {
         Some(wanted)
     }
 
-    /// Whether a transaction's changes to a table are the same whatever others have written. The log could
-    /// not otherwise rely on a `min` or a `max` that was looked up among them.
-    fn follows_writes_alone(&self, table: TableId) -> bool {
+    /// Whether each row of `table` is one row of a user's table. Otherwise one write may take the `min` from many
+    /// groups, and conflict with the writers of all of them. That is risked only for a read that has proved wasteful.
+    fn is_one_table(&self, table: TableId) -> bool {
         let derivation = |id| self.catalog.table(id)?.derivation.as_deref();
         match derivation(table) {
             Some(Derivation::Join(join)) => {

@@ -91,3 +91,13 @@ SELECT * FROM v;
 
 VIEW v () AS SELECT c.country, count(*) AS orders FROM orders o JOIN customers c ON c.id = o.customer_id GROUP BY 1;
 SELECT * FROM v;
+
+VIEW cheapest (product_id) AS SELECT i.product_id, min(i.price) AS low, count(*) AS n, min(CASE WHEN i.quantity > 1 THEN i.price END) AS bulk FROM items i JOIN orders o ON o.id = i.order_id WHERE o.status = 'paid' GROUP BY 1;
+VIEW v (category_id) AS SELECT p.category_id, p.id, p.name, c.low FROM products p JOIN cheapest c ON c.product_id = p.id;
+SELECT * FROM v WHERE category_id = 1 ORDER BY low, id LIMIT 20;
+
+VIEW v (country) AS SELECT c.country, c.id, max(o.placed) AS last FROM customers c JOIN orders o ON o.customer_id = c.id JOIN items i ON i.order_id = o.id WHERE i.quantity > 1 GROUP BY c.id;
+SELECT * FROM v WHERE country = 'k1' ORDER BY last DESC, id LIMIT 20;
+
+VIEW v (category_id) AS SELECT p.category_id, p.id, max(t.n) AS most FROM products p JOIN (SELECT product_id, stars, count(*) AS n FROM reviews GROUP BY 1, 2) t ON t.product_id = p.id GROUP BY p.id;
+SELECT * FROM v WHERE category_id = 1 ORDER BY most DESC, id LIMIT 20;
