@@ -4,6 +4,7 @@
 //! nothing of SQL text, and nothing of how a plan is run.
 
 mod amendment;
+mod barrier;
 mod catalog;
 mod changes;
 mod constraint;

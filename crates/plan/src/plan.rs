@@ -78,7 +78,8 @@ pub enum Plan {
         /// Which of them to keep.
         top: Top,
     },
-    /// The rows of all the inputs, duplicates kept. There is at least one input.
+    /// The rows of all the inputs, duplicates kept. There is at least one input, and with just
+    /// one it is a [barrier](Plan::raise_barriers).
     Union(Vec<Plan>),
     /// Each input row, followed by each row that a function yields for it.
     FlatMap {

@@ -22,7 +22,8 @@ pub(super) type Sources = u128;
 #[derive(Clone, Default)]
 pub(super) struct Block<'p> {
     pub sources: Vec<Source<'p>>,
-    /// In the order in which they were written, innermost first.
+    /// Those that can fail are in the order in which they were written, innermost first. Of the tests that fall
+    /// due together, they are tried last.
     pub tests: Vec<Test>,
     pub classes: Vec<Class>,
     pub outputs: Vec<Expr>,
@@ -194,6 +195,14 @@ impl<'p> Block<'p> {
             self.tests.push(Test { expr, after, owner, is_leakproof: false });
         }
         Ok(())
+    }
+
+    /// Adds a condition that takes the place of a leakproof test, if all of it is leakproof here too. It may be
+    /// what hides a row, and would otherwise be tried only after the tests that could tell of that row.
+    pub fn add_leakproof(&mut self, condition: Expr) -> Option<()> {
+        let first = self.tests.len();
+        self.add_test(condition, 0, None).ok()?;
+        self.tests[first..].iter().all(|test| test.is_leakproof).then_some(())
     }
 
     /// Makes inner joins of the outer ones whose padded rows would be dropped, and gathers the classes.

@@ -257,7 +257,8 @@ pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
             None => is_fixed(left, column),
             Some(column) => *kind == JoinKind::Inner && is_fixed(right, column),
         },
-        Plan::Table { .. } | Plan::View { .. } | Plan::Union(_) => false,
+        Plan::Union(_) => plan.as_barrier().is_some_and(|view| is_fixed(view, column)),
+        Plan::Table { .. } | Plan::View { .. } => false,
     }
 }
 
@@ -314,7 +315,8 @@ fn is_unique_within(
             }
             is_unique(right, &joined(&of_right, |key| key.right)) && is_unique(left, &of_left)
         }
-        Plan::Union(_) | Plan::FlatMap { .. } => false,
+        Plan::Union(_) => plan.as_barrier().is_some_and(|view| is_unique(view, columns)),
+        Plan::FlatMap { .. } => false,
     }
 }
 
@@ -331,6 +333,7 @@ fn determines(
         // This also counts the try, and there may be none left.
         _ if !is_unique(&Plan::unit(), &[]) => false,
         Plan::Filter { input, .. } => within(input, known, column),
+        _ if let Some(view) = plan.as_barrier() => within(view, known, column),
         Plan::Project { input, exprs } if let Some(column) = exprs[column].as_column() => within(
             input,
             &Vec::from_iter(known.iter().filter_map(|&c| exprs[c].as_column())),

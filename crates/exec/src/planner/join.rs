@@ -62,7 +62,9 @@ struct Due {
     /// Those that read earlier columns too.
     linking: Vec<Expr>,
     linking_risky: Vec<Expr>,
+    /// Those that follow a join that is not inner.
     then: Vec<Expr>,
+    then_risky: Vec<Expr>,
     /// What the linking tests imply of its own columns, where they equate those with known values.
     known: Vec<Expr>,
     /// Whether any is more than an equality with an earlier column.
@@ -223,7 +225,7 @@ impl Planner<'_> {
             visit: Visit { source: nth, uses: uses & !(1 << nth), is_lookup },
             method: Method::Probe(arguments.iter().copied().map(Expr::Column).collect()),
             residual: due.linking_risky.clone(),
-            then: due.then.clone(),
+            then: [&due.then[..], &due.then_risky].concat(),
             rows: rows.min(MOST),
             cost: (left_rows * each).min(MOST),
             right: probe,
@@ -394,7 +396,8 @@ impl Joined {
             let list = match test.owner {
                 Some(owner) if owner != nth => continue,
                 None if !falls_due => continue,
-                None if source.kind != JoinKind::Inner => &mut due.then,
+                None if source.kind != JoinKind::Inner && test.is_leakproof => &mut due.then,
+                None if source.kind != JoinKind::Inner => &mut due.then_risky,
                 _ => match (test.after & !own == 0, test.is_leakproof) {
                     (true, true) => &mut due.own,
                     (true, false) => &mut due.own_risky,

@@ -6,7 +6,8 @@
 //! and a wrong guess can only cost time.
 //!
 //! A test is carried down only if it cannot fail. Any other stays above all that it was written above,
-//! so no error can tell of a row that a view hides.
+//! so no error can tell of a row that a view hides. For the same reason, a view that is joined to something
+//! which can fail is planned on its own, behind a [barrier](Plan::raise_barriers).
 
 mod access;
 mod advice;
@@ -165,6 +166,7 @@ impl<'a> Planner<'a> {
                 self.aggregate(input, group, aggregates, tests, want)
             }
             Plan::TopK { input, top } => self.top(input, top, tests, want),
+            Plan::Union(_) if let Some(view) = plan.as_barrier() => self.plan(view, tests, want),
             Plan::Union(inputs) => {
                 let branches = inputs.iter().map(|input| self.plan(input, tests.clone(), want));
                 Ok(union(branches.collect::<Result<_>>()?, want))

@@ -210,7 +210,8 @@ impl Planner<'_> {
                 ];
                 sides.into_iter().find_map(|(side, columns)| self.values_of(side, &columns?))
             }
-            Plan::Union(branches) => {
+            // Other combinations would be the values of hidden rows, and be looked up in what can fail.
+            Plan::Union(branches) if plan.as_barrier().is_none() => {
                 let branches = branches.iter().map(|branch| self.values_of(branch, columns));
                 branches.collect::<Option<_>>().map(Plan::Union)
             }

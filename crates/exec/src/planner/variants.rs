@@ -72,14 +72,11 @@ struct Split {
     branches: Vec<Expr>,
 }
 
-/// `block` with `test` in place of the one that is `replaced`, if all of it is leakproof. It may be what hides a
-/// row, and would otherwise be tried only after the tests that could tell of that row.
+/// `block` with `test` in place of the one that is `replaced`.
 fn with_test<'p>(block: &Block<'p>, replaced: Option<usize>, test: Expr) -> Option<Block<'p>> {
     let mut branch = block.clone();
     replaced.into_iter().for_each(|at| _ = branch.tests.remove(at));
-    let first = branch.tests.len();
-    branch.add_test(test, block.all(), None).ok()?;
-    branch.tests[first..].iter().all(|test| test.is_leakproof).then_some(())?;
+    branch.add_leakproof(test)?;
     branch.settle();
     Some(branch)
 }

@@ -14,7 +14,9 @@ impl Planner<'_> {
     pub(super) fn prepare(&mut self, plan: &mut Plan) -> Result<()> {
         self.settle_ties(plan, true);
         if self.reads_views {
+            // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
+            plan.raise_barriers(&|_| true);
             self.expand(plan, Place::default(), 0, &mut 0)?;
             self.forget_unread_times(plan);
         }

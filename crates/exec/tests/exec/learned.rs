@@ -271,3 +271,41 @@ fn no_error_tells_of_a_row_that_one_branch_of_an_or_hides() {
         assert_eq!(database.run(&read), Ok(vec!["1".to_owned()]), "{count}");
     }
 }
+
+#[test]
+fn no_error_tells_of_a_row_that_a_branch_hides_after_an_outer_join() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, a int, b int, secret int);
+         CREATE INDEX ON posts (a); CREATE INDEX ON posts (b);
+         CREATE TABLE bans (post int PRIMARY KEY, level int);
+         INSERT INTO posts VALUES (1, 1, 0, 6), (2, 1, 0, 7); INSERT INTO bans VALUES (2, 5);
+         CREATE MATERIALIZED VIEW shown AS SELECT posts.* FROM posts LEFT JOIN bans ON post = id
+           WHERE a = 1 AND level IS NULL OR b = 1 AND post IS NULL",
+    );
+    let read = "SELECT id FROM shown WHERE 1 / (secret - 7) = -1";
+    assert!(explain(&database, read).steps.contains("Union"));
+    assert_eq!(database.run(read), Ok(vec!["1".to_owned()]));
+}
+
+#[test]
+fn no_error_of_what_is_joined_to_a_view_tells_of_a_row_that_it_hides() {
+    for kind in ["", "MATERIALIZED"] {
+        let mut database = Database::after(&format!(
+            "CREATE TABLE posts (id int PRIMARY KEY, topic int, secret int);
+             CREATE TABLE released (name int PRIMARY KEY);
+             CREATE TABLE numbers (n int PRIMARY KEY);
+             INSERT INTO posts VALUES (1, 1, 1), (2, 2, 7); INSERT INTO released VALUES (1);
+             INSERT INTO numbers SELECT generate_series(1, 9);
+             CREATE {kind} VIEW shown AS SELECT posts.* FROM posts JOIN released ON name = topic"
+        ));
+        for read in [
+            "* FROM numbers JOIN shown ON n = secret WHERE 1 / (n - 7) = 0 AND",
+            "* FROM shown JOIN numbers ON n = secret WHERE 1 / (n - 7) = 0 AND",
+            "* FROM (SELECT n, 1 / (n - 7) FROM numbers) m JOIN shown ON n = secret WHERE",
+            "DISTINCT ON (id, secret) * FROM shown JOIN numbers ON n = secret WHERE 1 / (n - 7) = 0 AND",
+        ] {
+            let read = format!("SELECT {read} id = 2");
+            assert_eq!(database.run(&read), Ok(Vec::new()), "{kind}: {read}");
+        }
+    }
+}

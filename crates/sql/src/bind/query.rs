@@ -148,7 +148,12 @@ impl Binder<'_> {
     /// A whole plan, optimized, and with the plain views that it reads inlined.
     pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
         let definition = |id| Ok(self.plain_views.get(&id).map(|(query, _)| &query.plan));
-        inline(optimize(plan, &self.budget)?, &definition)
+        let mut plan = optimize(plan, &self.budget)?;
+        // A definition is written by a superuser, from whom nothing is hidden.
+        if self.environment.is_some() {
+            plan.raise_barriers(&|id| self.plain_views.contains_key(&id));
+        }
+        inline(plan, &definition)
     }
 
     /// Runs `bind` with the queries of a `WITH` clause in reach.

@@ -107,8 +107,13 @@ pub(super) fn reads_only(expr: &Expr, allowed: impl Fn(usize) -> bool) -> bool {
     !expr.contains(&|node| node.as_column().is_some_and(|column| !allowed(column)))
 }
 
-fn union(inputs: impl Iterator<Item = Plan>) -> Plan {
-    let branches = |input| if let Plan::Union(branches) = input { branches } else { vec![input] };
+/// The union of `inputs`, with the unions among those flattened. Barriers stay as they are.
+fn union(inputs: impl ExactSizeIterator<Item = Plan>) -> Plan {
+    let is_barrier = inputs.len() == 1;
+    let branches = |input| match input {
+        Plan::Union(branches) if branches.len() > 1 && !is_barrier => branches,
+        input => vec![input],
+    };
     Plan::Union(inputs.flat_map(branches).collect())
 }
 

@@ -52,6 +52,9 @@ impl Planner<'_> {
         {
             return self.stored_aggregate(input, &group, &aggregates);
         }
+        if let Some(view) = input.as_barrier() {
+            return self.stored_aggregate(view, group, aggregates).map(Plan::behind_barrier);
+        }
         if aggregates.iter().any(is_distinct)
             && aggregates.iter().map(class_of).unique().count() > 1
         {
@@ -644,6 +647,9 @@ pub(in crate::planner) fn without_padding(
                 on.clone(),
                 residual.clone(),
             )
+        }
+        _ if let Some(view) = plan.as_barrier() => {
+            without_padding(view, read, may_go).behind_barrier()
         }
         _ => plan.clone(),
     }

@@ -477,7 +477,7 @@ impl Ranking {
         for (expr, value, null_safe) in computed_pins(block) {
             tests.extend(stored(expr).map(|column| equality(column, value.clone(), null_safe)));
         }
-        tests.into_iter().try_for_each(|test| variant.add_test(test, 0, None)).ok()?;
+        tests.into_iter().try_for_each(|test| variant.add_leakproof(test))?;
         variant.order.iter_mut().for_each(|(expr, _)| *expr = stored(expr).unwrap_or(expr.clone()));
         // What the stored row has need not be looked up in a partner.
         let copied = |column| {

@@ -1,0 +1,75 @@
+//! Keeps what a statement joins to a view from meeting the rows that the view hides.
+//!
+//! The planner mixes a view's tables with the statement's own, and joins them in any order. So a hidden row can
+//! be joined to one of the statement's before the table that hides it. If anything could fail on the statement's
+//! row, the error would tell of the hidden one. The view is then put behind a *barrier*, and planned on its own.
+//!
+//! A barrier is a union of one input. Tests that cannot fail pass through it, as does the wanted order.
+
+use weir_expr::{Aggregate, Expr};
+use weir_types::{Value, ViewId};
+
+use crate::Plan;
+
+impl Plan {
+    /// The same rows, behind a barrier.
+    pub fn behind_barrier(self) -> Plan {
+        Plan::Union(vec![self])
+    }
+
+    /// What is behind it, if it is a barrier.
+    pub fn as_barrier(&self) -> Option<&Plan> {
+        match self {
+            Plan::Union(inputs) if let [only] = &inputs[..] => Some(only),
+            _ => None,
+        }
+    }
+
+    /// Puts a barrier around each view that `is_meant`, if an operator that is not above one of them might fail.
+    /// One that is above a view meets only its rows in any case.
+    pub fn raise_barriers(&mut self, is_meant: &dyn Fn(ViewId) -> bool) {
+        let is_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if is_meant(*id));
+        let has_branches = self.operators().any(|plan| plan.children().len() > 1);
+        if !(has_branches && self.operators().any(is_view)) {
+            return;
+        }
+        // Comparisons cannot fail, unless they are so many that they could use up a row's fuel.
+        let exprs = self.operators().flat_map(Plan::exprs);
+        let compared = exprs.filter(|expr| is_computed(expr) && !expr.can_fail());
+        let is_crowded = !Expr::keep_leakproof(&mut compared.cloned().collect()).is_empty();
+        let risks = self.operators().filter(|plan| plan.might_fail(is_crowded)).count();
+
+        // Each operator, with how many of those that might fail are not above it.
+        let (mut unvisited, mut is_needed) = (vec![(&*self, risks)], false);
+        while let Some((plan, risks)) = unvisited.pop() {
+            let others = risks - usize::from(plan.might_fail(is_crowded));
+            is_needed |= others > 0 && is_view(plan);
+            unvisited.extend(plan.children().into_iter().map(|input| (input, others)));
+        }
+        // All get one, so that copies of a subquery stay alike.
+        let mut unvisited = Vec::from_iter(is_needed.then_some(self));
+        while let Some(plan) = unvisited.pop() {
+            if is_view(plan) {
+                *plan = plan.clone().behind_barrier();
+            } else {
+                unvisited.extend(plan.children_mut());
+            }
+        }
+    }
+
+    /// Whether this operator itself might fail. If the statement `is_crowded`, any of its expressions might.
+    fn might_fail(&self, is_crowded: bool) -> bool {
+        let is_count = |count: &Expr| matches!(count, Expr::Literal(Value::Int(0..) | Value::Null));
+        let is_risky = |expr: &Expr| expr.can_fail() || is_crowded && is_computed(expr);
+        match self {
+            Plan::FlatMap { .. } => true,
+            Plan::TopK { .. } => !self.exprs().into_iter().all(is_count),
+            Plan::Aggregate { aggregates, .. } if !Aggregate::are_leakproof(aggregates) => true,
+            _ => self.exprs().into_iter().any(is_risky),
+        }
+    }
+}
+
+fn is_computed(expr: &Expr) -> bool {
+    !matches!(expr, Expr::Column(_) | Expr::Literal(_))
+}
