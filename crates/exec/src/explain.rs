@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Index, Plan, Reader, Staleness, Table, View};
-use weir_types::{Result, TableId};
+use weir_types::{Result, TableId, panics};
 
 use crate::caveat::caveats;
 use crate::planner::{Planner, read_of};
@@ -25,6 +25,10 @@ pub struct Explanation {
 impl Explanation {
     /// That of `plan`, whose rows are to come in `order`.
     pub fn of(plan: &Plan, order: &[SortKey], catalog: &Catalog) -> Result<Explanation> {
+        panics::contain(|| Explanation::describe(plan, order, catalog))
+    }
+
+    fn describe(plan: &Plan, order: &[SortKey], catalog: &Catalog) -> Result<Explanation> {
         let compiled = Planner::new(catalog, None).compile(plan.clone(), order)?;
         let mut steps = String::new();
         for (constant, number) in compiled.constants.iter().zip(compiled.params..) {

@@ -15,6 +15,7 @@ mod key;
 mod memory;
 mod numeric;
 mod packed;
+pub mod panics;
 mod row;
 mod ty;
 mod value;

@@ -6,11 +6,12 @@ use std::io::IsTerminal;
 
 use anyhow::{Result, bail};
 use tracing_subscriber::EnvFilter;
+use weir_types::panics;
 
 const FILTER: &str = "WEIR_LOG";
 const FORMAT: &str = "WEIR_LOG_FORMAT";
 
-/// Starts the log. A panic is its last line, and ends the process.
+/// Starts the log. A panic is its last line, and ends the process, unless it is [contained](panics::contain).
 pub fn start() -> Result<()> {
     let filter = EnvFilter::try_from_env(FILTER);
     let log = tracing_subscriber::fmt()
@@ -32,7 +33,9 @@ pub fn start() -> Result<()> {
     }
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !panics::is_contained() {
+            std::process::abort();
+        }
     }));
     Ok(())
 }

@@ -9,7 +9,7 @@ use weir_plan::{
     Advice, Catalog, Column, Derivation, Edit, Groups, Index, Object, Plan, Reader, Table, Top,
     View,
 };
-use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type, Value};
+use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type, Value, panics};
 
 use super::estimate::PAGE_ROWS;
 use super::{Compiled, Planner};
@@ -34,6 +34,15 @@ impl Advisor<'_> {
 
 /// What `reader` needs, which is a way to read `view`. Fails if the view cannot be kept at all.
 pub fn advise(
+    view: &View,
+    reader: &Reader,
+    catalog: &Catalog,
+    fresh_id: &mut dyn FnMut() -> u32,
+) -> Result<Advice> {
+    panics::contain(|| advice_for(view, reader, catalog, fresh_id))
+}
+
+fn advice_for(
     view: &View,
     reader: &Reader,
     catalog: &Catalog,

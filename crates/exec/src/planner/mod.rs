@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
-use weir_types::{Error, HashMap, Result, SqlState, TableId, Value, fuel};
+use weir_types::{Error, HashMap, Result, SqlState, TableId, Value, fuel, panics};
 
 use self::advice::Advisor;
 pub use self::advice::advise;
@@ -106,8 +106,12 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Plans a statement, whose rows are to come in `order`.
-    pub fn compile(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
+    /// Plans a statement, whose rows are to come in `order`. If that fails, the planner is of no further use.
+    pub fn compile(&mut self, plan: Plan, order: &[SortKey]) -> Result<Compiled> {
+        panics::contain(|| self.statement(plan, order))
+    }
+
+    fn statement(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
         self.aggregates_left = MAX_AGGREGATES_TRIED;
         self.broad_params.clear();

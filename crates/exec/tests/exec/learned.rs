@@ -309,3 +309,15 @@ fn no_error_of_what_is_joined_to_a_view_tells_of_a_row_that_it_hides() {
         }
     }
 }
+
+#[test]
+fn a_panic_of_the_planner_fails_only_its_statement() {
+    let mut database = Database::after("CREATE TABLE posts (id int PRIMARY KEY)");
+    let mut broken = query(&database, "SELECT * FROM posts");
+    broken.plan = broken.plan.select([7]);
+    let outcome =
+        crate::differential::rows_of(&database.snapshot.begin(), &broken, &Default::default());
+    assert_eq!(outcome.unwrap_err().code, weir_types::SqlState::INTERNAL_ERROR);
+    assert!(!weir_types::panics::is_contained());
+    assert_eq!(database.run("SELECT * FROM posts"), Ok(Vec::new()));
+}

@@ -109,11 +109,14 @@ impl Tester {
         let mut player = Player::connect(&cluster)?;
         let played = steps(&mut player).and_then(|()| player.finish());
         let (script, record, mut tally) = player.into_results();
-        if let Err(error) = cluster.check_alive().and(played) {
-            let nodes = cluster.voters.iter().chain(&cluster.workers);
-            let panics: String = nodes.filter_map(|node| panic_in(&node.log())).collect();
-            let kind = if panics.is_empty() { "no reply" } else { "a node panicked" };
-            tally.failures.push(Failure::new(kind, format!("{error:#}\n{panics}")));
+        let outcome = cluster.check_alive().and(played);
+        // A node outlives a panic of its planner, so only its log tells of that.
+        let nodes = cluster.voters.iter().chain(&cluster.workers);
+        let panics: String = nodes.filter_map(|node| panic_in(&node.log())).collect();
+        if !panics.is_empty() {
+            tally.failures.push(Failure::new("a node panicked", panics));
+        } else if let Err(error) = outcome {
+            tally.failures.push(Failure::new("no reply", format!("{error:#}")));
         } else {
             self.cluster = Some(cluster);
             let transactions = record.transactions();
