@@ -107,7 +107,11 @@ impl Sample<'_> {
         let others = (0..dice.pick(&[0, 0, 0, 0, 1, 1, 2])).map(|_| self.test());
         let tests =
             pins.chain(others).chain([dice.pick(&["true", "traps"]).to_owned()]).join(" AND ");
-        let (from, some) = (format!("FROM {view} WHERE {tests}"), self.names(2));
+        // What might fail puts the view behind a barrier.
+        let beside =
+            ["", "", "", "", ", (SELECT FROM generate_series(1, 2) n WHERE 1 / n = 1) one"];
+        let from = format!("FROM {view}{} WHERE {tests}", dice.pick(&beside));
+        let some = self.names(2);
         let (list, all) = (some.join(", "), (1..=self.columns.len()).join(", "));
         let (order, limit) = (dice.order(some), dice.pick(&["1", "3", "3", "2 OFFSET 1"]));
         let aggregates = (0..dice.pick(&[1, 1, 2, 3])).map(|_| self.aggregate()).join(", ");
@@ -356,6 +360,8 @@ impl<'a> Run<'a> {
                 rows.iter().map(|row| Key::of(&row[..query.columns.len()])).sorted().collect_vec()
             };
             let program = Program::of(&query, &catalog);
+            // A panic of the planner must not pass for a read that has no program.
+            program.is_none().then(steps);
             for key in keys.iter().take(8) {
                 let Ok(expected) = self.plain_rows(query.plan.clone(), key) else { continue };
                 let context = Context::new(key, snapshot.window_time());

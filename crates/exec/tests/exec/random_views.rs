@@ -21,6 +21,9 @@ pub fn script(dice: &Dice, count: usize) -> Vec<String> {
         script.push(format!(
             "CREATE TABLE t{table} (id int8, a int8 {a}, b int8, x {ty} {x}, at timestamptz, PRIMARY KEY ({key}))"
         ));
+        let indexed =
+            ["a", "b", "x", "a, x DESC", "b, x, a"].into_iter().filter(|_| dice.one_in(3));
+        script.extend(indexed.map(|columns| format!("CREATE INDEX ON t{table} ({columns})")));
         for id in (0..8).filter(|_| !dice.one_in(5)) {
             let value = |bound| {
                 if dice.one_in(8) { "NULL".to_owned() } else { dice.below(bound).to_string() }
@@ -95,7 +98,12 @@ impl Generator<'_> {
     fn test(&self, sources: usize) -> String {
         let (dice, column) = (self.dice, self.column(sources));
         let at = format!("s{}.at", dice.below(sources));
-        match dice.below(12) {
+        match dice.below(13) {
+            12 => {
+                let branch =
+                    |key| format!("s0.{key} = {} AND {}", dice.below(3), self.test(sources));
+                format!("({} OR {})", branch("a"), branch(dice.pick(&["b", "id"])))
+            }
             0 => format!("{column} IS {}", dice.pick(&["NULL", "NOT NULL", "DISTINCT FROM 1"])),
             1 => format!("({} OR {})", self.test(sources), self.test(sources)),
             2 => format!("{column} {} {}", dice.pick(&["<", "<>"]), self.column(sources)),
