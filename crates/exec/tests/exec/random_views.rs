@@ -29,6 +29,7 @@ pub fn script(dice: &Dice, count: usize) -> Vec<String> {
                 if dice.one_in(8) { "NULL".to_owned() } else { dice.below(bound).to_string() }
             };
             let (a, b, x, hours) = (value(3), value(6), value(200), value(60));
+            let x = if dice.one_in(4) { odd_number(dice, ty) } else { x };
             let at = format!("now() + (6 - {hours}) * interval '1 hour'");
             script.push(format!("INSERT INTO t{table} VALUES ({id}, {a}, {b}, {x}, {at})"));
         }
@@ -41,6 +42,13 @@ pub fn script(dice: &Dice, count: usize) -> Vec<String> {
         });
     }
     script
+}
+
+/// A number of type `ty` that is at the edge of a bucket, or is not finite, or can be written in several ways.
+fn odd_number(dice: &Dice, ty: &str) -> String {
+    let whole = ["-1", "-64", "-65", "63", "64", "4095", "4096", "-262144", "262144", "1", "0"];
+    let others = ["NaN", "Infinity", "-Infinity", "-0", "1.0", "1.00", "-0.5", "63.5"];
+    format!("'{}'", dice.pick(if ty == "int8" || dice.one_in(2) { &whole[..] } else { &others }))
 }
 
 struct Generator<'a> {
