@@ -60,6 +60,8 @@ pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;
 
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 pub const MAX_OPERATORS_TRIED: usize = 5_000;
+/// An operator with `n` times so many tests counts as `n * n` more.
+pub const TESTS_PER_TRY: usize = 16;
 /// The most joins that are reordered together, and the most sources that are tried as the first.
 pub const MAX_BLOCK_JOINS: usize = 100;
 pub const MAX_STARTS_TRIED: usize = 6;
@@ -87,6 +89,8 @@ pub const MAX_COPIED_OPERATORS: usize = 512;
 pub const MAX_NEIGHBOUR_DISTANCE: u64 = 64;
 /// The most branches of a union that are each joined to all the others, so as to rank its groups.
 pub const MAX_JOINED_BRANCHES: usize = 4;
+/// The most that planning spends on finding what an aggregate makes of an outer join's padding.
+pub const MAX_PADDING_FUEL: u64 = 16 << 10;
 /// The largest expression that a stored table may have.
 pub const MAX_STORED_NODES: usize = 1024;
 /// The bounds on a plan with its views written out.

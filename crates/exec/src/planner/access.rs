@@ -52,7 +52,7 @@ impl Planner<'_> {
         mut used: BTreeSet<usize>,
         want: &Want,
     ) -> Result<(Planned, Vec<usize>)> {
-        self.tries_left = self.tries_left.saturating_sub(1);
+        self.count_try(tests.len())?;
         fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
         let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));

@@ -37,7 +37,7 @@ use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
 pub use self::pattern::pattern_of;
 use crate::limits::{
     MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
-    MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL,
+    MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL, TESTS_PER_TRY,
 };
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
@@ -157,7 +157,7 @@ impl<'a> Planner<'a> {
 
     /// Likewise, for an operator that is no table and is not part of a [`Block`].
     fn source(&mut self, plan: &Plan, tests: Vec<Expr>, want: &Want) -> Result<Planned> {
-        self.tries_left = self.tries_left.saturating_sub(1);
+        self.count_try(tests.len())?;
         match plan {
             Plan::Table { id, .. } if is_system_table(*id) => {
                 Ok(Planned::leaf(Step::System(*id), KEY_ROWS).filter(tests))
@@ -232,6 +232,14 @@ impl<'a> Planner<'a> {
             return planned;
         }
         planned.wrap(|input| input.project(width, exprs))
+    }
+
+    /// Counts one way of planning an operator that has so many `tests`. Each is compared with the others, so
+    /// a great many count as further tries.
+    fn count_try(&mut self, tests: usize) -> Result<()> {
+        let further = (tests / TESTS_PER_TRY).pow(2);
+        self.tries_left = self.tries_left.saturating_sub(1 + further);
+        fuel::foresee(further as u64 * PLANNED_OPERATOR_FUEL)
     }
 
     /// Plans with `count` more parameters in scope.

@@ -135,3 +135,35 @@ fn a_statement_with_many_ways_to_run_is_planned_aside() {
     };
     assert_eq!([3, 60].map(|count| run(&mut database(0), &joins(count)).1), [0, 1]);
 }
+
+/// What planning `sql` spends.
+fn planning_fuel(database: &Database, sql: &str) -> u64 {
+    let (query, meter) = (crate::learned::query(database, sql), Meter::start());
+    weir_exec::Program::of(&query, database.snapshot.catalog()).unwrap();
+    meter.spent()
+}
+
+#[test]
+fn planning_does_not_compute_a_costly_aggregate() {
+    let sql = "SELECT sums.g, count(repeat('a', coalesce(id, 50000000)))
+               FROM sums LEFT JOIN t ON t.g = sums.sum GROUP BY 1";
+    assert!(planning_fuel(&database(0), sql) < fuel::SLICE);
+}
+
+/// Each partition is looked up by all of its columns, and those tests are compared with one another.
+#[test]
+fn planning_counts_many_tests_as_many_tries() {
+    let fuel = |width: usize, depth: usize| {
+        let columns = |ty| Vec::from_iter((0..width).map(|n| format!("c{n}{ty}"))).join(", ");
+        let database = Database::after(&format!(
+            "CREATE TABLE wide (id int PRIMARY KEY, {}); CREATE MATERIALIZED VIEW shown AS TABLE wide",
+            columns(" int")
+        ));
+        let distinct = |rows, _| format!("(SELECT DISTINCT ON ({}) * FROM {rows} r)", columns(""));
+        let rows = (0..depth).fold("(TABLE shown UNION ALL TABLE shown)".to_owned(), distinct);
+        planning_fuel(&database, &format!("SELECT id FROM {rows} r ORDER BY c1 LIMIT 1"))
+    };
+    assert!(fuel(256, 2) > 8 * fuel(64, 2));
+    // So the search ends as much sooner.
+    assert!(fuel(256, 12) < 2 * fuel(8, 12));
+}

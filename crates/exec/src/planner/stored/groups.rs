@@ -12,12 +12,12 @@
 use itertools::Itertools;
 use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{Column, Derivation, Group, Groups, JoinKey, JoinKind, Part, Plan, StoredJoin};
-use weir_types::{Row, TableId, Value};
+use weir_types::{Row, TableId, Value, fuel};
 
 use super::split::{is_all_stored, or_of_no_rows};
 use super::{Mapped, columns, is_storable, place};
 use crate::cursor::in_turn;
-use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_STORED_NODES};
+use crate::limits::{MAX_JOINS_BELOW_AGGREGATE, MAX_PADDING_FUEL, MAX_STORED_NODES};
 use crate::planner::Planner;
 use crate::planner::block::{Block, members};
 use crate::planner::facts::{
@@ -756,7 +756,8 @@ pub(super) fn or_over_padding(
     })
 }
 
-/// What `aggregate` makes of one row of `width` NULLs, unless that depends on the time or a parameter.
+/// What `aggregate` makes of one row of `width` NULLs, unless that depends on the time or a parameter,
+/// or is costly.
 pub(super) fn over_nulls(aggregate: &Aggregate, width: usize) -> Option<Value> {
     let mut aggregates = [aggregate.clone()];
     for expr in aggregates[0].exprs_mut() {
@@ -768,6 +769,10 @@ pub(super) fn over_nulls(aggregate: &Aggregate, width: usize) -> Option<Value> {
         (!has_params(expr)).then_some(())?;
     }
     let mut group = Group::new(Row::default(), &aggregates);
-    group.update(&[], &aggregates, &vec![Value::Null; width], 1).ok()?;
-    Some(group.finish(&aggregates).ok()?[0].clone())
+    // A reader may have written the aggregate, and planning can be neither cancelled nor refused memory.
+    let values = fuel::attempt(MAX_PADDING_FUEL, || {
+        group.update(&[], &aggregates, &vec![Value::Null; width], 1)?;
+        group.finish(&aggregates)
+    });
+    Some(values?.ok()?[0].clone())
 }
