@@ -9,7 +9,7 @@
 use weir_expr::{Aggregate, Expr};
 use weir_types::{Value, ViewId};
 
-use crate::Plan;
+use crate::{Catalog, Plan};
 
 impl Plan {
     /// The same rows, behind a barrier.
@@ -27,7 +27,7 @@ impl Plan {
 
     /// Puts a barrier around each view that `is_meant`, if an operator that is not above one of them might fail.
     /// One that is above a view meets only its rows in any case.
-    pub fn raise_barriers(&mut self, is_meant: &dyn Fn(ViewId) -> bool) {
+    pub fn raise_barriers(&mut self, catalog: &Catalog, is_meant: &dyn Fn(ViewId) -> bool) {
         let is_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if is_meant(*id));
         let has_branches = self.operators().any(|plan| plan.children().len() > 1);
         if !(has_branches && self.operators().any(is_view)) {
@@ -37,12 +37,19 @@ impl Plan {
         let exprs = self.operators().flat_map(Plan::exprs);
         let compared = exprs.filter(|expr| is_computed(expr) && !expr.can_fail());
         let is_crowded = !Expr::keep_leakproof(&mut compared.cloned().collect()).is_empty();
-        let risks = self.operators().filter(|plan| plan.might_fail(is_crowded)).count();
+        // A reader can choose a row on which another view fails, and so use that as well as an expression of their own.
+        let might_fail = |plan: &Plan| match plan {
+            Plan::View { id, .. } => catalog
+                .view(*id)
+                .is_some_and(|view| view.query.plan.operators().any(|part| part.might_fail(false))),
+            _ => plan.might_fail(is_crowded),
+        };
+        let risks = self.operators().filter(|plan| might_fail(plan)).count();
 
         // Each operator, with how many of those that might fail are not above it.
         let (mut unvisited, mut is_needed) = (vec![(&*self, risks)], false);
         while let Some((plan, risks)) = unvisited.pop() {
-            let others = risks - usize::from(plan.might_fail(is_crowded));
+            let others = risks - usize::from(might_fail(plan));
             is_needed |= others > 0 && is_view(plan);
             unvisited.extend(plan.children().into_iter().map(|input| (input, others)));
         }
@@ -62,7 +69,7 @@ impl Plan {
         let is_count = |count: &Expr| matches!(count, Expr::Literal(Value::Int(0..) | Value::Null));
         let is_risky = |expr: &Expr| expr.can_fail() || is_crowded && is_computed(expr);
         match self {
-            Plan::FlatMap { .. } => true,
+            Plan::View { .. } | Plan::FlatMap { .. } => true,
             Plan::TopK { .. } => !self.exprs().into_iter().all(is_count),
             Plan::Aggregate { aggregates, .. } if !Aggregate::are_leakproof(aggregates) => true,
             _ => self.exprs().into_iter().any(is_risky),

@@ -16,7 +16,7 @@ impl Planner<'_> {
         if self.reads_views {
             // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
-            plan.raise_barriers(&|_| true);
+            plan.raise_barriers(&self.catalog, &|_| true);
             self.expand(plan, Place::default(), 0, &mut 0)?;
             self.forget_unread_times(plan);
         }

@@ -296,11 +296,13 @@ fn no_error_of_what_is_joined_to_a_view_tells_of_a_row_that_it_hides() {
              CREATE TABLE numbers (n int PRIMARY KEY);
              INSERT INTO posts VALUES (1, 1, 1), (2, 2, 7); INSERT INTO released VALUES (1);
              INSERT INTO numbers SELECT generate_series(1, 9);
-             CREATE {kind} VIEW shown AS SELECT posts.* FROM posts JOIN released ON name = topic"
+             CREATE {kind} VIEW shown AS SELECT posts.* FROM posts JOIN released ON name = topic;
+             CREATE {kind} VIEW shares AS SELECT n, 1 / (n - 7) AS share FROM numbers"
         ));
         for read in [
             "* FROM numbers JOIN shown ON n = secret WHERE 1 / (n - 7) = 0 AND",
             "* FROM shown JOIN numbers ON n = secret WHERE 1 / (n - 7) = 0 AND",
+            "* FROM shares JOIN shown ON n = secret WHERE",
             "* FROM (SELECT n, 1 / (n - 7) FROM numbers) m JOIN shown ON n = secret WHERE",
             "DISTINCT ON (id, secret) * FROM shown JOIN numbers ON n = secret WHERE 1 / (n - 7) = 0 AND",
         ] {

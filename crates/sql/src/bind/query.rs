@@ -151,7 +151,7 @@ impl Binder<'_> {
         let mut plan = optimize(plan, &self.budget)?;
         // A definition is written by a superuser, from whom nothing is hidden.
         if self.environment.is_some() {
-            plan.raise_barriers(&|id| self.plain_views.contains_key(&id));
+            plan.raise_barriers(self.catalog, &|id| self.plain_views.contains_key(&id));
         }
         inline(plan, &definition)
     }
