@@ -59,20 +59,23 @@ impl Edit {
     }
 
     /// The key that the row takes on among the rows that `index` covers.
-    fn enters(&self, index: &Index) -> Option<Key> {
-        only_in(covered(index, &self.new)?, covered(index, &self.old), &index.columns)
+    fn enters(&self, index: &Index) -> Result<Option<Key>> {
+        let Some(new) = covered(index, &self.new)? else { return Ok(None) };
+        Ok(only_in(new, covered(index, &self.old)?, &index.columns))
     }
 
     /// Whether the row gives up a key among the rows that `index` covers.
-    fn leaves(&self, index: &Index) -> bool {
-        let new = covered(index, &self.new);
-        covered(index, &self.old).is_some_and(|old| only_in(old, new, &index.columns).is_some())
+    fn leaves(&self, index: &Index) -> Result<bool> {
+        let (old, new) = (covered(index, &self.old)?, covered(index, &self.new)?);
+        Ok(old.is_some_and(|old| only_in(old, new, &index.columns).is_some()))
     }
 }
 
-/// A row for which the predicate fails is never stored.
-fn covered<'a>(index: &Index, row: &'a Option<Row>) -> Option<&'a Row> {
-    row.as_ref().filter(|row| index.covers(row) == Ok(true))
+/// A row for which the predicate fails is never stored. But an attempt that has run out of fuel knows nothing
+/// about the row, so it fails.
+fn covered<'a>(index: &Index, row: &'a Option<Row>) -> Result<Option<&'a Row>> {
+    let row = row.as_ref().filter(|row| index.covers(row) == Ok(true));
+    fuel::spend(0).map(|()| row)
 }
 
 fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
@@ -131,7 +134,9 @@ impl<'a> Writer<'a> {
         let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
         let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let id = |row: &Row| (table.id, row.key(&primary.columns));
-        let leaves = |edit: &Edit| unique().any(|index| edit.leaves(index));
+        let leaves = |edit: &Edit| {
+            unique().try_fold(false, |left, index| if left { Ok(true) } else { edit.leaves(index) })
+        };
         let shared = self.transaction.scope.shared.clone();
         // By their place in `edits`, the snapshot's rows that end up under another primary key.
         let mut moved = HashMap::default();
@@ -139,12 +144,11 @@ impl<'a> Writer<'a> {
             let vacate = |at: usize| {
                 let Some(old) = &edits[at].old else { return Ok(()) };
                 let (id, overlay) = (id(old), &self.transaction.scope.overlay);
-                let origin = match edits[at].leaves(&primary) {
+                let origin = match edits[at].leaves(&primary)? {
                     true => overlay.get(&id).map_or(Some(old), Version::origin),
                     false => overlay.get(&id).and_then(|version| version.moved_from.as_ref()),
                 };
-                let leaves = leaves(&edits[at]);
-                fuel::spend(0)?;
+                let leaves = leaves(&edits[at])?;
                 moved.extend(edits[at].new.as_ref().and(origin).map(|row| (at, row.clone())));
                 match leaves {
                     true => self.transaction.put(id, Some(old), None, None),
@@ -159,11 +163,12 @@ impl<'a> Writer<'a> {
             self.check_row(table, new)?;
             for index in unique() {
                 index.covers(new)?;
-                if edit.enters(index).is_some_and(|key| self.holder(index, &key).is_some()) {
+                if edit.enters(index)?.is_some_and(|key| self.holder(index, &key).is_some()) {
                     return Err(violation::duplicate(table, index, new));
                 }
             }
-            let current = edit.old.as_ref().filter(|_| !leaves(edit));
+            let current = if leaves(edit)? { None } else { edit.old.as_ref() };
+            // The search for a holder may have been cut short.
             fuel::spend(0)?;
             self.transaction.put(id(new), current, Some(new.clone()), moved.remove(&at))
         };
@@ -228,9 +233,7 @@ impl<'a> Writer<'a> {
         let mut wanted = Vec::new();
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
             let take = |at: usize| {
-                let key = edits[at].enters(index);
-                fuel::spend(0)?;
-                wanted.extend(key.map(|key| (&**index, key, Need::Row)));
+                wanted.extend(edits[at].enters(index)?.map(|key| (&**index, key, Need::Row)));
                 Ok(())
             };
             // A partial index has a predicate to evaluate.

@@ -61,6 +61,8 @@ fn database(bytes: usize) -> Database {
         CREATE TABLE checked (id serial PRIMARY KEY, n int CHECK ({n} < 9));
         CREATE TABLE partial (id int PRIMARY KEY, n int);
         CREATE UNIQUE INDEX ON partial (n) WHERE {n} < 4;
+        CREATE TABLE flagged (id int PRIMARY KEY, n int, flag int);
+        CREATE UNIQUE INDEX ON flagged (n) WHERE {flag} < 4;
         CREATE TABLE summed (id int PRIMARY KEY, g int);
         CREATE MATERIALIZED VIEW sums WITH (key = 'g') AS SELECT g, sum({id}) FROM summed GROUP BY g;
         CREATE SEQUENCE s";
@@ -92,6 +94,8 @@ fn a_costly_row_is_computed_aside_wherever_it_is() {
         "INSERT INTO partial VALUES (1, 1), (2, 3), (3, 5), (4, 5)",
         "UPDATE partial SET n = 4 - n WHERE id < 3 RETURNING n",
         "INSERT INTO partial VALUES (5, 3)",
+        "INSERT INTO flagged VALUES (1, 1, 3)",
+        "UPDATE flagged SET flag = 2 RETURNING n",
         "INSERT INTO summed VALUES (1, 7), (2, 7), (3, 7)",
     ] {
         let (expected, aside) = run(&mut cheap, &spell(sql, 0));
