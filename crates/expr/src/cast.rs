@@ -247,7 +247,7 @@ fn convert_number(value: Value, from: &Type, to: &Type) -> Result<Value> {
         }
         (Value::Float(float), Type::Numeric(_)) => {
             let significant = if *from == Type::Float4 { f32::DIGITS } else { f64::DIGITS };
-            Ok(Numeric::from_f64(*float, significant as usize).into())
+            Numeric::from_f64(*float, significant as usize).map(Value::from)
         }
         (Value::Float(float), _) if to.is_integer() => Value::int(
             i64::try_from(float.round_ties_even() as i128).ok().filter(|_| !float.is_nan()),

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use weir_harness::Postgres;
 use weir_types::datetime::Zone;
-use weir_types::{Result, Type, Value, check_size};
+use weir_types::{Result, Type, Value, check_size, fuel};
 
 use super::allowed;
 use super::values::Generator;
@@ -127,8 +127,7 @@ impl Cases {
         let answer = catch_unwind(AssertUnwindSafe(|| {
             let (expr, ty) = resolve(&mut resolver)?;
             // The two servers would not read their clocks at the same instant.
-            let value =
-                if expr.uses_now() { None } else { Some(expr.eval(&[], &Context::default())?) };
+            let value = if expr.uses_now() { None } else { Some(evaluate(&expr)?) };
             Ok((value, ty))
         }));
         let ours = match answer {
@@ -148,6 +147,18 @@ impl Cases {
             self.cases.push(Case { subject: subject.to_owned(), sql, ours });
         }
     }
+}
+
+/// The value of `expr`. An attempt can run out of fuel at any step, and must then give nothing.
+fn evaluate(expr: &Expr) -> Result<Value> {
+    let (eval, meter) = (|| expr.eval(&[], &Context::default()), fuel::Meter::start());
+    let outcome = eval();
+    let cost = meter.spent().min(fuel::SLICE);
+    for allowed in (1..cost).step_by((cost as usize / 32).max(16)) {
+        let attempt = fuel::attempt(allowed, eval);
+        assert!(attempt.is_none_or(|attempt| attempt == outcome), "on {allowed} units of fuel");
+    }
+    outcome
 }
 
 fn setting(name: &str, default: u64) -> u64 {

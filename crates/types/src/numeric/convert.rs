@@ -41,11 +41,9 @@ impl Numeric {
         }
     }
 
-    /// A float rounded to `significant` digits.
-    pub fn from_f64(float: f64, significant: usize) -> Self {
-        let decimal: Self =
-            format!("{float:.*e}", significant - 1).parse().expect("a float reads as a decimal");
-        decimal.trimmed()
+    /// A float rounded to `significant` digits. It fails only for lack of fuel.
+    pub fn from_f64(float: f64, significant: usize) -> Result<Self> {
+        Ok(format!("{float:.*e}", significant - 1).parse::<Self>()?.trimmed())
     }
 
     /// The exact value of a float: every binary fraction is also a decimal one.
