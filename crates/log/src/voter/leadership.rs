@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{Controller, Status, Submission, SubmissionId};
 use weir_net::{Address, Host};
 use weir_types::Position;
@@ -27,6 +27,10 @@ const QUEUED_SUBMISSIONS: usize = 16_384;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
+
+/// How long one that has regained its majority waits to set the log's clock. With full disks it cannot, and
+/// reads go on without.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
@@ -55,8 +59,8 @@ pub struct Leadership {
     commands: mpsc::Sender<Ticket>,
     writes: mpsc::Sender<Ticket>,
     proofs: Proofs,
-    /// Is told once an entry with this leader's time has been committed.
-    pub has_set_clock: Notify,
+    /// When this leader proposed the latest entry that has been committed, and so set the log's clock.
+    pub clock_set_at: watch::Sender<Option<Instant>>,
     /// The origin of the controller's clock.
     elected: Instant,
     controller: Mutex<Controller>,
@@ -79,7 +83,7 @@ impl Leadership {
             commands,
             writes,
             proofs: Proofs::default(),
-            has_set_clock: Notify::new(),
+            clock_set_at: watch::Sender::default(),
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
@@ -139,13 +143,23 @@ impl Leadership {
     }
 
     /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
+    ///
+    /// But the log's clock stands still while no leader has a majority. Until it is set again, views that read it
+    /// are not fresh.
     async fn prove(&self) {
-        // The log's clock stood still while nobody led. Until it is set, views that read it are not fresh.
-        self.has_set_clock.notified().await;
+        let mut clock_set_at = self.clock_set_at.subscribe();
+        let _ = clock_set_at.wait_for(Option::is_some).await;
+        let mut in_touch_at = Instant::now();
         loop {
             let as_of = Instant::now();
             match self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await {
+                Ok(_) if as_of - in_touch_at > IN_TOUCH => {
+                    let is_set = clock_set_at.wait_for(|at| *at >= Some(as_of));
+                    let _ = timeout(CLOCK_PATIENCE, is_set).await;
+                    in_touch_at = Instant::now();
+                }
                 Ok((committed, _)) => {
+                    in_touch_at = as_of;
                     let (position, everywhere) = (Position(committed.index()), self.everywhere());
                     self.proofs.add(Proof { position, as_of, everywhere });
                     let _ = timeout_at(as_of + PROOF_INTERVAL, self.proofs.demanded()).await;

@@ -68,9 +68,9 @@ impl<'a> Sequencer<'a> {
 
     /// Returns when an entry has gone astray.
     pub async fn run(mut self, queues: &mut Queues) -> Option<()> {
+        // No read is fresh until this has set the log's clock.
         self.propose(Vec::new(), self.leadership.policy().floor).await?;
         self.in_flight.next().await??;
-        self.leadership.has_set_clock.notify_one();
         loop {
             let policy = self.leadership.policy();
             let interval = policy.interval.max(MIN_INTERVAL);
@@ -119,8 +119,10 @@ impl<'a> Sequencer<'a> {
         let position = proposal.position;
         self.leadership.admission.lock().propose(position, proposal.entry.size());
         let committed = send(self.leadership, proposal).await?;
+        let (clock_set_at, proposed) = (self.leadership.clock_set_at.clone(), self.last_proposed);
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
+            clock_set_at.send_modify(|at| *at = (*at).max(Some(proposed)));
             for (sender, verdict) in senders.into_iter().zip(verdicts) {
                 verdict.map(|verdict| sender.send(verdict));
             }

@@ -207,6 +207,32 @@ fn no_read_goes_by_the_time_from_before_an_outage() -> Result<()> {
     Ok(())
 }
 
+/// The leader outlasts this one, so it is no new leader that must set the clock.
+#[test]
+fn no_read_goes_by_the_time_from_before_a_leader_lost_its_majority() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(TABLES)?;
+    client.batch_execute("SET weir.consistency = 'strict'")?;
+    let micros = "SELECT (extract(epoch FROM t) * 1e6)::bigint FROM clock";
+    for _ in 0..3 {
+        let leader = cluster.leader()?;
+        let followers = || cluster.voters.iter().enumerate().filter(|(at, _)| *at != leader);
+        followers().try_for_each(|(_, voter)| voter.pause())?;
+        for _ in 0..2 {
+            wait_for("a refusal", || number(&mut client, micros).err().context("it is answered"))?;
+        }
+        let refused_at = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as i64;
+        let first_time = thread::scope(|scope| {
+            let read = scope.spawn(|| wait_for("an answer", || number(&mut client, micros)));
+            followers().try_for_each(|(_, voter)| voter.resume())?;
+            read.join().expect("it does not panic")
+        })?;
+        assert!(first_time > refused_at, "{first_time} is before {refused_at}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_transaction_has_one_time_and_no_move_fails_it() -> Result<()> {
     let cluster = cluster()?;
