@@ -150,7 +150,9 @@ pub struct Planned {
     compiled: Arc<Compiled>,
     params: Row,
     now: i64,
+    /// The memory of the constants among its parameters, and of those that were written into its plan.
     _constants: Lease,
+    _folded: Option<Lease>,
     scope: Scope,
     /// How many of its columns are visible.
     width: usize,
@@ -167,7 +169,9 @@ impl Scope {
         let compute = |constant: &Constant| {
             let value = constant.expr.eval(&[], context)?;
             check_argument(&value)?;
-            fuel::keep(value.heap_size()).map(|()| value)
+            // A literal is shared with the plan, which is counted already.
+            let bytes = if constant.expr.as_literal().is_some() { 0 } else { value.heap_size() };
+            fuel::keep(bytes).map(|()| value)
         };
         let all = || given.clone().map(Ok).chain(compiled.constants.iter().map(compute)).collect();
         self.shared.compute(|| fuel::for_row(all)).await
@@ -195,9 +199,7 @@ impl Scope {
             (compiled, lease) = self.shared.compute(|| compile(false)).await?;
             planned = self.instance(compiled, plan.width(), context).await;
         }
-        let mut planned = planned?;
-        std::mem::swap(&mut planned._constants, &mut lease);
-        Ok(planned)
+        Ok(Planned { _folded: Some(lease), ..planned? })
     }
 
     pub(crate) async fn instance(
@@ -207,7 +209,15 @@ impl Scope {
         context: &Context<'_>,
     ) -> Result<Planned> {
         let (params, _constants) = self.arguments(&compiled, context).await?;
-        Ok(Planned { compiled, params, now: context.now, _constants, scope: self.clone(), width })
+        Ok(Planned {
+            compiled,
+            params,
+            now: context.now,
+            _constants,
+            _folded: None,
+            scope: self.clone(),
+            width,
+        })
     }
 }
 

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use weir_exec::{Budget, Transaction};
+use weir_expr::Context;
+use weir_sql::Statement;
 use weir_types::SqlState;
 
-use crate::database::Database;
+use crate::aside::block_on;
+use crate::database::{Database, bind};
 
 fn stories() -> Database {
     Database::after(
@@ -117,6 +120,22 @@ fn only_a_statement_that_must_hold_many_rows_runs_out_of_memory() {
     ] {
         assert_eq!(run(sql), Ok(()), "{sql}");
     }
+}
+
+#[test]
+fn an_open_query_pays_for_its_own_constants_and_its_views() {
+    const BYTES: usize = 1 << 20;
+    let database = Database::after(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, a text, b text);
+         CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE a > lpad(now()::text, {BYTES})"
+    ));
+    let (catalog, budget) = (database.snapshot.catalog(), Budget::new(usize::MAX));
+    let sql = format!("SELECT id FROM v WHERE b > repeat('b', {BYTES})");
+    let Statement::Query { query, .. } = bind(&sql, catalog).unwrap() else { unreachable!() };
+    let snapshot = Arc::new(database.snapshot.clone());
+    let transaction = Transaction::new(snapshot, catalog.clone(), budget.clone());
+    let _open = block_on(transaction.plan(&query, None, &Context::default())).unwrap();
+    assert_eq!(budget.leased() / BYTES, 2);
 }
 
 /// Each `lag` reads its rows twice. So deep a plan uses up the planner's tries.
