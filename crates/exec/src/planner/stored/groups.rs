@@ -317,25 +317,14 @@ impl Planner<'_> {
                 aggregate.args.clear();
             }
             if Groups::is_extreme(aggregate) {
-                (self.is_thorough() || self.is_one_table(mapped.table)).then_some(())?;
+                // The next one is a read, so a move of the window that needed it would conflict with writers.
+                (!self.catalog.is_windowed(mapped.table)).then_some(())?;
                 aggregate.distinct = false;
             } else if !aggregate.is_linear() {
                 return None;
             }
         }
         Some(wanted)
-    }
-
-    /// Whether each row of `table` is one row of a user's table. Otherwise one write may take the `min` from many
-    /// groups, and conflict with the writers of all of them. That is risked only for a read that has proved wasteful.
-    fn is_one_table(&self, table: TableId) -> bool {
-        let derivation = |id| self.catalog.table(id)?.derivation.as_deref();
-        match derivation(table) {
-            Some(Derivation::Join(join)) => {
-                matches!(&join.parts[..], [root] if derivation(root.table).is_none())
-            }
-            other => other.is_none(),
-        }
     }
 
     /// The columns of `mapped` that are `read`, from a stored join that has only a root.
