@@ -9,8 +9,8 @@ use weir_plan::{Derivation, Index, RowOrder, Table};
 use weir_types::{Result, TableId, Value, fuel};
 
 use super::estimate::{
-    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, Planned, RANGE_ROWS,
-    STORED_SHARE, TABLE_ROWS, Want, effort,
+    CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned,
+    RANGE_ROWS, STORED_SHARE, TABLE_ROWS, Want, effort,
 };
 use super::facts::{Pin, as_pin, bounds, edge_among_ties};
 use super::{Planner, can_send};
@@ -56,7 +56,15 @@ impl Planner<'_> {
         fuel::foresee(PLANNED_OPERATOR_FUEL)?;
         let table = self.table(id)?.clone();
         let pins = tests.iter().filter_map(as_pin).map(|pin| (self.rows_with(&pin.value), pin));
-        let pins = pins.sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);
+        let mut pins = pins.collect_vec();
+        // A part of a key leads to a short list if the table is laid out by it, or has another part too.
+        let first = self.catalog.primary_key(&table).columns[0];
+        let parts = pins.iter_mut().filter(|(rows, _)| *rows == PART_OF_KEY_ROWS).collect_vec();
+        if parts.len() > 1 || parts.iter().any(|(_, pin)| pin.column == first) {
+            parts.into_iter().for_each(|(rows, _)| *rows = KEY_ROWS);
+        }
+        let pins =
+            pins.into_iter().sorted_by(|a, b| a.0.total_cmp(&b.0)).unique_by(|(_, pin)| pin.column);
         let pins = pins.map(|(rows, pin)| (pin, rows)).collect();
         let request = Request { table: &table, tests: &tests, pins, want };
         let (fit, rows) = self.best_fit(&request);
@@ -118,7 +126,7 @@ impl Planner<'_> {
             Expr::Literal(Value::Null | Value::Bool(_)) => FLAG_ROWS,
             // A statement that reads a view has its own constants as parameters, so this is the view's.
             Expr::Literal(_) if self.reads_views => CATEGORY_ROWS,
-            Expr::Param(number) if self.broad_params.contains(number) => CATEGORY_ROWS,
+            Expr::Param(number) if let Some(&rows) = self.param_rows.get(number) => rows,
             _ => KEY_ROWS,
         }
     }

@@ -13,6 +13,8 @@ pub(super) const FLAG_ROWS: f64 = 3e8;
 pub(super) const RANGE_ROWS: f64 = 1e8;
 /// The rows that have a value which a view names, such as a status or a language.
 pub(super) const CATEGORY_ROWS: f64 = 1e7;
+/// The rows that have a value for just one column of a view's key, such as the season in `user_id, season`.
+pub(super) const PART_OF_KEY_ROWS: f64 = 1e5;
 /// The rows that have a value which a read is keyed by, or a join.
 pub(super) const KEY_ROWS: f64 = 100.0;
 /// The items of a list of unknown length, and the rows within a limit of unknown size.

@@ -23,7 +23,7 @@ mod top;
 mod variants;
 mod views;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use weir_expr::{Context, Expr, SortKey};
 use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
@@ -62,8 +62,8 @@ pub(crate) struct Planner<'a> {
     hoisted: HashMap<(Expr, Option<usize>, bool), usize>,
     /// Whether a constant that might fail may be computed before any row has reached it.
     pub computes_constants: bool,
-    /// The parameters that a view is filtered by, but not keyed by.
-    broad_params: BTreeSet<usize>,
+    /// For each parameter that a view is filtered by but that is not a whole key, how many rows are taken to have it.
+    param_rows: BTreeMap<usize, f64>,
     tries_left: usize,
     aggregates_left: usize,
 }
@@ -100,7 +100,7 @@ impl<'a> Planner<'a> {
             constants: Vec::new(),
             hoisted: HashMap::default(),
             computes_constants: true,
-            broad_params: BTreeSet::new(),
+            param_rows: BTreeMap::new(),
             tries_left: MAX_OPERATORS_TRIED,
             aggregates_left: MAX_AGGREGATES_TRIED,
         }
@@ -108,13 +108,27 @@ impl<'a> Planner<'a> {
 
     /// Plans a statement, whose rows are to come in `order`. If that fails, the planner is of no further use.
     pub fn compile(&mut self, plan: Plan, order: &[SortKey]) -> Result<Compiled> {
-        panics::contain(|| self.statement(plan, order))
+        panics::contain(|| {
+            let (compiled, is_keyed) = self.statement(plan.clone(), order)?;
+            let is_stored = |table| self.table(table).is_ok_and(|t| t.derivation.is_some());
+            let reads_stored =
+                || compiled.step.all().filter_map(Step::access).any(|a| is_stored(a.table));
+            if is_keyed || self.advisor.is_some() || !reads_stored() {
+                return Ok(compiled);
+            }
+            // A stored table may be there only to feed another, which is still being built or is suspended.
+            // It then has no index for the read's key, and its sources do.
+            self.uses_stored = false;
+            let (unstored, is_keyed) = self.statement(plan, order)?;
+            Ok(if is_keyed { unstored } else { compiled })
+        })
     }
 
-    fn statement(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<Compiled> {
+    /// Also says whether its cost is thought not to grow with the size of a table.
+    fn statement(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<(Compiled, bool)> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
         self.aggregates_left = MAX_AGGREGATES_TRIED;
-        self.broad_params.clear();
+        self.param_rows.clear();
         self.hoisted.clear();
         for operator in plan.operators() {
             self.reads_views |= matches!(operator, Plan::View { .. });
@@ -132,12 +146,10 @@ impl<'a> Planner<'a> {
         self.prepare(&mut plan)?;
         let want = Want { order: order.to_vec(), ..Want::default() };
         let planned = self.in_best_form(plan, &want)?;
+        let is_keyed = planned.is_keyed();
         let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
-        Ok(Compiled {
-            step,
-            params: self.first_constant,
-            constants: std::mem::take(&mut self.constants),
-        })
+        let constants = std::mem::take(&mut self.constants);
+        Ok((Compiled { step, params: self.first_constant, constants }, is_keyed))
     }
 
     /// The rows of `plan` that pass `tests`, none of which can fail.

@@ -6,6 +6,7 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
 use weir_types::{Error, Result, SqlState, Value};
 
+use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
@@ -96,10 +97,13 @@ impl Planner<'_> {
             && let Plan::View { id, .. } = **input
             && let Some(view) = self.catalog.view(id)
         {
-            let is_key = |column| view.readers.iter().any(|reader| reader.key.contains(&column));
             for pin in predicate.conjuncts().into_iter().filter_map(as_pin) {
-                if let (Expr::Param(number), false) = (pin.value, is_key(pin.column)) {
-                    self.broad_params.insert(number);
+                let Expr::Param(number) = pin.value else { continue };
+                let keys = view.readers.iter().map(|reader| &reader.key);
+                match keys.filter(|key| key.contains(&pin.column)).map(Vec::len).min() {
+                    None => _ = self.param_rows.insert(number, CATEGORY_ROWS),
+                    Some(2..) => _ = self.param_rows.insert(number, PART_OF_KEY_ROWS),
+                    Some(_) => {}
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use weir_exec::Explanation;
-use weir_plan::Query;
+use weir_plan::{Catalog, Query, Upkeep};
 use weir_sql::Statement;
 
 use crate::database::{Database, bind};
@@ -322,4 +322,28 @@ fn a_panic_of_the_planner_fails_only_its_statement() {
     assert_eq!(outcome.unwrap_err().code, weir_types::SqlState::INTERNAL_ERROR);
     assert!(!weir_types::panics::is_contained());
     assert_eq!(database.run("SELECT * FROM posts"), Ok(Vec::new()));
+}
+
+#[test]
+fn a_key_is_looked_up_whichever_stored_table_is_not_yet_built() {
+    let mut database = Database::after(
+        "CREATE TABLE users (id int PRIMARY KEY);
+         CREATE TABLE issues (id int PRIMARY KEY, repo int, author int, state int);
+         INSERT INTO users SELECT generate_series(1, 500);
+         INSERT INTO issues SELECT g, g / 2, g, 0 FROM generate_series(1, 500) g;
+         CREATE MATERIALIZED VIEW listed WITH (key = 'repo') AS
+           SELECT i.* FROM issues i JOIN users u ON u.id = i.author",
+    );
+    let read = "SELECT state, count(*) FROM listed WHERE repo = 7 GROUP BY state";
+    check(&mut database, read, &["0|2"]);
+    let built = database.snapshot.catalog().clone();
+    let tables = built.indexes().filter_map(|index| built.table(index.table));
+    for table in tables.filter(|table| table.derivation.is_some()) {
+        let mut catalog = Catalog::clone(&built);
+        catalog.keep_up(table.id, Upkeep::Suspend);
+        database.snapshot.set_catalog(catalog.into());
+        assert_eq!(database.run(read).unwrap(), ["0|2"]);
+        let steps = explain(&database, read).steps.to_string();
+        assert!(!steps.contains("Pushdown"), "without {}, a miss is\n{steps}", table.name);
+    }
 }

@@ -90,3 +90,10 @@ SELECT * FROM v WHERE site_id = 1;
 
 VIEW v () AS SELECT (SELECT count(*) FROM players) AS players, (SELECT max(points) FROM scores) AS record, (SELECT count(DISTINCT visitor_id) FROM hits) AS visitors;
 SELECT * FROM v;
+
+CREATE TABLE seasons (player_id bigint, season int, points bigint NOT NULL, PRIMARY KEY (player_id, season));
+CREATE TABLE pals (player_id bigint, pal_id bigint, PRIMARY KEY (player_id, pal_id));
+INSERT INTO seasons SELECT g, 1, g FROM series;
+INSERT INTO pals VALUES (1, 2), (1, 3), (1, 5);
+VIEW v (player_id, season) AS SELECT f.player_id, s.season, f.pal_id, s.points FROM pals f JOIN seasons s ON s.player_id = f.pal_id;
+SELECT * FROM v WHERE player_id = 1 AND season = 1 ORDER BY points DESC LIMIT 20; -- warns: sorts
