@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
 use sha2::{Digest, Sha256};
-use weir_expr::Context;
+use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, TableId, Value, fuel};
 
@@ -19,8 +19,8 @@ use crate::scope::{Scope, Shared};
 use crate::step::Step;
 use crate::{RowStream, Snapshot};
 
-/// A query of views, planned once for all values of its parameters. Its rows depend only on those and
-/// on the snapshot, so they can be cached.
+/// A query of views, planned once for all values of its parameters. Its rows depend only on those, on
+/// the snapshot and on the time.
 #[derive(Clone)]
 pub struct Program {
     pub(crate) compiled: Arc<Compiled>,
@@ -30,6 +30,7 @@ pub struct Program {
     pub(crate) width: usize,
     fingerprint: [u8; 16],
     reads_windows: bool,
+    calls_now: bool,
     /// How many rows it must read for each that it gives.
     reads_per_row: usize,
 }
@@ -39,7 +40,7 @@ impl Program {
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<Program> {
         let is_repeatable = |plan: &Plan| {
             !matches!(plan, Plan::Table { id, .. } if is_system_table(*id))
-                && !plan.exprs().iter().any(|expr| expr.is_volatile() || expr.uses_now())
+                && !plan.exprs().iter().any(|expr| expr.is_volatile())
         };
         let reads_view = query.plan.operators().any(|plan| matches!(plan, Plan::View { .. }));
         (reads_view && query.plan.operators().all(is_repeatable)).then_some(())?;
@@ -58,7 +59,17 @@ impl Program {
         };
         let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
         let (compiled, catalog) = (Arc::new(compiled), catalog.clone());
-        Some(Program { compiled, catalog, basis, width, fingerprint, reads_windows, reads_per_row })
+        let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
+        Some(Program {
+            compiled,
+            catalog,
+            basis,
+            width,
+            fingerprint,
+            reads_windows,
+            calls_now,
+            reads_per_row,
+        })
     }
 
     /// The same for another `catalog`, unless its query might be planned differently there.
@@ -82,6 +93,11 @@ impl Program {
     /// Whether it reads a stored window of time. It must then be run with the window time as its `now()`.
     pub fn reads_windows(&self) -> bool {
         self.reads_windows
+    }
+
+    /// Whether the statement itself reads the time, which is then that of its views too.
+    pub fn calls_now(&self) -> bool {
+        self.calls_now
     }
 
     /// Whether one of its views reads the time, other than through a stored window.

@@ -149,10 +149,13 @@ impl Snapshot for Recorder {
 }
 
 /// The `now()` of `query` at `step`, and the log's time after which that is too long ago.
-fn clock_of(query: &ViewQuery, step: &Step) -> (i64, i64) {
-    match query.program.reads_windows() {
-        true => (step.state.window_time, step.state.windows_expire_at()),
-        false => (step.entry.time, i64::MAX),
+fn clock_of(query: &ViewQuery, params: &[Value], step: &Step) -> (i64, i64) {
+    match query.own_time(params) {
+        Some(now) => (now, i64::MAX),
+        None if query.program.reads_windows() => {
+            (step.state.window_time, step.state.windows_expire_at())
+        }
+        None => (step.entry.time, i64::MAX),
     }
 }
 
@@ -202,7 +205,7 @@ impl Views {
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
-        let (_, expires_at) = clock_of(&query, &step);
+        let (_, expires_at) = clock_of(&query, &params, &step);
         if step.entry.time > expires_at {
             return Err(ReadError::WindowsLag);
         }
@@ -255,6 +258,10 @@ impl Views {
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);
+        // No other read will have the same time.
+        if query.program.calls_now() {
+            return answer;
+        }
         let mut section = parts.answers.section(&*name);
         if section.peek(&*name).is_none_or(|other| other.computed_at <= computed_at) {
             let expected = section.len() + usize::from(!section.contains_key(&*name));
@@ -266,7 +273,7 @@ impl Views {
 
     async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
-        let (context, mut spent) = (Context::new(&params, clock_of(query, step).0), 0);
+        let (context, mut spent) = (Context::new(&params, clock_of(query, &params, step).0), 0);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);

@@ -173,7 +173,7 @@ impl Views {
         let verdict = NAME.with_borrow_mut(|name| {
             name.clear();
             name.shrink_to(ENTRY_BYTES);
-            query.program.name(params, name);
+            query.name(params, name);
             self.judge(query, name, floor)
         });
         self.accept(verdict, query, params)?.ok()
@@ -191,7 +191,7 @@ impl Views {
             let _ = timeout(MAX_LAG, self.0.cells.await_windows()).await;
         }
         let mut name = Vec::new();
-        query.program.name(params, &mut name);
+        query.name(params, &mut name);
         let mut has_turn = false;
         // Only a fill that had begun before the call can be too early.
         loop {
@@ -265,7 +265,7 @@ impl Views {
     #[cold]
     fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value]) {
         let mut name = Vec::new();
-        query.program.name(params, &mut name);
+        query.name(params, &mut name);
         if !self.0.flights.lock().contains_key(&name[..]) {
             let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
             tokio::spawn(async move {

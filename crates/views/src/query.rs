@@ -11,7 +11,8 @@ use weir_types::{Key, ReaderId, Value};
 use crate::lessons::Lesson;
 use crate::limits::FILL_FUEL;
 
-/// A query whose answers can be cached.
+/// A query that fills compute. Its answers are cached, unless it [calls `now()`](Program::calls_now). Each read
+/// of such a one gives its time as a last parameter.
 pub struct ViewQuery {
     /// How they are computed.
     pub program: Program,
@@ -26,7 +27,7 @@ pub struct ViewQuery {
 }
 
 impl ViewQuery {
-    /// That of `query`, if it reads a view and its rows depend only on its parameters and the data.
+    /// That of `query`, if it reads a view and its rows depend only on its parameters, the data and the time.
     pub fn of(query: &Query, catalog: &Arc<Catalog>) -> Option<ViewQuery> {
         let program = Program::of(query, catalog)?;
         let scan = query.plan.operators().find(|plan| view_under_filters(plan).is_some())?;
@@ -74,6 +75,20 @@ impl ViewQuery {
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
         })
+    }
+
+    /// The time that a read has given among its `params`, if it must.
+    pub(crate) fn own_time(&self, params: &[Value]) -> Option<i64> {
+        self.program.calls_now().then(|| match params.last() {
+            Some(&Value::Timestamp(now)) => now,
+            other => panic!("{other:?} is not the time of a read"),
+        })
+    }
+
+    /// Appends what tells the answer for these `params` from all others.
+    pub(crate) fn name(&self, params: &[Value], out: &mut Vec<u8>) {
+        self.program.name(params, out);
+        out.extend(self.own_time(params).into_iter().flat_map(i64::to_le_bytes));
     }
 
     /// The key that it reads with these parameters, if it reads one.

@@ -500,3 +500,26 @@ fn a_wasteful_read_is_learned_while_its_rows_are_written() {
     let rows = Vec::from_iter(rows.iter().map(|row| (row.get(0), row.get(1))));
     assert_eq!(rows, [(1500_i64, 60_i64), (500, 30), (1000, 0)]);
 }
+
+#[test]
+fn a_read_that_calls_now_goes_by_its_own_time_and_is_learned() {
+    let (_cluster, mut client) = start(options());
+    let setup = "CREATE TABLE logins (id int PRIMARY KEY, site int, at timestamptz NOT NULL);
+        INSERT INTO logins SELECT g, 1, now() - g * interval '1 hour' FROM generate_series(1, 2000) g;
+        CREATE MATERIALIZED VIEW seen WITH (key = 'site') AS SELECT *, now() AS asked FROM logins";
+    client.batch_execute(setup).unwrap();
+    let read = "SELECT id, asked = now(), now()::text FROM seen
+        WHERE site = 1 AND at < now() - interval '150 minutes' ORDER BY at DESC LIMIT 1";
+    let (prepared, mut last) = (client.prepare(read).unwrap(), String::new());
+    wait_for("the read to need no sort", || {
+        for _ in 0..3 {
+            let row = client.query_one(&prepared, &[])?;
+            assert_eq!((row.get(0), row.get(1)), (3, true));
+            assert_ne!(std::mem::replace(&mut last, row.get(2)), row.get::<_, &str>(2));
+        }
+        let plan = format!("{:?}", text_rows(&mut client, &format!("EXPLAIN {read}"))?);
+        anyhow::ensure!(plan.contains("computed each time") && !plan.contains("Sort"), "{plan}");
+        Ok(())
+    })
+    .unwrap();
+}

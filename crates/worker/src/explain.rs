@@ -79,9 +79,12 @@ async fn describe(
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
             let cached = aside::if_long(|| ViewQuery::of(query, catalog)).await.and_then(|read| {
                 let (view, reader) = catalog.reader(read.reader)?;
-                let end =
-                    if read.program.reads_clock() { "the time moves" } else { "its rows change" };
-                Some(format!("Read {}, cached until {end}", title(view, reader)))
+                let kept = match &read.program {
+                    program if program.calls_now() => "computed each time",
+                    program if program.reads_clock() => "cached until the time moves",
+                    _ => "cached until its rows change",
+                };
+                Some(format!("Read {}, {kept}", title(view, reader)))
             });
             (cached.unwrap_or_else(|| "Compute once, from a snapshot".to_owned()), &query.order[..])
         }

@@ -70,11 +70,15 @@ impl Source {
             weir_sql::bind(&self.parsed, &catalog, &self.declared, environment)?;
         let (query, earlier) = (query_of(&statement), self.latest.lock().clone());
         let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
-        let carried = earlier.and_then(|earlier| earlier.view_read.as_ref()?.carried_to(&catalog));
+        let carried = earlier.and_then(|earlier| {
+            earlier.view_read.as_ref().or(earlier.timed_read.as_ref())?.carried_to(&catalog)
+        });
+        let mut view_read = carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
         Ok(Binding {
             bytes: footprint::of_statement(&statement, &catalog),
             lease: None,
-            view_read: carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new),
+            timed_read: view_read.take_if(|read| read.program.calls_now()),
+            view_read,
             reads_data: query.is_some_and(|query| {
                 needs.names_a_relation()
                     || query
@@ -112,6 +116,8 @@ pub(crate) struct Binding {
     pub reads_data: bool,
     /// Present if it is a query of views whose answers can be cached.
     pub view_read: Option<Arc<ViewQuery>>,
+    /// Present instead if it would be, but that it calls `now()`.
+    pub timed_read: Option<Arc<ViewQuery>>,
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
@@ -146,6 +152,7 @@ impl Binding {
             params: Vec::new(),
             needs: self.needs.clone(),
             view_read: None,
+            timed_read: None,
             lease: None,
             ..*self
         }

@@ -7,6 +7,7 @@
 //!
 //! The reads at the start of a [batch](super::batch) come this way too, and must then share a position.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use tokio::time::Instant;
@@ -194,10 +195,18 @@ impl Session {
             let binding = self.rebind(statement, catalog).await?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now: own_time });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
-            if let Some(read) = &binding.view_read
-                && self.batch_admits(&binding, company)
-            {
-                let outcome = self.ask_views(read, params, floor).await;
+            let is_alone = company == Company::Alone && self.batch.is_none();
+            let asked = match (&binding.view_read, &binding.timed_read) {
+                (Some(read), _) if self.batch_admits(&binding, company) => {
+                    Some((read, params.into()))
+                }
+                (_, Some(read)) if is_alone => {
+                    Some((read, Cow::Owned([params, &[Value::Timestamp(now)]].concat())))
+                }
+                _ => None,
+            };
+            if let Some((read, given)) = asked {
+                let outcome = self.ask_views(read, &given, floor).await;
                 // Were each reader to compute it alone, a migration would multiply the work of a costly key.
                 if outcome == Err(ReadError::Outdated)
                     && self.batch.is_none()
