@@ -337,13 +337,12 @@ fn a_key_is_looked_up_whichever_stored_table_is_not_yet_built() {
     let read = "SELECT state, count(*) FROM listed WHERE repo = 7 GROUP BY state";
     check(&mut database, read, &["0|2"]);
     let built = database.snapshot.catalog().clone();
-    let tables = built.indexes().filter_map(|index| built.table(index.table));
-    for table in tables.filter(|table| table.derivation.is_some()) {
+    for table in built.stored_tables() {
         let mut catalog = Catalog::clone(&built);
         catalog.keep_up(table.id, Upkeep::Suspend);
         database.snapshot.set_catalog(catalog.into());
-        assert_eq!(database.run(read).unwrap(), ["0|2"]);
         let steps = explain(&database, read).steps.to_string();
         assert!(!steps.contains("Pushdown"), "without {}, a miss is\n{steps}", table.name);
+        assert_eq!(database.run(read).unwrap(), ["0|2"]);
     }
 }
