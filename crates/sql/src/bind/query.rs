@@ -148,7 +148,7 @@ impl Binder<'_> {
     /// A whole plan, optimized, and with the plain views that it reads inlined.
     pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
         let definition = |id| Ok(self.plain_views.get(&id).map(|(query, _)| &query.plan));
-        let mut plan = optimize(plan, &self.budget)?;
+        let mut plan = optimize(plan, &self.budget, self.catalog)?;
         // A definition is written by a superuser, from whom nothing is hidden.
         if self.environment.is_some() {
             plan.raise_barriers(self.catalog, &|id| self.plain_views.contains_key(&id));

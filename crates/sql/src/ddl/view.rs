@@ -14,13 +14,13 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
 use super::Advise;
-use super::dependents::{columns_read, views_above};
+use super::dependents::views_above;
 use super::editor::{Editor, describe, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
 use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text, ViewQuery};
-use crate::inline_views;
+use crate::optimize::{columns_read, inline_views};
 
 /// What `CREATE VIEW` and `CREATE MATERIALIZED VIEW` both say.
 struct Request<'a> {

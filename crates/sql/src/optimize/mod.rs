@@ -12,39 +12,27 @@ mod facts;
 mod join;
 mod prune;
 mod pushdown;
+mod sources;
+mod ties;
 
-use weir_expr::SortKey;
-use weir_plan::{Catalog, Numbering, Plan};
-use weir_types::{Error, HashSet, Result, SqlState, ViewId};
+use weir_plan::{Catalog, Plan};
+use weir_types::{Error, Result, SqlState, ViewId};
 
 pub(crate) use self::facts::{has_at_most_one_row, is_never_null};
 pub(crate) use self::join::key_condition;
 use self::prune::Ties;
 use self::pushdown::Movable;
+pub(crate) use self::sources::columns_read;
 use crate::algebra::truncate;
 use crate::limits::{self, Budget};
 
 /// A plan fresh from the binder, optimized.
-pub(crate) fn optimize(mut plan: Plan, budget: &Budget) -> Result<Plan> {
+pub(crate) fn optimize(mut plan: Plan, budget: &Budget, catalog: &Catalog) -> Result<Plan> {
     limits::check(&plan)?;
     if budget.repeats_top_k() {
-        spell_out_ties(&mut plan);
+        ties::spell_out(&mut plan, catalog);
     }
     run(plan, Movable::All, Ties::Open)
-}
-
-/// Sorts each top-k by all of its columns, so that copies keep the same rows however they are pruned.
-fn spell_out_ties(plan: &mut Plan) {
-    if let Plan::TopK { input, top } = plan
-        && !top.with_ties
-        && matches!(top.numbering, None | Some(Numbering::RowNumber))
-    {
-        let decided: HashSet<usize> =
-            top.order.iter().map(|key| key.column).chain(top.partition.clone()).collect();
-        let rest = (0..input.width()).filter(|column| !decided.contains(column));
-        top.order.extend(rest.map(SortKey::ascending));
-    }
-    plan.children_mut().into_iter().for_each(spell_out_ties);
 }
 
 /// `plan` with each materialized view replaced by its definition, optimized as a whole.

@@ -26,5 +26,5 @@ macro_rules! scripts {
 
 scripts!(
     select, functions, joins, groups, subqueries, writes, parameters, errors, catalog, sequence,
-    guards, json, padding
+    guards, json, padding, ties
 );
