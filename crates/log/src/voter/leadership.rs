@@ -28,9 +28,12 @@ const QUEUED_SUBMISSIONS: usize = 16_384;
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
 
-/// How long one that has regained its majority waits to set the log's clock. With full disks it cannot, and
-/// reads go on without.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// No position is proved fresh if the log's clock there was set longer ago than this.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
+
+/// The exception: a majority that has answered for this long, and still has not set the clock, cannot write.
+/// Its disks are full or stalled. Then the clock stands still, and reads go on.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
@@ -144,28 +147,32 @@ impl Leadership {
 
     /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
     ///
-    /// But the log's clock stands still while no leader has a majority. Until it is set again, views that read it
-    /// are not fresh.
+    /// But a view that reads the log's clock is fresh only if that is. So after an election, a pause or
+    /// a partition, proofs wait for a recent entry. Its age is taken on the monotonic clock, so a wall
+    /// clock that jumps can neither stop proofs nor hide a pause.
     async fn prove(&self) {
-        let mut clock_set_at = self.clock_set_at.subscribe();
-        let _ = clock_set_at.wait_for(Option::is_some).await;
-        let mut in_touch_at = Instant::now();
+        let mut clock = self.clock_set_at.subscribe();
+        // The first and the last of an unbroken run of rounds that a majority has answered.
+        let (mut in_touch_since, mut in_touch_at) = (Instant::now(), None);
         loop {
-            let as_of = Instant::now();
-            match self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await {
-                Ok(_) if as_of - in_touch_at > IN_TOUCH => {
-                    let is_set = clock_set_at.wait_for(|at| *at >= Some(as_of));
-                    let _ = timeout(CLOCK_PATIENCE, is_set).await;
-                    in_touch_at = Instant::now();
-                }
-                Ok((committed, _)) => {
-                    in_touch_at = as_of;
-                    let (position, everywhere) = (Position(committed.index()), self.everywhere());
-                    self.proofs.add(Proof { position, as_of, everywhere });
-                    let _ = timeout_at(as_of + PROOF_INTERVAL, self.proofs.demanded()).await;
-                }
-                Err(_) => sleep(RETRY_PAUSE).await,
+            // This is read before the round, so the position that the round gives has that entry.
+            let set_at = clock.wait_for(Option::is_some).await.ok().and_then(|at| *at);
+            let (set_at, as_of) = (set_at.expect("the leader holds the sender"), Instant::now());
+            let Ok((committed, _)) = self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await
+            else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            if in_touch_at.replace(as_of).is_none_or(|last| as_of - last > IN_TOUCH) {
+                in_touch_since = as_of;
             }
+            if as_of - set_at > MAX_CLOCK_LAG && as_of - in_touch_since < CLOCK_PATIENCE {
+                let _ = timeout(PROOF_INTERVAL, clock.changed()).await;
+                continue;
+            }
+            let (position, everywhere) = (Position(committed.index()), self.everywhere());
+            self.proofs.add(Proof { position, as_of, everywhere });
+            let _ = timeout_at(as_of + PROOF_INTERVAL, self.proofs.demanded()).await;
         }
     }
 

@@ -203,6 +203,35 @@ fn full_disks_delay_writes_until_there_is_room() {
     cluster.converge();
 }
 
+#[test]
+fn full_disks_refuse_no_read() {
+    let mut cluster = Cluster::running(9, 3, 2);
+    cluster.run_for(6 * SECOND);
+    let disks: Vec<_> = cluster.voters().iter().map(|voter| cluster.disk(voter)).collect();
+    disks.iter().for_each(|disk| disk.set_fault(Some(io::ErrorKind::StorageFull)));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.record().unproved, 0);
+}
+
+#[test]
+fn nothing_is_proved_after_a_pause_until_the_clock_has_been_set() {
+    let mut cluster = Cluster::running(9, 3, 2);
+    cluster.run_for(6 * SECOND);
+    let leader = cluster.leader();
+    let followers = Vec::from_iter(cluster.voters().into_iter().filter(|voter| *voter != leader));
+    // They answer as soon as they are back, but it takes them three seconds more to write.
+    let disks: Vec<_> = followers.iter().map(|voter| cluster.disk(voter)).collect();
+    disks.iter().for_each(|disk| disk.set_fault(Some(io::ErrorKind::StorageFull)));
+    followers.iter().for_each(|voter| cluster.freeze(voter));
+    cluster.run_for(2 * SECOND);
+    cluster.record().start_measuring();
+    cluster.heal();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.record().oldest_proof, Duration::ZERO, "there was a proof");
+    disks.iter().for_each(|disk| disk.set_fault(None));
+    cluster.converge();
+}
+
 /// Each run needs a process of its own: tokio numbers tasks process-wide, and a crash drops them in
 /// an order that depends on their numbers.
 #[test]
