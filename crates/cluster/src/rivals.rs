@@ -8,6 +8,7 @@
 //! writer's snapshot, as it does for an altered table. The gateway then decides here, and tries again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Premise, Premises, RowsRead};
@@ -42,14 +43,14 @@ impl Rival {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rivals {
     /// Each with the version of the catalog that it made, newest first.
-    recent: VecDeque<(u64, Rival)>,
+    recent: VecDeque<(u64, Arc<Rival>)>,
     /// The version made by the newest one that is no longer kept.
     forgotten: u64,
 }
 
 impl Rivals {
     pub(crate) fn add(&mut self, version: u64, rival: Rival) {
-        self.recent.push_front((version, rival));
+        self.recent.push_front((version, Arc::new(rival)));
         if self.recent.len() > REMEMBERED {
             self.forgotten = self.recent.pop_back().expect("there are many").0;
         }

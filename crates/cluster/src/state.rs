@@ -21,6 +21,14 @@ const ABORTS_REMEMBERED: usize = 32;
 /// How many dropped sequences keep their count of draws.
 const DROPPED_SEQUENCES_REMEMBERED: usize = 256;
 
+/// About what a command copies of the state at the least, and what one edit copies of the catalog's maps.
+const COMMAND_BYTES: usize = 1 << 10;
+const EDIT_BYTES: usize = 12 << 10;
+/// About what an object takes in all of those maps. However many the edits, they copy no more than that.
+const OBJECT_BYTES: usize = 256;
+/// About what an entry takes in a map or a list that is copied whole.
+const ITEM_BYTES: usize = 32;
+
 /// Everything that the log says, except rows. The default is the state before the first entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
@@ -40,7 +48,7 @@ pub struct ClusterState {
     pub settings: Settings,
     /// The `now()` for which stored windows are exact. While there are any, it follows the log's time in steps.
     pub window_time: i64,
-    aborts: VecDeque<(MigrationId, Error)>,
+    aborts: Arc<VecDeque<(MigrationId, Error)>>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
     restarts: Arc<BTreeMap<SequenceId, u64>>,
 }
@@ -195,6 +203,26 @@ impl ClusterState {
         self.window_time.saturating_add(bound)
     }
 
+    /// About how much memory this state, the one after `entry`, does not share with the one before.
+    pub fn bytes_added_by(&self, entry: &Entry) -> usize {
+        let copied = |command: &Command| match command {
+            // What a migration will publish or undo is counted when it is declared.
+            Command::Declare { edits, migration, .. } => {
+                let later = migration.as_ref().map_or(0, |it| it.publish.len().max(it.undo.len()));
+                let whole = EDIT_BYTES + self.catalog.object_count() * OBJECT_BYTES;
+                (edits.len() * EDIT_BYTES).min(whole) + (later * EDIT_BYTES).min(whole)
+            }
+            Command::KeepUp(..) | Command::Rival(_) | Command::Abort(..) => EDIT_BYTES,
+            Command::Reserve { .. } | Command::Restart { .. } => self.drawn.len() * ITEM_BYTES,
+            Command::Adjust { .. } | Command::Drain(_) => {
+                let shards = usize::from(self.placement.shard_count());
+                (self.placement.workers.len() + shards) * 4 * ITEM_BYTES
+            }
+            _ => 0,
+        };
+        entry.commands.iter().map(|command| COMMAND_BYTES + copied(command)).sum()
+    }
+
     /// Moves to the state after `entry`.
     pub fn apply(&mut self, entry: &Entry) {
         entry.commands.iter().for_each(|command| self.apply_command(command));
@@ -234,8 +262,9 @@ impl ClusterState {
             Command::Abort(id, reason) => {
                 let running = self.migrations.remove(id).expect("the command was checked");
                 self.edit(&running.migration.undo);
-                self.aborts.push_front((*id, reason.clone()));
-                self.aborts.truncate(ABORTS_REMEMBERED);
+                let aborts = Arc::make_mut(&mut self.aborts);
+                aborts.push_front((*id, reason.clone()));
+                aborts.truncate(ABORTS_REMEMBERED);
             }
             Command::Reserve { sequence, to, .. } => {
                 Arc::make_mut(&mut self.drawn).insert(*sequence, *to);

@@ -160,7 +160,7 @@ impl MemorySnapshot {
 
     /// Builds each stored table that is stale, or leaves it suspended if one of its expressions fails.
     pub async fn build(&mut self) {
-        for table in self.catalog.stale().clone().into_keys() {
+        for table in Vec::from_iter(self.catalog.stale().keys().copied()) {
             Arc::make_mut(&mut self.catalog).keep_up(table, Upkeep::Rebuild);
             let began = self.catalog.version();
             let upkeep =

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ReaderId, SequenceId, TableId, ViewId};
 
 use crate::{
-    ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, Staleness, Table, Upkeep, View,
-    Window,
+    ForeignKey, Index, Reader, Role, RoleId, Roles, Sequence, SharedMap, Staleness, Table, Upkeep,
+    View, Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
@@ -158,55 +158,58 @@ impl Ids {
     }
 }
 
-/// Every object, at one version. Clones share their contents.
+/// Every object, at one version. Versions share all that the edits between them left alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     version: u64,
     greatest_id: u32,
-    objects: Arc<BTreeMap<ObjectId, Object>>,
-    directory: Arc<Directory>,
+    objects: SharedMap<ObjectId, Object>,
+    directory: Directory,
     roles: Roles,
-    stale: BTreeMap<TableId, Staleness>,
+    stale: SharedMap<TableId, Staleness>,
 }
 
 /// Other ways to find objects, derived from the objects alone.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Directory {
-    names: BTreeMap<String, ObjectId>,
-    indexes: BTreeMap<TableId, Vec<Arc<Index>>>,
-    readers: BTreeMap<ReaderId, ViewId>,
+    names: SharedMap<Arc<str>, ObjectId>,
+    indexes: SharedMap<TableId, Arc<[Arc<Index>]>>,
+    readers: SharedMap<ReaderId, ViewId>,
     /// The stored tables that read each table, oldest first.
-    derived: BTreeMap<TableId, Vec<TableId>>,
+    derived: SharedMap<TableId, Arc<[TableId]>>,
     /// Those that have a window of time.
     windows: Vec<TableId>,
 }
 
 impl Directory {
-    fn of<'a>(objects: impl Iterator<Item = &'a Object>) -> Directory {
-        let mut directory = Directory::default();
+    /// Becomes the directory of `objects`.
+    fn update<'a>(&mut self, objects: impl Iterator<Item = &'a Object>) {
+        let (mut names, mut readers) = (BTreeMap::new(), BTreeMap::new());
+        let mut indexes: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut derived: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        self.windows.clear();
         for object in objects {
             if object.is_visible() {
-                directory.names.insert(object.name().to_owned(), object.id());
+                names.insert(object.name().into(), object.id());
             }
             match object {
-                Object::Index(index) => {
-                    directory.indexes.entry(index.table).or_default().push(index.clone());
-                }
-                Object::View(view) => {
-                    directory.readers.extend(view.readers.iter().map(|r| (r.id, view.id)));
-                }
+                Object::Index(index) => indexes.entry(index.table).or_default().push(index.clone()),
+                Object::View(view) => readers.extend(view.readers.iter().map(|r| (r.id, view.id))),
                 Object::Table(table) => {
                     let sources = table.derivation.iter().flat_map(|d| d.sources());
                     for source in BTreeSet::from_iter(sources) {
-                        directory.derived.entry(source).or_default().push(table.id);
+                        derived.entry(source).or_default().push(table.id);
                     }
                     let window = table.derivation.as_ref().and_then(|d| d.window());
-                    directory.windows.extend(window.map(|_| table.id));
+                    self.windows.extend(window.map(|_| table.id));
                 }
                 Object::Sequence(_) => {}
             }
         }
-        directory
+        self.names.assign(names);
+        self.indexes.assign(indexes);
+        self.readers.assign(readers);
+        self.derived.assign(derived);
     }
 }
 
@@ -218,7 +221,7 @@ impl Catalog {
 
     /// Applies `edits` in order, as one new version.
     pub fn apply(&mut self, edits: &[Edit]) {
-        let (objects, mut unbuilt) = (Arc::make_mut(&mut self.objects), Vec::new());
+        let (objects, mut unbuilt) = (&mut self.objects, Vec::new());
         for edit in edits {
             match edit {
                 Edit::Put(object) => {
@@ -232,8 +235,8 @@ impl Catalog {
                         (Some(Object::Table(old)), Object::Table(new))
                             if old.primary != new.primary =>
                         {
-                            unbuilt
-                                .extend(self.directory.derived.get(&new.id).into_iter().flatten());
+                            let derived = self.directory.derived.get(&new.id);
+                            unbuilt.extend(derived.into_iter().flat_map(|ids| ids.iter()));
                         }
                         _ => {}
                     }
@@ -247,10 +250,10 @@ impl Catalog {
                 Edit::RemoveRole(id) => drop(self.roles.0.remove(id)),
             }
         }
-        self.directory = Arc::new(Directory::of(objects.values()));
+        self.directory.update(objects.values());
         self.version += 1;
         self.stale.extend(unbuilt.into_iter().map(|id| (id, Staleness::Pending)));
-        self.stale.retain(|&id, _| objects.contains_key(&ObjectId::Table(id)));
+        self.stale.retain(|&id| objects.contains_key(&ObjectId::Table(id)));
     }
 
     /// Changes whether a stored table can be read, as one new version, if that applies to it now.
@@ -276,7 +279,7 @@ impl Catalog {
     }
 
     /// The stored tables whose own rows are out of step with their sources, oldest first.
-    pub fn stale(&self) -> &BTreeMap<TableId, Staleness> {
+    pub fn stale(&self) -> &SharedMap<TableId, Staleness> {
         &self.stale
     }
 
@@ -304,7 +307,7 @@ impl Catalog {
 
     /// The stored tables that read `table`, oldest first.
     pub fn derived_from(&self, table: TableId) -> &[TableId] {
-        self.directory.derived.get(&table).map_or(&[], Vec::as_slice)
+        self.directory.derived.get(&table).map_or(&[], Arc::as_ref)
     }
 
     /// The stored tables that have a window of time, each with its source.
@@ -353,7 +356,7 @@ impl Catalog {
 
     /// The indexes of a table, ready or not, oldest first. Its primary key is among them.
     pub fn indexes_of(&self, table: TableId) -> &[Arc<Index>] {
-        self.directory.indexes.get(&table).map_or(&[], Vec::as_slice)
+        self.directory.indexes.get(&table).map_or(&[], Arc::as_ref)
     }
 
     /// The primary key of a table of this catalog.
@@ -383,6 +386,11 @@ impl Catalog {
     /// Every object, ready or not.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()
+    }
+
+    /// How many objects there are.
+    pub fn object_count(&self) -> usize {
+        self.objects.len()
     }
 
     /// The reader with this id, and the view that it reads.

@@ -15,6 +15,7 @@ mod plan;
 mod premise;
 mod range;
 mod role;
+mod shared_map;
 mod stored;
 mod table_function;
 mod write;
@@ -34,6 +35,7 @@ pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Quer
 pub use premise::{Premise, Premises, RowsRead, is_redefined};
 pub use range::{Prefix, Range, RowOrder};
 pub use role::{Privilege, Role, RoleId, Roles};
+pub use shared_map::SharedMap;
 pub use stored::{
     Advice, Corrections, Derivation, Derived, Edge, Fact, Groups, Part, Question, Staleness,
     StoredJoin, Upkeep, Window, WindowTime,

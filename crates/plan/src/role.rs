@@ -2,13 +2,13 @@
 //!
 //! A superuser owns everything. Any other role may do only what was granted to it or to `PUBLIC`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_scram::Verifier;
 
-use crate::ObjectId;
+use crate::{ObjectId, SharedMap};
 
 /// The identity of a [`Role`]. A role that is dropped and made again is another role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,14 +68,14 @@ impl Role {
 
 /// The roles of one catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roles(pub(crate) BTreeMap<RoleId, Arc<Role>>);
+pub struct Roles(pub(crate) SharedMap<RoleId, Arc<Role>>);
 
 impl Default for Roles {
     fn default() -> Roles {
         let root =
             Role { superuser: true, login: true, ..Role::new(RoleId::ROOT, Role::ROOT_NAME) };
         let roles = [Role::new(RoleId::PUBLIC, "public"), root];
-        Roles(roles.map(|role| (role.id, Arc::new(role))).into())
+        Roles(roles.map(|role| (role.id, Arc::new(role))).into_iter().collect())
     }
 }
 

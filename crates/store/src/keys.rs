@@ -6,11 +6,12 @@
 //! is no index, and holds the store's records about itself. An index goes by the id of its storage
 //! here, and the upper half of the ids is for the rows that bulk loads have staged.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId};
-use weir_plan::{RowOrder, Table};
-use weir_types::{HashMap, IndexId, Key, PackedRow, ShardId, TableId, Value};
+use weir_plan::{RowOrder, SharedMap, Table};
+use weir_types::{IndexId, Key, PackedRow, ShardId, TableId, Value};
 
 /// The start of every key that is not a row's.
 pub const RECORDS: &[u8] = &[0; 4];
@@ -63,7 +64,7 @@ pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
 }
 
 /// How one index is stored.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Layout {
     /// The id of its storage.
     pub index: IndexId,
@@ -102,17 +103,24 @@ impl Layout {
 }
 
 /// The layout of every index in one version of the catalog.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Schema {
-    by_index: HashMap<IndexId, Layout>,
-    by_storage: HashMap<IndexId, Layout>,
-    by_table: HashMap<TableId, Vec<Layout>>,
-    ids: Vec<IndexId>,
+    by_index: SharedMap<IndexId, Arc<Layout>>,
+    by_storage: SharedMap<IndexId, Arc<Layout>>,
+    by_table: SharedMap<TableId, Arc<[Layout]>>,
+    ids: Arc<[IndexId]>,
 }
 
 impl Schema {
     pub fn of(state: &ClusterState) -> Self {
-        let (mut schema, catalog) = (Self::default(), &state.catalog);
+        Self::default().updated(state)
+    }
+
+    /// The schema of `state`. It shares with this one what has not changed, as the history keeps both.
+    pub fn updated(&self, state: &ClusterState) -> Self {
+        let (catalog, mut ids) = (&state.catalog, Vec::new());
+        let (mut by_index, mut by_storage) = (BTreeMap::new(), BTreeMap::new());
+        let mut by_table: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for index in catalog.indexes() {
             let table = catalog.table(index.table).expect("an index has a table").clone();
             let mut columns = index.columns.clone();
@@ -128,24 +136,33 @@ impl Schema {
                 columns,
                 is_sharded_like_table,
             };
-            schema.by_table.entry(index.table).or_default().push(layout.clone());
-            schema.by_storage.insert(storage, layout.clone());
-            schema.by_index.insert(index.id, layout);
-            schema.ids.push(storage);
+            by_table.entry(index.table).or_default().push(layout.clone());
+            let layout = Arc::new(layout);
+            by_storage.insert(storage, layout.clone());
+            by_index.insert(index.id, layout);
+            ids.push(storage);
         }
-        schema.ids.extend(state.loads().map(|(load, _)| staging(load)));
-        schema.ids.sort_unstable();
+        ids.extend(state.loads().map(|(load, _)| staging(load)));
+        ids.sort_unstable();
+
+        let mut schema = self.clone();
+        schema.by_index.assign(by_index);
+        schema.by_storage.assign(by_storage);
+        schema.by_table.assign(by_table);
+        if *schema.ids != ids {
+            schema.ids = ids.into();
+        }
         schema
     }
 
     /// The index that the catalog knows by this id.
     pub fn index(&self, index: IndexId) -> Option<&Layout> {
-        self.by_index.get(&index)
+        self.by_index.get(&index).map(Arc::as_ref)
     }
 
     /// The index that is stored under this id.
     pub fn stored(&self, storage: IndexId) -> Option<&Layout> {
-        self.by_storage.get(&storage)
+        self.by_storage.get(&storage).map(Arc::as_ref)
     }
 
     /// Whether anything is stored under this id.
@@ -154,7 +171,7 @@ impl Schema {
     }
 
     pub fn indexes_of(&self, table: TableId) -> &[Layout] {
-        self.by_table.get(&table).map_or(&[], Vec::as_slice)
+        self.by_table.get(&table).map_or(&[], Arc::as_ref)
     }
 
     /// Every id that something is stored under, in the order of their keys.

@@ -46,7 +46,8 @@ pub(super) struct Slot {
 impl Slot {
     fn bytes(&self) -> usize {
         let changes = self.step.entry.changes.len() * CHANGE_OVERHEAD_BYTES;
-        self.encoded.size() * EXPANSION + changes + STEP_OVERHEAD_BYTES
+        let state = self.step.state.bytes_added_by(&self.step.entry);
+        self.encoded.size() * EXPANSION + changes + state + STEP_OVERHEAD_BYTES
     }
 }
 
@@ -190,5 +191,28 @@ impl Follower {
 impl Drop for Follower {
     fn drop(&mut self) {
         self.0.followed.send_replace(Position(u64::MAX));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_cluster::Command;
+    use weir_plan::{Edit, RoleId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_states_that_steps_keep_count_toward_the_bound() {
+        let window = Arc::new(Window::new(Position(0), 0, Arc::default(), 1 << 20));
+        drop(Follower(window.clone()));
+        let edits = vec![Edit::RemoveRole(RoleId(20_000))];
+        let commands = vec![Command::Declare { base: 0, edits, migration: None }];
+        let entry = Entry { commands, ..Entry::default() };
+        for position in (1..=200).map(Position) {
+            let step = Arc::new(Step { position, entry: entry.clone(), state: Arc::default() });
+            window.extend(vec![Slot { step, encoded: Encoded::of(&entry) }]);
+            window.make_room().await;
+        }
+        assert!(window.at(Position(100)).is_none() && window.at(Position(150)).is_some());
     }
 }

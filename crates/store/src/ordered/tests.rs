@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_cluster::{ClusterState, Command};
 use weir_expr::{SortKey, compare_rows};
-use weir_plan::{Column, Index, Range, Table};
+use weir_plan::{Column, Edit, Index, ObjectId, Range, Table};
 use weir_types::{IndexId, Key, PackedRow, Row, ShardId, TableId, Type, Value};
 
 use super::merge;
@@ -34,7 +34,7 @@ fn indexes() -> Vec<Index> {
     shapes.into_iter().zip(TABLE.0 + 1..).map(index).collect()
 }
 
-fn schema() -> Schema {
+fn state() -> ClusterState {
     let columns = [("id", Type::Int8), ("name", Type::Text), ("score", Type::Int8)];
     let table = Table {
         id: TABLE,
@@ -49,7 +49,20 @@ fn schema() -> Schema {
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();
     state.apply_command(&Command::Declare { base: 0, edits, migration: None });
-    Schema::of(&state)
+    state
+}
+
+#[test]
+fn a_new_schema_shares_the_layouts_that_did_not_change() {
+    let mut state = state();
+    let old = Schema::of(&state);
+    let (kept, dropped) = (indexes()[0].id, indexes()[1].id);
+    let edits = vec![Edit::Remove(ObjectId::Index(dropped))];
+    state.apply_command(&Command::Declare { base: 1, edits, migration: None });
+    let new = old.updated(&state);
+    assert!(std::ptr::eq(old.index(kept).unwrap(), new.index(kept).unwrap()));
+    assert!(old.has(dropped) && !new.has(dropped) && new.index(dropped).is_none());
+    assert_eq!(new.indexes_of(TABLE).len(), indexes().len() - 1);
 }
 
 /// Each column has values of many lengths, some of them too long for the length that a key records.
@@ -83,7 +96,7 @@ fn read(version: &Version, layout: &Layout, mut range: Range) -> Vec<Row> {
 }
 
 fn compare(engine: &dyn Engine) {
-    let (schema, mut random) = (Arc::new(schema()), StdRng::seed_from_u64(0));
+    let (schema, mut random) = (Arc::new(Schema::of(&state())), StdRng::seed_from_u64(0));
     let mut rows = Vec::from_iter((-150..150).map(|id| random_row(&mut random, id)));
     let write = |row: &Row, is_put: bool| {
         let row = PackedRow::pack(row);

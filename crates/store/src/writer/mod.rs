@@ -264,7 +264,7 @@ impl Writer {
     }
 
     fn follow_catalog(&mut self, batch: &mut Batch) {
-        let schema = Schema::of(&self.state);
+        let schema = self.schema.updated(&self.state);
         for &dropped in self.schema.ids().iter().filter(|&&index| !schema.has(index)) {
             batch.push(Write::DeletePrefix(&keys::index_prefix(dropped)));
             self.intake.drop_index(dropped);

@@ -1,0 +1,42 @@
+//! What it costs to keep many versions of the state, as the stream's window does.
+
+use weir_cluster::{ClusterState, Command, Entry};
+use weir_plan::{Column, Edit, Index, Table};
+use weir_types::{IndexId, TableId, Type};
+
+fn table(number: u32) -> [Edit; 2] {
+    let (id, primary) = (TableId(20_000 + 2 * number), IndexId(20_001 + 2 * number));
+    let table = Table {
+        id,
+        name: format!("t{number}"),
+        columns: vec![Column::new("id", Type::Int8)],
+        primary,
+        checks: vec![],
+        foreign_keys: vec![],
+        comment: None,
+        derivation: None,
+    };
+    [table.into(), Index::new(primary, id, vec![0]).into()]
+}
+
+fn declare(edits: Vec<Edit>) -> Entry {
+    let commands = vec![Command::Declare { base: 0, edits, migration: None }];
+    Entry { commands, ..Entry::default() }
+}
+
+#[test]
+fn a_version_of_the_state_costs_what_changed_and_says_so() {
+    let mut state = ClusterState::default();
+    state.apply(&declare((0..2000).flat_map(table).collect()));
+    let entries = Vec::from_iter((2000..2100).map(|number| declare(table(number).into())));
+    let (mut versions, mut counted) = (vec![state.clone()], 0);
+    let measured = allocation_counter::measure(|| {
+        for entry in &entries {
+            state.apply(entry);
+            counted += state.bytes_added_by(entry);
+            versions.push(state.clone());
+        }
+    });
+    let kept = measured.bytes_current as usize;
+    assert!(kept <= counted && counted <= entries.len() * (32 << 10), "{kept}, {counted}");
+}
