@@ -2,9 +2,13 @@
 //!
 //! A row's key is `index, shard, length of the first column, columns`. The columns are the index's
 //! own, then those of the primary key that it lacks, so that every row has a key to itself. The
-//! length lets a bloom filter find the end of the first column without knowing any type. Index 0
-//! is no index, and holds the store's records about itself. An index goes by the id of its storage
-//! here, and the upper half of the ids is for the rows that bulk loads have staged.
+//! length lets a bloom filter find the end of the first column without knowing any type. An index
+//! goes by the id of its storage here.
+//!
+//! The keys are in this order: the format's number, the indexes from the oldest to the newest, the
+//! store's records about itself, and the rows that bulk loads have staged, from the newest load to
+//! the oldest. Every batch writes a record, and a compaction rewrites all that lies between the
+//! first and the last key that were flushed. So the records are next to what is written in bulk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,15 +17,25 @@ use weir_cluster::{ClusterState, MigrationId};
 use weir_plan::{RowOrder, SharedMap, Table};
 use weir_types::{IndexId, Key, PackedRow, ShardId, TableId, Value};
 
-/// The start of every key that is not a row's.
-pub const RECORDS: &[u8] = &[0; 4];
+/// The key of the format's number, which is the same in every format.
+pub const FORMAT: &[u8] = &[0; 5];
+
+/// The start of every other key that is not a row's.
+pub const RECORDS: &[u8] = &LAST_ID_BEFORE_LOADS.to_be_bytes();
+const LAST_ID_BEFORE_LOADS: u32 = u32::MAX / 2;
 
 /// The bytes of an index and a shard.
 const HEADER: usize = 6;
 
 /// What the staged rows of a load are stored under, as if they were an index.
 pub fn staging(load: MigrationId) -> IndexId {
-    IndexId(1 << 31 | load.0 as u32)
+    // A prefix of all ones would have no end.
+    IndexId(u32::MAX - 1 - load.0 as u32 % LAST_ID_BEFORE_LOADS)
+}
+
+/// Whether `key` is of something that the store has recorded about itself, and not of a row.
+pub fn is_record(key: &[u8]) -> bool {
+    key == FORMAT || key.starts_with(RECORDS)
 }
 
 /// The start of every key of an index.

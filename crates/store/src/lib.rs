@@ -32,6 +32,7 @@ pub use admission::Priority;
 pub use backfill::Backfills;
 pub use client::Shards;
 pub use engine::{Engine, EngineError, MemoryEngine, RocksEngine};
+pub use keys::is_record;
 pub use read::Page;
 pub use staging::{Breach, Rule, Shipment};
 pub use store::Store;

@@ -15,7 +15,7 @@ use crate::holdings::Holding;
 use crate::keys;
 
 /// Changes whenever the encoding of keys, rows or records does.
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.
@@ -33,7 +33,10 @@ enum Record {
 
 impl Record {
     fn key(self) -> Vec<u8> {
-        [keys::RECORDS, &[self as u8]].concat()
+        match self {
+            Self::Format => keys::FORMAT.to_vec(),
+            _ => [keys::RECORDS, &[self as u8]].concat(),
+        }
     }
 
     fn write(self, value: &impl Serialize, batch: &mut Batch) {

@@ -106,8 +106,7 @@ impl Disk {
     /// The keys and values of the store's records, which are all that opening it reads.
     fn records(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
         let all = contents(&self.store).expect("it is in memory");
-        let shortest = all.keys().map(Vec::len).min();
-        all.into_iter().filter(|(key, _)| Some(key.len()) == shortest).collect()
+        all.into_iter().filter(|(key, _)| weir_store::is_record(key)).collect()
     }
 
     fn forge_record(&self, input: &[u8]) {
@@ -207,7 +206,7 @@ fn forge_segment(input: &[u8]) {
 /// The records, and the rows of every index that a small cluster has.
 fn contents(engine: &dyn Engine) -> Result<Contents, EngineError> {
     let mut all = Contents::new();
-    engine.snapshot().scan(&[0], &[0], &mut |key, value| {
+    engine.snapshot().scan_between((&[0], &[u8::MAX]), false, &mut |key, value| {
         all.insert(key.into(), value.into());
         ControlFlow::Continue(())
     })?;

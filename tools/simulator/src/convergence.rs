@@ -103,7 +103,7 @@ fn compare_indexes(catalog: &Catalog, rows: &Rows) -> Result<()> {
 fn shards_on(engine: &impl Engine) -> Result<BTreeMap<ShardId, Rows>> {
     let mut shards = BTreeMap::<_, Rows>::new();
     engine.snapshot().scan(&[], &[], &mut |key, value| {
-        if key[..INDEX_BYTES] != [0; INDEX_BYTES] {
+        if !weir_store::is_record(key) {
             let shard = ShardId(u16::from_be_bytes([key[INDEX_BYTES], key[INDEX_BYTES + 1]]));
             shards.entry(shard).or_default().push((key.to_vec(), value.to_vec()));
         }

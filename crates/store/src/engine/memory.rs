@@ -120,7 +120,7 @@ struct MemorySnapshot {
 
 impl MemorySnapshot {
     fn verify(&self, key: &[u8]) -> Result<(), EngineError> {
-        if self.corrupt.load(Ordering::Relaxed) && !key.starts_with(crate::keys::RECORDS) {
+        if self.corrupt.load(Ordering::Relaxed) && !crate::keys::is_record(key) {
             return Err(EngineError::Corrupt("a simulated checksum mismatch".into()));
         }
         Ok(())

@@ -304,7 +304,7 @@ async fn audit(node: &Node, at: Position, contents: &Contents) -> usize {
 pub fn rows_on(disk: &MemoryEngine) -> usize {
     let mut rows = 0;
     let mut count = |key: &[u8], _: &[u8]| {
-        rows += usize::from(key[..4] != [0; 4]);
+        rows += usize::from(!weir_store::is_record(key));
         ControlFlow::Continue(())
     };
     disk.snapshot().scan(&[], &[], &mut count).unwrap();

@@ -22,6 +22,7 @@ use rust_rocksdb::{
     DBCompressionType, ErrorKind, LogLevel, Options, Range, ReadOptions, SliceTransform,
     SnapshotWithThreadMode, WriteBatch, properties,
 };
+use rustix::process::{Resource, getrlimit};
 
 use self::parcel::{PARCELS, RocksParcel};
 use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
@@ -34,6 +35,15 @@ const MEMTABLES: u64 = 3;
 
 /// Files waiting for their first compaction. Every read looks in each, and at 20 writes are slowed.
 const BACKLOG_FILES: u64 = 12;
+
+/// The size of the first sorted level. Every fourth flush may have all of it rewritten, however little
+/// the flushes held, so it is small. See `journal/compaction.md`.
+const BASE_LEVEL_BYTES: u64 = 32 * MIB;
+/// The size of its files, which doubles with each level from the second below it. A file moves down
+/// without being rewritten if it overlaps nothing there, and a small one often does not.
+const BASE_FILE_BYTES: u64 = 8 * MIB;
+/// How long a file of the last level keeps what only snapshots needed, unless it is rewritten anyway.
+const OBSOLETE_ROWS_DELAY: Duration = Duration::from_secs(600);
 
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
@@ -136,6 +146,7 @@ impl Generation {
         });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        snapshot.get(keys::FORMAT)?;
         snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         Ok(generation)
     }
@@ -180,20 +191,29 @@ fn options(memory_bytes: u64) -> Options {
     options.set_memtable_whole_key_filtering(true);
     options.set_write_buffer_size(memtable_bytes as usize);
     options.set_max_write_buffer_number(MEMTABLES as i32);
-    options.set_max_bytes_for_level_base((4 * memtable_bytes).max(32 * MIB));
-    options.set_target_file_size_base(32 * MIB);
+    options.set_max_bytes_for_level_base(BASE_LEVEL_BYTES);
+    options.set_target_file_size_base(BASE_FILE_BYTES);
+    options.set_target_file_size_multiplier(2);
+    options.set_bottommost_file_compaction_delay(OBSOLETE_ROWS_DELAY.as_secs() as u32);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_compaction_readahead_size(256 << 10);
     options.set_bytes_per_sync(MIB);
     options.set_max_background_jobs(if memory_bytes >= 1024 * MIB { 4 } else { 2 });
     options.add_event_listener(Courtesy);
-    options.set_max_open_files(512);
+    options.set_max_open_files(open_files(memory_bytes));
     options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options
+}
+
+/// A read of a file that is not open is several times dearer. An open one takes some memory, and a
+/// descriptor that a client could have had.
+fn open_files(memory_bytes: u64) -> i32 {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (memory_bytes / (128 << 10)).min(descriptors / 4).clamp(512, 1 << 16) as i32
 }
 
 /// Makes compactions give way to the threads that serve clients.
@@ -465,9 +485,52 @@ impl From<io::Error> for EngineError {
 
 #[cfg(test)]
 mod tests {
+    use rust_rocksdb::WaitForCompactOptions;
     use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+    use weir_cluster::MigrationId;
+    use weir_types::IndexId;
 
     use super::*;
+
+    /// Writes `mib` of noise, spread over an index, with a record as every batch has. Then it
+    /// flushes, and waits for the compactions.
+    fn fill(engine: &RocksEngine, index: IndexId, mib: u64) {
+        let mut batch = Batch::from_iter([Write::Put(keys::RECORDS, b"")]);
+        for _ in 0..mib * 256 {
+            let mut noise = [0; 4096];
+            rand::fill(&mut noise);
+            batch.push(Write::Put(&[&keys::index_prefix(index), &noise[..8]].concat(), &noise));
+        }
+        engine.write(&batch).and_then(|()| engine.flush()).unwrap();
+        engine.generation().db.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+    }
+
+    /// How many MiB of an index of `mib` are rewritten, as `others` are each given four small flushes.
+    fn rewritten(mib: u64, others: &[IndexId]) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(folder.path(), 512 * MIB).unwrap();
+        (0..4).for_each(|_| fill(&engine, IndexId(100), mib / 4));
+        let db = &engine.generation().db;
+        db.compact_range(None::<&[u8]>, None::<&[u8]>);
+        let files = || db.live_files().unwrap().into_iter();
+        let before = Vec::from_iter(files());
+        others.iter().for_each(|&index| (0..4).for_each(|_| fill(&engine, index, 2)));
+        let gone = before.iter().filter(|old| files().all(|file| file.name != old.name));
+        gone.map(|file| file.size as u64).sum::<u64>() / MIB
+    }
+
+    /// Only the file that has the records is rewritten.
+    #[test]
+    fn a_new_index_and_a_load_leave_older_indexes_alone() {
+        let rewritten = rewritten(20, &[IndexId(101), keys::staging(MigrationId(7))]);
+        assert!(rewritten <= 8, "{rewritten} MiB");
+    }
+
+    #[test]
+    fn a_few_writes_do_not_rewrite_all_between_them_and_the_records() {
+        let rewritten = rewritten(100, &[IndexId(99)]);
+        assert!(rewritten <= 16, "{rewritten} MiB");
+    }
 
     #[test]
     fn a_backward_scan_does_not_walk_the_dropped_index_before_it() {
