@@ -24,9 +24,17 @@ pub(super) struct Advisor<'a> {
     pub is_thorough: bool,
     /// What has been made, whether or not it came to be used.
     made: Vec<Object>,
+    /// The stored groups that a trial has found the view to need. Those that differ only in their aggregates,
+    /// as those of sibling subqueries do, are made as one.
+    pub siblings: Vec<Groups>,
 }
 
-impl Advisor<'_> {
+impl<'a> Advisor<'a> {
+    fn new(fresh_id: &'a mut dyn FnMut() -> u32, is_thorough: bool) -> Self {
+        let (made, siblings) = Default::default();
+        Advisor { fresh_id, advises_orders: true, is_thorough, made, siblings }
+    }
+
     pub fn has_made(&self, id: IndexId) -> bool {
         self.made.iter().any(|object| matches!(object, Object::Index(index) if index.id == id))
     }
@@ -51,12 +59,19 @@ fn advice_for(
     admit(&view.query.plan)?;
     let mut planner = Planner::new(catalog, None);
     planner.catalog.apply(&[View { readers: vec![reader.clone()], ..view.clone() }.into()]);
+    let read = read_of(view, reader, &view.query.order);
+    let (trial, with) = as_if_advised(read.clone(), &planner.catalog, false)?;
+    let siblings = trial.step.all().filter_map(|step| {
+        match with.table(step.access()?.table)?.derivation.as_deref()? {
+            Derivation::Groups(groups) => catalog.table(groups.source).map(|_| groups.clone()),
+            Derivation::Join(_) => None,
+        }
+    });
     planner.advisor =
-        Some(Advisor { fresh_id, advises_orders: true, is_thorough: false, made: Vec::new() });
+        Some(Advisor { siblings: siblings.collect(), ..Advisor::new(fresh_id, false) });
     let is_keyed_elsewhere =
         reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
 
-    let read = read_of(view, reader, &view.query.order);
     let compiled = planner.compile(read.clone(), &[])?;
     let notices = caveats(&read, &compiled, &planner.catalog);
     let mut steps = vec![compiled.step];
@@ -108,6 +123,10 @@ fn advice_for(
 
 /// How a read with this `pattern` would be planned once all had been learned of it, and with what catalog.
 pub(crate) fn advised(pattern: Plan, catalog: &Catalog) -> Result<(Compiled, Catalog)> {
+    as_if_advised(pattern, catalog, true)
+}
+
+fn as_if_advised(read: Plan, catalog: &Catalog, is_thorough: bool) -> Result<(Compiled, Catalog)> {
     // A catalog that is being advised has objects whose ids it does not yet know to be taken.
     let mut ids = catalog.ids();
     let is_free =
@@ -115,9 +134,8 @@ pub(crate) fn advised(pattern: Plan, catalog: &Catalog) -> Result<(Compiled, Cat
     let fresh_id =
         &mut || std::iter::repeat_with(|| ids.allocate()).find(is_free).expect("it never ends");
     let mut planner = Planner::new(catalog, None);
-    planner.advisor =
-        Some(Advisor { fresh_id, advises_orders: true, is_thorough: true, made: Vec::new() });
-    Ok((planner.compile(pattern, &[])?, planner.catalog))
+    planner.advisor = Some(Advisor::new(fresh_id, is_thorough));
+    Ok((planner.compile(read, &[])?, planner.catalog))
 }
 
 fn has_outer_limit(plan: &Plan) -> bool {

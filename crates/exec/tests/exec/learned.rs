@@ -346,3 +346,16 @@ fn a_key_is_looked_up_whichever_stored_table_is_not_yet_built() {
         assert_eq!(database.run(read).unwrap(), ["0|2"]);
     }
 }
+
+#[test]
+fn sibling_subqueries_share_their_stored_groups() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, parent int);
+         INSERT INTO posts VALUES (1, NULL), (2, 1), (3, 1);
+         CREATE MATERIALIZED VIEW threads WITH (key = 'id') AS
+           SELECT id, (SELECT count(*) FROM posts r WHERE r.parent = p.id) AS replies,
+                  (SELECT max(id) FROM posts r WHERE r.parent = p.id) AS last FROM posts p",
+    );
+    assert_eq!(database.run("SELECT * FROM threads WHERE id = 1").unwrap(), ["1|2|3"]);
+    assert_eq!(database.snapshot.catalog().stored_tables().count(), 1);
+}

@@ -258,7 +258,12 @@ impl Planner<'_> {
                 .filter(|_| has_key && groups.filter == filter && groups.window == window)
         };
         let (id, places) = self.find_stored(source, fits).or_else(|| {
-            let aggregates = wanted.iter().unique().cloned().collect();
+            let siblings = self.advisor.as_ref()?.siblings.iter().filter(|other| {
+                (other.source, &other.filter, &other.window, &other.key)
+                    == (source, &filter, &window, &key)
+            });
+            let theirs = siblings.flat_map(|other| &other.aggregates);
+            let aggregates = wanted.iter().chain(theirs).unique().cloned().collect();
             let groups = Derivation::Groups(Groups {
                 source,
                 filter: filter.clone(),
