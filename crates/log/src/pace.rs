@@ -18,7 +18,7 @@ const INTERVAL_PER_WORKER: Duration = Duration::from_micros(300);
 /// Between these shares of busy time, the interval grows to [`BUSY_INTERVAL`].
 const AT_EASE: f32 = 0.4;
 const PRESSED: f32 = 0.7;
-const BUSY_INTERVAL: Duration = Duration::from_millis(6);
+const BUSY_INTERVAL: Duration = Duration::from_millis(3);
 
 /// About how far back a [`Meter`] remembers.
 const MEMORY: Duration = Duration::from_millis(300);
@@ -59,7 +59,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn entries_are_spaced_only_while_the_workers_are_busy() {
         let (mut meter, mut busy_time) = (Meter::new(Duration::ZERO), Duration::ZERO);
-        for (busy_ms, expected_ms) in [(20, 1), (90, 6), (10, 1)] {
+        for (busy_ms, expected_ms) in [(20, 1), (90, 3), (10, 1)] {
             for _ in 0..20 {
                 tokio::time::advance(Duration::from_millis(100)).await;
                 busy_time += Duration::from_millis(busy_ms);
