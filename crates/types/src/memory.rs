@@ -24,6 +24,9 @@ const LEASE_FLOOR_SHARE: usize = 4;
 /// How many bytes a process can still grow by or, if negative, should shrink by.
 #[derive(Clone, Copy, Debug)]
 pub struct Headroom {
+    /// Before caches must stop growing. What they evict leaves gaps that only they can use again, so they
+    /// must not take what something else will soon want back.
+    pub for_growth: isize,
     /// Before caches must make room.
     pub for_caches: isize,
     /// Before leases must be refused, because that was not enough or not quick enough.
@@ -43,13 +46,16 @@ struct Pool {
     cached: AtomicUsize,
     /// What the process was last seen to use that neither of those accounts for.
     unaccounted: AtomicUsize,
+    /// What caches and leases could have had when there was last room for growth.
+    most_cached: AtomicUsize,
     caches: RwLock<Vec<Box<dyn Fn() + Send + Sync>>>,
 }
 
 impl Memory {
     /// A pool of `bytes`.
     pub fn new(bytes: usize) -> Memory {
-        Memory(Arc::new(Pool { capacity: bytes, ceiling: bytes.into(), ..Pool::default() }))
+        let [ceiling, most_cached] = [bytes; 2].map(AtomicUsize::new);
+        Memory(Arc::new(Pool { capacity: bytes, ceiling, most_cached, ..Pool::default() }))
     }
 
     /// Lets leases of some kind take up to `bytes` between them.
@@ -73,11 +79,14 @@ impl Memory {
 
     /// Takes in a measurement of the process.
     pub fn observe(&self, headroom: Headroom) {
-        let Pool { capacity, leased, cached, unaccounted, ceiling, .. } = &*self.0;
+        let Pool { capacity, leased, cached, unaccounted, ceiling, most_cached, .. } = &*self.0;
         let most = leased.load(Relaxed).saturating_add_signed(headroom.for_leases);
         ceiling.store(most.clamp(capacity / LEASE_FLOOR_SHARE, *capacity), Relaxed);
-        let affordable = (leased.load(Relaxed) + cached.load(Relaxed))
-            .saturating_add_signed(headroom.for_caches);
+        let used = leased.load(Relaxed) + cached.load(Relaxed);
+        if let Ok(growth) = usize::try_from(headroom.for_growth) {
+            most_cached.store(used + growth, Relaxed);
+        }
+        let affordable = used.saturating_add_signed(headroom.for_caches);
         unaccounted.store(capacity.saturating_sub(affordable), Relaxed);
         self.wake_caches_if_crowded();
     }
@@ -89,7 +98,8 @@ impl Memory {
 
     fn room_for_caches(&self) -> usize {
         let taken = self.leased() + self.0.unaccounted.load(Relaxed);
-        self.0.capacity.saturating_sub(taken).max(self.0.capacity / CACHE_FLOOR_SHARE)
+        let room = self.0.capacity.saturating_sub(taken).min(self.0.most_cached.load(Relaxed));
+        room.max(self.0.capacity / CACHE_FLOOR_SHARE)
     }
 
     fn wake_caches_if_crowded(&self) {
@@ -289,6 +299,26 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
+    fn headroom(mebibytes: [isize; 3]) -> Headroom {
+        let [for_growth, for_caches, for_leases] = mebibytes.map(|count| count << 20);
+        Headroom { for_growth, for_caches, for_leases }
+    }
+
+    /// The process's size is the most that the cache has ever held, and what an engine has at the moment.
+    #[test]
+    fn a_cache_keeps_its_size_beside_an_engine_whose_buffers_come_and_go() {
+        let memory = Memory::new(100 * MIB);
+        let (mut cache, mut peak, mut sizes) = (memory.cache(|| {}), 0, Vec::new());
+        for engine in [0, 0, 4, 8, 8, 8, 0, 4, 8, 8] {
+            let left = 80 - engine - peak;
+            memory.observe(headroom([left - 10, left, left]));
+            sizes.push(cache.room() / MIB);
+            cache.report(cache.room());
+            peak = peak.max((cache.room() / MIB) as isize);
+        }
+        assert_eq!(sizes, [70; 10]);
+    }
+
     #[test]
     fn a_cache_yields_to_leases_and_to_what_is_measured_but_keeps_a_floor() {
         let (memory, wakes) = (Memory::new(64 * MIB), Arc::new(AtomicUsize::new(0)));
@@ -302,12 +332,12 @@ mod tests {
         assert_eq!((cache.room(), wakes.load(Relaxed)), (44 * MIB, 1));
 
         cache.report(44 * MIB);
-        memory.observe(Headroom { for_caches: -10 * MIB as isize, for_leases: MIB as isize });
+        memory.observe(headroom([-20, -10, 1]));
         assert_eq!((cache.room(), wakes.load(Relaxed)), (34 * MIB, 2));
         assert!(lease.grow(2 * MIB).is_err());
         drop(lease);
         assert_eq!(cache.room(), 54 * MIB);
-        memory.observe(Headroom { for_caches: -100 * MIB as isize, for_leases: 0 });
+        memory.observe(headroom([-110, -100, 0]));
         assert_eq!(cache.room(), 8 * MIB);
     }
 
@@ -315,7 +345,7 @@ mod tests {
     fn what_is_assured_is_granted_though_other_kinds_have_filled_the_pool() {
         let memory = Memory::new(16 * MIB);
         let _others = memory.budget(8 * MIB).charge(8 * MIB).unwrap();
-        memory.observe(Headroom { for_caches: 0, for_leases: 0 });
+        memory.observe(headroom([-10, 0, 0]));
         let budget = memory.assured_budget(8 * MIB, 2 * MIB);
         assert_eq!(budget.available(), 2 * MIB);
         let mut lease = budget.lease();

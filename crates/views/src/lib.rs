@@ -50,8 +50,8 @@ pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 use crate::limits::{
-    ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE, REGROWTH_DELAY,
-    RESIZE_INTERVAL, SHORT_QUEUE,
+    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
+    REGROWTH_DELAY, RESIZE_INTERVAL, SHORT_QUEUE,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -60,7 +60,7 @@ pub use crate::usage::{Meter, Sampler, Usage};
 
 /// How much of a worker the views may use.
 pub struct Config {
-    /// The most that the caches may take of `pool`, where they have whatever room is left. Each has half.
+    /// The most that the caches may take of `pool`, where they have whatever room is left.
     pub view_memory: usize,
     /// That pool.
     pub pool: Memory,
@@ -145,9 +145,9 @@ impl Views {
                 stream,
                 shards.clone(),
                 metrics.clone(),
-                (config.cell_bytes + config.view_memory / 2, config.keeping.max_head_bytes()),
+                (config.cell_bytes + config.view_memory, config.keeping.max_head_bytes()),
             ),
-            answers: Cache::new(config.view_memory / 2),
+            answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
             lessons: Mutex::default(),
@@ -383,16 +383,18 @@ impl Views {
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
         let mut share = config.pool.cache(move || waker.notify_one());
-        let (mut half, mut grows_at) = (0, Instant::now());
+        let (mut room, mut grows_at) = (0, Instant::now());
         loop {
-            let (offered, now) = (share.room().min(config.view_memory) / 2, Instant::now());
-            if offered < half {
-                (half, grows_at) = (offered, now + REGROWTH_DELAY);
+            let (offered, now) = (share.room().min(config.view_memory), Instant::now());
+            if offered < room {
+                (room, grows_at) = (offered, now + REGROWTH_DELAY);
             } else if now >= grows_at {
-                half = offered;
+                room = offered;
             }
-            let (keys, answer_bytes) = answers.resize(half).await;
-            let (cell_count, cell_bytes) = cells.cache.resize(config.cell_bytes + half).await;
+            let for_answers = room / ANSWERS_SHARE;
+            let (keys, answer_bytes) = answers.resize(for_answers).await;
+            let for_cells = config.cell_bytes + room - for_answers;
+            let (cell_count, cell_bytes) = cells.cache.resize(for_cells).await;
             share.report(answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));
             metrics.keys.set(keys as i64);
             metrics.bytes.set(answer_bytes as i64);

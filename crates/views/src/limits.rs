@@ -9,6 +9,9 @@ pub const MIN_SECTION_BYTES: usize = 1 << 20;
 pub const MAX_SECTIONS: usize = 64;
 /// What an entry takes in its cache's tables, apart from what it points to.
 pub const ENTRY_BYTES: usize = 200;
+/// Answers have one part in this many of the caches' room, and cells the rest. A lost answer is computed from
+/// memory, and a lost cell is fetched.
+pub const ANSWERS_SHARE: usize = 3;
 /// How often the caches look how much room they have, if nothing tells them sooner.
 pub const RESIZE_INTERVAL: Duration = Duration::from_millis(250);
 /// After they have had to shrink, they do not grow for this long. A growing cache takes whatever comes for

@@ -20,6 +20,9 @@ const FIXED_OVERHEAD: u64 = 32 * MIB;
 const ENGINE_BUFFERS: u64 = 8 * MIB;
 /// What can be allocated between two looks at the resident size, and before caches have shrunk.
 const BURST_BYTES: u64 = 24 * MIB;
+/// Caches stop growing an eighth of the memory before the target, or this much. It is for the engine's memtables
+/// and compactions, which come and go.
+const MAX_SLACK_BYTES: u64 = 320 * MIB;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How many looks have found the process above its target.
@@ -104,6 +107,7 @@ pub fn tune_allocator(total: u64) {
 pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let target = (total - BURST_BYTES - total / 16) as isize;
     let margin = (BURST_BYTES / 2 + (total - LEAST_MEMORY) / 32) as isize;
+    let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
     let mut statm = File::open("/proc/self/statm")?;
     let mut headroom = move || resident_bytes(&mut statm).map(|resident| target - resident);
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
@@ -115,7 +119,11 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
             }
             // Most excesses pass by themselves within a few looks, and what is evicted is gone.
             let for_caches = headroom.max(headroom / 4);
-            pool.observe(Headroom { for_caches, for_leases: headroom + margin });
+            pool.observe(Headroom {
+                for_growth: headroom - slack,
+                for_caches,
+                for_leases: headroom + margin,
+            });
             // An idle node with room to spare should not wake a hundred times a second.
             let bursts = (headroom / BURST_BYTES as isize).clamp(1, 10);
             std::thread::sleep(LOOK_INTERVAL * bursts as u32);
