@@ -21,6 +21,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool.
+- [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
 
 ## Dataflow and views
 
