@@ -285,7 +285,7 @@ fn tests_of(step: &Step) -> &[Expr] {
 
 impl Step {
     /// The number of columns in each row. A system table, and a list of no rows, count as having none.
-    fn width(&self) -> usize {
+    pub(crate) fn width(&self) -> usize {
         match self {
             Step::Scan(scan) => scan.columns.len(),
             Step::Pushdown(pushdown) => pushdown.project.len(),

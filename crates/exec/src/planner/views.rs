@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use weir_expr::{Expr, SortKey};
+use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
 use weir_types::{Error, Result, SqlState, Value};
 
 use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
+use super::stored::without_padding;
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 
@@ -191,7 +192,18 @@ impl Planner<'_> {
                 false if reads_view => self.stored_for_any_key(input, group, aggregates),
                 false => None,
             };
-            stored.into_iter().for_each(|stored| *plan = stored);
+            match stored {
+                Some(stored) => *plan = stored,
+                // A view was pruned for all its columns, and this may read only a few.
+                None if reads_view && !self.has_volatile => {
+                    let read =
+                        group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+                    let is_lookup =
+                        |right: &Plan, key: &[usize]| is_unique(right, key, &self.catalog);
+                    **input = without_padding(input, &Vec::from_iter(read), &is_lookup);
+                }
+                None => {}
+            }
         }
         Ok(())
     }

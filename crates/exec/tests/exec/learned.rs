@@ -359,3 +359,24 @@ fn sibling_subqueries_share_their_stored_groups() {
     assert_eq!(database.run("SELECT * FROM threads WHERE id = 1").unwrap(), ["1|2|3"]);
     assert_eq!(database.snapshot.catalog().stored_tables().count(), 1);
 }
+
+#[test]
+fn until_a_read_is_learned_it_looks_up_only_the_columns_that_it_gives() {
+    let mut database = Database::after(
+        "CREATE TABLE posts (id int PRIMARY KEY, board int, score int);
+         CREATE TABLE pins (post int PRIMARY KEY, note text);
+         INSERT INTO posts SELECT g, 1, g FROM generate_series(1, 50) g;
+         INSERT INTO pins SELECT id, 'n' || id FROM posts;
+         CREATE MATERIALIZED VIEW listed WITH (key = 'board') AS
+           SELECT p.*, upper(note) AS note FROM posts p LEFT JOIN pins ON post = id",
+    );
+    for (read, row) in [
+        ("SELECT note FROM listed WHERE board = 1 ORDER BY score DESC LIMIT 1 OFFSET 2", "N48"),
+        ("SELECT sum(score) FROM listed WHERE board = 1", "1275"),
+    ] {
+        database.snapshot.take_cost();
+        assert_eq!(database.run(read).unwrap(), [row]);
+        let (_, rows) = database.snapshot.take_cost();
+        assert!(rows < 60, "{read} read {rows} rows");
+    }
+}
