@@ -51,6 +51,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 
 - [subqueries-as-joins](subqueries-as-joins.md): how correlation is removed.
 - [the-order-of-rows](the-order-of-rows.md): aggregates, limits and results keep the order of arrays and subqueries, and views stay exact.
+- [the-order-of-foreign-keys](the-order-of-foreign-keys.md): keys act row by row as in PostgreSQL, and still read in bulk.
 - [what-a-definition-means](what-a-definition-means.md): names are resolved once, whose time zone counts, and why errors show no hidden row.
 - [functions-as-tables](functions-as-tables.md): a function is one line of a table, tested against PostgreSQL.
 - [system-tables](system-tables.md): `pg_catalog`, time zones, and what real clients taught us.

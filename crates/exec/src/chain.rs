@@ -11,7 +11,7 @@ use weir_types::Result;
 
 use crate::overlay::RowId;
 use crate::scope::Scope;
-use crate::{Due, Savepoint, Transaction, Written};
+use crate::{Savepoint, Transaction, Written};
 
 /// A transaction whose statements, until [`Chain::end`], count as one.
 pub struct Chain<'a> {
@@ -55,7 +55,6 @@ impl Chain<'_> {
         self.transaction.before_chain = None;
         // Redone one after another, its writes would see each other.
         self.transaction.scope.shared.reads.lock().forget_revisions();
-        self.transaction.check_references(Due::Now).await?;
         self.start = None;
         Ok(())
     }
@@ -64,7 +63,7 @@ impl Chain<'_> {
 impl Drop for Chain<'_> {
     fn drop(&mut self) {
         self.transaction.before_chain = None;
-        self.transaction.broken_in_chain.clear();
+        self.transaction.queue_of_chain = Default::default();
         if let Some(start) = &self.start {
             self.transaction.roll_back(start);
         }

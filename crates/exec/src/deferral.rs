@@ -35,7 +35,7 @@ pub(crate) type Suspects = BTreeMap<(TableId, Vec<usize>, IndexId), BTreeMap<Key
 
 impl Transaction {
     /// Lets deferred foreign keys wait for [`check_references`](Self::check_references), which must
-    /// then be called before the commit. Otherwise each statement checks them all.
+    /// then be called before the commit. Otherwise each statement checks them at its end.
     pub fn allow_deferral(&mut self) {
         self.modes.get_or_insert_default();
     }
@@ -71,11 +71,7 @@ impl Transaction {
     }
 
     pub(crate) fn defers(&self, key: &ForeignKey) -> bool {
-        if self.before_chain.is_some() {
-            return true;
-        }
-        let Some(modes) = &self.modes else { return false };
-        let mode = modes.named.get(&key.name).copied().or(modes.all);
+        let mode = self.modes.as_ref().and_then(|it| it.named.get(&key.name).copied().or(it.all));
         key.timing != Timing::NotDeferrable
             && mode.unwrap_or(key.timing == Timing::InitiallyDeferred)
     }
@@ -91,6 +87,15 @@ impl Transaction {
         self.lease.grow(2 * size_of::<(Key, Option<Row>)>() + bytes)?;
         let suspects = self.suspects.entry((child, key.columns.clone(), key.references));
         suspects.or_default().entry(values).or_insert(former_holder);
+        Ok(())
+    }
+
+    /// Makes the deferred checks, if no commit will.
+    pub(crate) async fn end_statement(&mut self) -> Result<()> {
+        if self.modes.is_none() && self.has_deferred() {
+            self.check_references(Due::AtCommit).await?;
+            self.suspects.clear();
+        }
         Ok(())
     }
 

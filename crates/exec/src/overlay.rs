@@ -18,6 +18,8 @@ pub(crate) struct Version {
     pub after: Option<Row>,
     /// The snapshot's row that updates made `after` from, if one of them changed its primary key.
     pub moved_from: Option<Row>,
+    /// How many writes of rows came before the one that made it.
+    pub nth: usize,
 }
 
 impl Version {

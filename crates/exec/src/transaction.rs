@@ -43,11 +43,11 @@ pub struct Transaction {
     pub(crate) scope: Scope,
     /// Each version that a write replaced, oldest first.
     undo: Vec<(RowId, Option<Version>)>,
-    /// Absent if its only statement ends it, so that nothing need wait.
+    /// Absent if its only statement ends it, so that nothing waits beyond that.
     pub(crate) modes: Option<Modes>,
     /// During a [chain](crate::Chain), what its statements read.
     pub(crate) before_chain: Option<Scope>,
-    pub(crate) broken_in_chain: crate::write::Broken,
+    pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
 }
@@ -62,7 +62,7 @@ impl Transaction {
             undo: Vec::new(),
             modes: None,
             before_chain: None,
-            broken_in_chain: Default::default(),
+            queue_of_chain: Default::default(),
             suspects: Suspects::default(),
             lease,
         }
@@ -337,7 +337,7 @@ impl Transaction {
         let replaced = Arc::make_mut(overlay).set(
             catalog,
             id.clone(),
-            Some(Version { before, after, moved_from }),
+            Some(Version { before, after, moved_from, nth: self.undo.len() }),
         );
         self.undo.push((id, replaced));
         Ok(())

@@ -237,7 +237,7 @@ impl Transaction {
             Arc::make_mut(&mut overlay).set(
                 catalog,
                 id,
-                Some(Version { before, after, moved_from: None }),
+                Some(Version { before, after, moved_from: None, nth: 0 }),
             );
         }
         overlay

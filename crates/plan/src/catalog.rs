@@ -383,6 +383,11 @@ impl Catalog {
         self.tables().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
     }
 
+    /// The [`ordinal`](ForeignKey::ordinal) of a foreign key that is made now.
+    pub fn next_key_ordinal(&self) -> u64 {
+        self.foreign_keys().map(|(_, key)| key.ordinal + 1).max().unwrap_or(0)
+    }
+
     /// Every object, ready or not.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()

@@ -157,6 +157,8 @@ pub struct ForeignKey {
     pub on_update: ReferentialAction,
     /// When it is checked.
     pub timing: Timing,
+    /// Greater than that of every foreign key that was made before it. Keys act in this order.
+    pub ordinal: u64,
 }
 
 /// When a foreign key is checked. Its actions are always taken at once.

@@ -328,7 +328,7 @@ fn only_a_whole_backup_is_restored_and_only_into_a_new_cluster() -> Result<()> {
     let empty = contents(client)?;
     fails(weir("restore", &lost, &to).output(), "not a complete backup");
     assert_damage_is_found(&dir, &to)?;
-    assert_eq!(code(client, "CALL weir_begin_restore('4:0:AAAA')"), "22023");
+    assert_eq!(code(client, "CALL weir_begin_restore('5:0:AAAA')"), "22023");
     assert_holds(client, &empty)?;
 
     let (mut restore, resume) = held_midway("restore", &dir, to[0])?;

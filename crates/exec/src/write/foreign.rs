@@ -2,208 +2,415 @@
 //!
 //! Both sides read what they rely on, the referent's presence or the referrers' absence, so of two
 //! transactions that would leave an orphan between them, the log refuses one.
+//!
+//! Where several keys reach one row, the outcome depends on their order, so that is PostgreSQL's. Each
+//! edited row adds *events* to one queue: first one for each foreign key whose referent it took away,
+//! oldest key first, and then the checks of its own references. An event sees what all before it did,
+//! and the rows that it edits add theirs at the back.
+//!
+//! A *round* is all the events that are in the queue when it begins. What they need is read together,
+//! so a cascade costs a few round trips for each level, however many rows that has.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use weir_expr::{CastContext, Context, Expr, Resolver};
-use weir_plan::{
-    Column, ForeignKey, Index, JoinKind, Plan, Premise, ReferentialAction, Table, Top,
-};
-use weir_types::{Error, HashMap, Key, Result, Row, SqlState, Value};
+use weir_plan::{Catalog, Column, ForeignKey, Index, Premise, ReferentialAction, Table};
+use weir_types::{Error, HashMap, HashSet, Key, Result, Row, SqlState, TableId, Value};
 
-use super::writer::{Edit, Writer};
-use crate::constraint::on;
+use super::referrers::{Reference, Referrers, Wanted};
+use super::writer::{Edit, Need, Writer};
+use crate::slices::pace;
 use crate::violation;
 
-/// Rounds of actions before a statement is taken to be going round in circles.
+/// Rounds before a statement is taken to be going round in circles.
 const MAX_ROUNDS: usize = 100_000;
 
-/// A foreign key, with both of its ends.
-pub(crate) struct Reference {
-    child: Arc<Table>,
-    key: ForeignKey,
-    parent: Arc<Table>,
-    index: Arc<Index>,
+/// Edits of one table that were stored together, by a statement or by an action.
+struct Batch {
+    table: Arc<Table>,
+    edits: Vec<Edit>,
 }
 
-/// Keys that rows of a parent have given up: each with its old row, and its new one if it has one.
-type Lost = HashMap<Key, (Row, Option<Row>)>;
+/// The edits whose events have yet to happen.
+#[derive(Default)]
+pub(crate) struct Queue {
+    batches: Vec<Batch>,
+    /// Whether any of them took a referent away, or lacked one. If not, no event would do anything.
+    is_needed: bool,
+}
 
-/// Foreign keys that have lost referents, and have yet to act on the rows that referred to them.
-pub(crate) type Broken = VecDeque<(Reference, Lost)>;
+/// A key that a row of a parent has given up, with the row before and, unless it was deleted, after.
+struct Loss<'a> {
+    key: Key,
+    old: &'a Row,
+    new: Option<&'a Row>,
+}
+
+impl<'a> Loss<'a> {
+    fn of(edit: &'a Edit, index: &Index) -> Option<Loss<'a>> {
+        let key = edit.disturbs(&index.columns)?;
+        Some(Loss { key, old: edit.old.as_ref()?, new: edit.new.as_ref() })
+    }
+
+    fn action(&self, key: &ForeignKey) -> ReferentialAction {
+        if self.new.is_some() { key.on_update } else { key.on_delete }
+    }
+}
+
+/// What some edits call for. They are one row's, unless [`queue_events`] keeps a batch together.
+enum Event<'a> {
+    /// The action of the foreign key with this number among the round's [`Referrers`].
+    Act(usize, &'a [Edit]),
+    /// The checks of the rows' own references.
+    Check(&'a Table, &'a [Edit]),
+}
+
+/// What an event comes to, once its referrers are known.
+enum Effect<'a> {
+    Store(Batch),
+    /// Rows still refer to a lost key. That is a fault, unless another row has taken the key.
+    Strand(Reference<'a>, Loss<'a>),
+    Check(&'a Table, &'a [Edit]),
+    Fail(Error),
+}
 
 impl Writer<'_> {
     /// Checks the references that stored `edits` make, and acts on those that they break.
     pub async fn settle(&mut self, table: &Arc<Table>, edits: &[Edit]) -> Result<()> {
-        self.check_referents(table, edits)?;
-        let broken = self.broken_by(table, edits);
-        if self.transaction.before_chain.is_some() {
-            // The actions wait for the chain's end, so that they also reach the rows of its later writes.
-            self.transaction.broken_in_chain.extend(broken);
-            return Ok(());
+        let catalog = &self.transaction.scope.catalog;
+        let lacks = |key: &ForeignKey| {
+            let mut wanted = edits.iter().filter_map(|edit| edit.gains(&key.columns));
+            wanted.any(|wanted| self.holder(referent(catalog, key), &wanted).is_none())
+        };
+        let is_needed =
+            loses_referent(catalog, table, edits) || table.foreign_keys.iter().any(lacks);
+        let batch = || Batch { table: table.clone(), edits: edits.to_vec() };
+        if self.transaction.before_chain.is_none() {
+            return if is_needed { Box::pin(self.run_rounds(vec![batch()])).await } else { Ok(()) };
         }
-        self.act(broken.into()).await
+        // The events wait for the chain's end, so that they also see the rows of its later writes.
+        if is_needed || !table.foreign_keys.is_empty() {
+            self.transaction.lease.grow(size_of_val(edits))?;
+            self.transaction.queue_of_chain.batches.push(batch());
+            self.transaction.queue_of_chain.is_needed |= is_needed;
+        }
+        Ok(())
     }
 
-    /// Takes the actions of the `broken` keys, and then of those that these break.
-    pub async fn act(&mut self, mut broken: Broken) -> Result<()> {
-        let mut unresolved = Vec::new();
+    /// Has the events happen that a chain has put off.
+    pub async fn settle_chain(&mut self) -> Result<()> {
+        let Queue { batches, is_needed } = std::mem::take(&mut self.transaction.queue_of_chain);
+        if is_needed { self.run_rounds(batches).await } else { Ok(()) }
+    }
+
+    async fn run_rounds(&mut self, mut batches: Vec<Batch>) -> Result<()> {
         for _ in 0..MAX_ROUNDS {
-            let Some((reference, lost)) = broken.pop_front() else {
-                return self.check_unreferenced(unresolved).await;
-            };
-            let (edits, left) = self.actions(&reference, &lost).await?;
-            if !edits.is_empty() {
-                self.transaction.rely_on([Premise::Referrers(reference.parent.id)]);
-            }
-            let edits = self.store(&reference.child, edits).await?;
-            self.check_referents(&reference.child, &edits)?;
-            broken.extend(self.broken_by(&reference.child, &edits));
-            if left {
-                unresolved.push((reference, lost));
+            batches = self.round(&batches).await?;
+            if batches.is_empty() {
+                return self.transaction.end_statement().await;
             }
         }
         Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "foreign key actions cascade too deeply"))
     }
 
-    fn check_referents(&mut self, table: &Table, edits: &[Edit]) -> Result<()> {
+    /// Has the events of `batches` happen, and gives the edits that they make.
+    async fn round(&mut self, batches: &[Batch]) -> Result<Vec<Batch>> {
         let catalog = self.transaction.scope.catalog.clone();
-        for key in &table.foreign_keys {
-            let index = catalog.index(key.references).expect("a foreign key has a referent");
-            for edit in edits {
-                if let (Some(wanted), Some(row)) = (edit.gains(&key.columns), &edit.new)
-                    && self.holder(index, &wanted).is_none()
-                {
-                    if !self.transaction.defers(key) {
-                        let parent = self.transaction.scope.table(index.table)?;
-                        return Err(violation::orphan(table, key, parent, row));
+        let (references, events) = queue_events(&catalog, batches).await;
+        // The edits are worked out before any is stored, so that all their keys can be fetched at once.
+        let effects = self.effects(&references, &events).await?;
+        self.fetch_for_effects(&catalog, &effects).await?;
+
+        let mut next = Vec::new();
+        for (at, effect) in effects.into_iter().enumerate() {
+            match effect {
+                Effect::Store(Batch { table, edits }) => {
+                    next.push(Batch { edits: self.store(&table, edits).await?, table });
+                }
+                Effect::Strand(reference, Loss { key, old, .. }) => {
+                    let overlay = &self.transaction.scope.overlay;
+                    if overlay.rows(&catalog, reference.index, &key).next().is_none() {
+                        return Err(still_referenced(reference, old));
                     }
-                    self.transaction.suspect((table.id, key), wanted, None)?;
+                }
+                Effect::Check(table, edits) => self.check_referents(&catalog, table, edits).await?,
+                Effect::Fail(error) => return Err(error),
+            }
+            pace(at).await;
+        }
+        Ok(next)
+    }
+
+    /// What `events` come to, in order, up to the first that is sure to fail.
+    async fn effects<'a>(
+        &mut self,
+        references: &[Reference<'a>],
+        events: &[Event<'a>],
+    ) -> Result<Vec<Effect<'a>>> {
+        let wanted = |&reference| Wanted { reference, lost: Vec::new(), acts: false };
+        let mut wanted = Vec::from_iter(references.iter().map(wanted));
+        for (at, event) in events.iter().enumerate() {
+            let Event::Act(number, edits) = *event else { continue };
+            let Wanted { reference, lost, acts } = &mut wanted[number];
+            for loss in edits.iter().filter_map(|edit| Loss::of(edit, reference.index)) {
+                match loss.action(reference.key) {
+                    ReferentialAction::NoAction if self.transaction.defers(reference.key) => {
+                        continue;
+                    }
+                    ReferentialAction::NoAction | ReferentialAction::Restrict => {}
+                    _ => *acts = true,
+                }
+                lost.push(loss.old);
+            }
+            pace(at).await;
+        }
+        let mut referrers = Referrers::read(self, &wanted).await?;
+
+        let mut effects = Vec::new();
+        for (at, event) in events.iter().enumerate() {
+            match *event {
+                Event::Check(table, edits) => effects.push(Effect::Check(table, edits)),
+                Event::Act(number, edits) => {
+                    let reference = (number, references[number]);
+                    match self.act(reference, edits, &mut referrers).await {
+                        Ok(more) => effects.extend(more),
+                        // The effects before it may have an error of their own, which comes first.
+                        Err(error) => {
+                            effects.push(Effect::Fail(error));
+                            break;
+                        }
+                    }
                 }
             }
+            pace(at).await;
         }
-        Ok(())
+        Ok(effects)
     }
 
-    fn broken_by(&self, parent: &Arc<Table>, edits: &[Edit]) -> Vec<(Reference, Lost)> {
-        let catalog = &self.transaction.scope.catalog;
-        let mut broken = Vec::new();
-        for index in catalog.indexes_of(parent.id).iter().filter(|index| index.unique) {
-            let loss =
-                |e: &Edit| Some((e.disturbs(&index.columns)?, (e.old.clone()?, e.new.clone())));
-            if edits.iter().all(|edit| edit.disturbs(&index.columns).is_none()) {
-                continue;
-            }
-            for (child, key) in catalog.foreign_keys().filter(|(_, key)| key.references == index.id)
-            {
-                let (child, key) = (child.clone(), key.clone());
-                let reference =
-                    Reference { child, key, parent: parent.clone(), index: index.clone() };
-                broken.push((reference, edits.iter().filter_map(loss).collect()));
-            }
-        }
-        broken
-    }
-
-    /// The edits that the foreign key calls for, and whether they may leave any referrer as it is.
-    async fn actions(&mut self, reference: &Reference, lost: &Lost) -> Result<(Vec<Edit>, bool)> {
+    /// What one foreign key does about the keys that `edits` of its parent give up.
+    async fn act<'a>(
+        &mut self,
+        (number, reference): (usize, Reference<'a>),
+        edits: &'a [Edit],
+        referrers: &mut Referrers<'a>,
+    ) -> Result<Vec<Effect<'a>>> {
         let Reference { child, key, parent, index } = reference;
-        let waits = |action| action == ReferentialAction::NoAction;
-        if waits(key.on_delete) && waits(key.on_update) {
-            return Ok((Vec::new(), true));
+        let losses = Vec::from_iter(edits.iter().filter_map(|edit| Loss::of(edit, index)));
+        let (mut slots, mut made) = (Vec::new(), Vec::new());
+        for loss in &losses {
+            match loss.action(key) {
+                ReferentialAction::Restrict if referrers.exist(number, &loss.key) => {
+                    return Err(still_referenced(reference, loss.old));
+                }
+                ReferentialAction::Restrict | ReferentialAction::NoAction => continue,
+                _ => {}
+            }
+            for (slot, row) in referrers.of(number, &loss.key) {
+                slots.push(slot);
+                made.push(self.follow(reference, loss, row).await?);
+                pace(made.len()).await;
+            }
         }
-        let (mut edits, mut left) = (Vec::new(), false);
-        for row in self.read(&referrers(reference, lost)).await? {
-            let (old, new) = &lost[&row.key(&key.columns)];
-            let values = match (if new.is_some() { key.on_update } else { key.on_delete }, new) {
-                (ReferentialAction::NoAction, _) => {
-                    left = true;
-                    continue;
-                }
-                (ReferentialAction::Restrict, _) => return Err(still_referenced(reference, old)),
-                (ReferentialAction::Cascade, None) => {
-                    edits.push(Edit::delete(row));
-                    continue;
-                }
-                (ReferentialAction::Cascade, Some(new)) => {
-                    let assign = |(&from, &to): (&usize, &usize)| {
-                        assigned(&new[from], &parent.columns[from], &child.columns[to])
-                    };
-                    let values: Row = index
-                        .columns
-                        .iter()
-                        .zip(&key.columns)
-                        .map(assign)
-                        .collect::<Result<_>>()?;
-                    // Rounding can lead back to the key that the parent has just given up.
-                    left |= Key::of(values.iter()) == row.key(&key.columns);
-                    values
-                }
-                (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
-                (ReferentialAction::SetDefault, _) => {
-                    // PostgreSQL would compute it in the writer's zone, which is not known here.
-                    let mut written =
-                        key.columns.iter().flat_map(|&c| &child.columns[c].default_definition);
-                    if written.any(|definition| definition.uses_zone) {
-                        return Err(Error::unsupported(
-                            "SET DEFAULT to a value that depends on the time zone",
-                        ));
-                    }
-                    left = true;
-                    self.transaction
-                        .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
-                    let default =
-                        |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
-                    let defaults: Vec<Expr> = key.columns.iter().map(default).collect();
-                    self.compute(&defaults, &[Row::default()]).await?.remove(0)
-                }
+        for (at, (slot, edit)) in slots.into_iter().zip(&made).enumerate() {
+            referrers.replace(child, slot, edit.new.as_ref());
+            pace(at).await;
+        }
+
+        let mut effects = Vec::new();
+        if !made.is_empty() {
+            self.transaction.rely_on([Premise::Referrers(parent.id)]);
+            effects.push(Effect::Store(Batch { table: child.clone(), edits: made }));
+        }
+        // An action too can leave a row at the lost key: by a default, or by rounding the new key.
+        for loss in losses {
+            let may_wait = match loss.action(key) {
+                ReferentialAction::NoAction => true,
+                ReferentialAction::Cascade => referrers.exist(number, &loss.key),
+                // What `SET DEFAULT` leaves behind is checked at once, as in PostgreSQL.
+                _ => false,
             };
-            let mut changed = row.to_vec();
-            key.columns
-                .iter()
-                .zip(values.iter())
-                .for_each(|(&c, value)| changed[c] = value.clone());
-            edits.push(Edit::new(child, Some(row), changed.into()));
+            if may_wait && self.transaction.defers(key) {
+                self.transaction.suspect((child.id, key), loss.key, Some(loss.old.clone()))?;
+            } else if referrers.exist(number, &loss.key) {
+                effects.push(Effect::Strand(reference, loss));
+            }
         }
-        Ok((edits, left))
+        Ok(effects)
     }
 
-    /// A key may still be referred to if some other row has taken it meanwhile.
-    async fn check_unreferenced(&mut self, unresolved: Vec<(Reference, Lost)>) -> Result<()> {
-        for (reference, mut lost) in unresolved {
-            if self.transaction.defers(&reference.key) {
-                // What `SET DEFAULT` leaves behind is checked at once, as in PostgreSQL.
-                let ForeignKey { on_update, on_delete, .. } = reference.key;
-                let waits = |_: &Key, (_, new): &mut (Row, Option<Row>)| {
-                    new.as_ref().map_or(on_delete, |_| on_update) != ReferentialAction::SetDefault
+    /// The edit that an action makes of a `row` that refers to a lost key.
+    async fn follow(
+        &mut self,
+        reference: Reference<'_>,
+        loss: &Loss<'_>,
+        row: Row,
+    ) -> Result<Edit> {
+        let Reference { child, key, parent, index } = reference;
+        let values: Row = match (loss.action(key), loss.new) {
+            (ReferentialAction::Cascade, None) => return Ok(Edit::delete(row)),
+            (ReferentialAction::Cascade, Some(new)) => {
+                let assign = |(&from, &to): (&usize, &usize)| {
+                    assigned(&new[from], &parent.columns[from], &child.columns[to])
                 };
-                for (values, (old, _)) in lost.extract_if(waits) {
-                    self.transaction.suspect(
-                        (reference.child.id, &reference.key),
-                        values,
-                        Some(old),
-                    )?;
-                }
-                if lost.is_empty() {
-                    continue;
-                }
+                index.columns.iter().zip(&key.columns).map(assign).collect::<Result<_>>()?
             }
-            let scope = &self.transaction.scope;
-            lost.retain(|key, _| {
-                scope.overlay.rows(&scope.catalog, &reference.index, key).next().is_none()
-            });
-            let first = Top { limit: Some(Expr::literal(1_i64)), ..Default::default() };
-            if let Some(row) = self.read(&referrers(&reference, &lost).top_k(first)).await?.first()
+            (ReferentialAction::SetNull, _) => vec![Value::Null; key.columns.len()].into(),
+            (ReferentialAction::SetDefault, _) => {
+                // PostgreSQL would compute it in the writer's zone, which is not known here.
+                let mut written =
+                    key.columns.iter().flat_map(|&c| &child.columns[c].default_definition);
+                if written.any(|definition| definition.uses_zone) {
+                    return Err(Error::unsupported(
+                        "SET DEFAULT to a value that depends on the time zone",
+                    ));
+                }
+                self.transaction
+                    .rely_on(key.columns.iter().map(|&c| Premise::Default(child.id, c)));
+                let default = |&c: &usize| child.columns[c].default.clone().unwrap_or(Expr::NULL);
+                let defaults: Vec<Expr> = key.columns.iter().map(default).collect();
+                self.compute(&defaults, &[Row::default()]).await?.remove(0)
+            }
+            (ReferentialAction::NoAction | ReferentialAction::Restrict, _) => {
+                unreachable!("they edit no row")
+            }
+        };
+        let mut changed = row.to_vec();
+        key.columns.iter().zip(values.iter()).for_each(|(&c, value)| changed[c] = value.clone());
+        Ok(Edit::new(child, Some(row), changed.into()))
+    }
+
+    /// Fetches every key that `effects` will look for.
+    async fn fetch_for_effects(&mut self, catalog: &Catalog, effects: &[Effect<'_>]) -> Result<()> {
+        let mut stored = BTreeMap::<TableId, (&Table, Vec<Edit>)>::new();
+        let mut referents = Vec::new();
+        for (at, effect) in effects.iter().enumerate() {
+            match effect {
+                Effect::Store(Batch { table, edits }) => {
+                    let (_, all) = stored.entry(table.id).or_insert((table, Vec::new()));
+                    all.extend(edits.iter().filter(|edit| edit.new.is_some()).cloned());
+                }
+                Effect::Check(table, edits) => {
+                    for (edit, key) in edits.iter().cartesian_product(&table.foreign_keys) {
+                        let wanted = self.checked_key(edit, key);
+                        referents
+                            .extend(wanted.map(|it| (referent(catalog, key), it, Need::Presence)));
+                    }
+                }
+                Effect::Strand(..) | Effect::Fail(_) => {}
+            }
+            pace(at).await;
+        }
+        for (table, edits) in stored.into_values() {
+            self.fetch_for(table, &edits).await?;
+        }
+        self.fetch(referents).await
+    }
+
+    /// The referent that must exist when the checks of `edit` have their turn.
+    ///
+    /// A row that is written again has all its references checked, changed or not, because the checks
+    /// of its earlier version are passed over. Those of a deferred key are not.
+    fn checked_key(&self, edit: &Edit, key: &ForeignKey) -> Option<Key> {
+        if edit.rewrites.is_some() && !self.transaction.defers(key) {
+            return Some(edit.new.as_ref()?.key(&key.columns)).filter(|key| !key.has_null());
+        }
+        edit.gains(&key.columns)
+    }
+
+    async fn check_referents(
+        &mut self,
+        catalog: &Catalog,
+        table: &Table,
+        edits: &[Edit],
+    ) -> Result<()> {
+        let keys = table.foreign_keys.iter().sorted_by_key(|key| key.ordinal);
+        for (at, (edit, key)) in edits.iter().cartesian_product(keys).enumerate() {
+            let index = referent(catalog, key);
+            if let (Some(wanted), Some(row)) = (self.checked_key(edit, key), &edit.new)
+                && self.holder(index, &wanted).is_none()
             {
-                return Err(still_referenced(
-                    &reference,
-                    &lost[&row.key(&reference.key.columns)].0,
-                ));
+                if self.transaction.defers(key) {
+                    self.transaction.suspect((table.id, key), wanted, None)?;
+                } else if self.is_latest(table, row) {
+                    let parent = self.transaction.scope.table(index.table)?;
+                    return Err(violation::orphan(table, key, parent, row));
+                }
             }
+            pace(at).await;
         }
         Ok(())
     }
+
+    /// Whether a `row` that was stored has been neither deleted nor written again, even with the same values.
+    fn is_latest(&self, table: &Table, row: &Row) -> bool {
+        let id = (table.id, row.key(&self.primary(table).columns));
+        let latest = self.transaction.scope.overlay.get(&id).and_then(|it| it.after.as_ref());
+        latest.is_some_and(|latest| std::ptr::eq(&latest[..], &row[..]))
+    }
+}
+
+/// The events of `batches` in their order, and the foreign keys that those name by number.
+async fn queue_events<'a>(
+    catalog: &'a Catalog,
+    batches: &'a [Batch],
+) -> (Vec<Reference<'a>>, Vec<Event<'a>>) {
+    let (mut references, mut events, mut numbers) = (Vec::new(), Vec::new(), HashMap::default());
+    let mut rows = 0..;
+    for Batch { table, edits } in batches {
+        let numbers = numbers.entry(table.id).or_insert_with(|| {
+            let first = references.len();
+            references.extend(references_to(catalog, table));
+            first..references.len()
+        });
+        // Row by row, a referrer that followed its parent to a key would move on with that key's
+        // former holder. PostgreSQL refuses such a statement. Here its rows have their events together.
+        let is_one = references[numbers.clone()].iter().any(|it| takes_early(edits, it.index));
+        for edits in edits.chunks(if is_one { edits.len() } else { 1 }) {
+            for number in numbers.clone() {
+                let columns = &references[number].index.columns;
+                if edits.iter().any(|edit| edit.disturbs(columns).is_some()) {
+                    events.push(Event::Act(number, edits));
+                }
+            }
+            if !table.foreign_keys.is_empty() && edits.iter().any(|edit| edit.new.is_some()) {
+                events.push(Event::Check(table, edits));
+            }
+            pace(rows.next().expect("it has no end")).await;
+        }
+    }
+    (references, events)
+}
+
+/// Whether one of `edits` takes a key of `index` that only a later one gives up.
+fn takes_early(edits: &[Edit], index: &Index) -> bool {
+    let mut taken = HashSet::default();
+    edits.iter().any(|edit| {
+        let is_taken = !taken.is_empty()
+            && edit.disturbs(&index.columns).is_some_and(|key| taken.contains(&key));
+        taken.extend(edit.gains(&index.columns));
+        is_taken
+    })
+}
+
+/// The foreign keys that refer to `parent`, oldest first.
+fn references_to<'a>(catalog: &'a Catalog, parent: &'a Table) -> Vec<Reference<'a>> {
+    let reference = |(child, key)| Reference { child, key, parent, index: referent(catalog, key) };
+    let references = catalog.foreign_keys().map(reference).filter(|it| it.index.table == parent.id);
+    references.sorted_by_key(|it| it.key.ordinal).collect()
+}
+
+/// Whether `edits` give up a key that a foreign key can refer to.
+fn loses_referent(catalog: &Catalog, table: &Table, edits: &[Edit]) -> bool {
+    catalog.indexes_of(table.id).iter().filter(|index| index.unique).any(|index| {
+        edits.iter().any(|edit| edit.disturbs(&index.columns).is_some())
+            && catalog.foreign_keys().any(|(_, key)| key.references == index.id)
+    })
+}
+
+fn referent<'a>(catalog: &'a Catalog, key: &ForeignKey) -> &'a Index {
+    catalog.index(key.references).expect("a foreign key has a referent")
 }
 
 /// A `value` of one column, as another would store it: rounded, or refused if it does not fit.
@@ -213,17 +420,6 @@ fn assigned(value: &Value, from: &Column, to: &Column) -> Result<Value> {
     to.rounded(value).eval(&[], &Context::default())
 }
 
-/// The rows of the child that refer to a `lost` key.
-fn referrers(Reference { child, key, index, .. }: &Reference, lost: &Lost) -> Plan {
-    let literals = |(old, _): &(Row, _)| {
-        index.columns.iter().map(|&c| Expr::Literal(old[c].clone())).collect()
-    };
-    let keys =
-        Plan::Constant { rows: lost.values().map(literals).collect(), width: key.columns.len() };
-    let rows = Plan::Table { id: child.id, width: child.columns.len() };
-    rows.join(JoinKind::Semi, keys, on(key), None)
-}
-
-fn still_referenced(Reference { child, key, parent, index }: &Reference, row: &Row) -> Error {
+fn still_referenced(Reference { child, key, parent, index }: Reference, row: &Row) -> Error {
     violation::still_referenced((parent, index), (child, key), row)
 }

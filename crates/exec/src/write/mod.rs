@@ -2,6 +2,7 @@
 
 mod amend;
 mod foreign;
+mod referrers;
 mod writer;
 
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use weir_plan::{
 use weir_types::{HashSet, Result, Row, TableId, fuel};
 
 use self::amend::Candidate;
-pub(crate) use self::foreign::Broken;
+pub(crate) use self::foreign::Queue;
 use self::writer::{Edit, Writer};
 use crate::overlay::fit;
 use crate::recheck::check_dropped;
@@ -124,11 +125,10 @@ impl Transaction {
         writer.conclude(rows, delete.returning.as_ref()).await
     }
 
-    /// Takes the actions of foreign keys that a chain has put off.
+    /// Takes the actions and makes the checks of foreign keys that a chain has put off.
     pub(crate) async fn act_after_chain(&mut self, context: &Context<'_>) -> Result<()> {
-        let broken = std::mem::take(&mut self.broken_in_chain);
         let mut writer = Writer::new(self, context);
-        writer.act(broken).await?;
+        writer.settle_chain().await?;
         writer.keep(Written::default());
         Ok(())
     }

@@ -22,9 +22,12 @@ const ADDED_ROWS: usize = 8 * BATCH_ROWS;
 const FETCHED_BYTES: usize = 5 * size_of::<(IndexId, Key, Vec<Row>)>();
 
 /// What happens to one row.
+#[derive(Clone)]
 pub(super) struct Edit {
     pub old: Option<Row>,
     pub new: Option<Row>,
+    /// Which of the transaction's own writes made `old`, if one did. It is known once the edit is stored.
+    pub rewrites: Option<usize>,
 }
 
 impl Edit {
@@ -38,11 +41,11 @@ impl Edit {
                 .cloned()
                 .collect();
         }
-        Edit { old, new: Some(new) }
+        Edit { old, new: Some(new), rewrites: None }
     }
 
     pub fn delete(old: Row) -> Edit {
-        Edit { old: Some(old), new: None }
+        Edit { old: Some(old), new: None, rewrites: None }
     }
 
     /// The key in `columns` that the row takes on, unless it has a NULL.
@@ -86,7 +89,7 @@ fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
 
 /// What a key is fetched for.
 #[derive(Clone, Copy, PartialEq)]
-enum Need {
+pub(super) enum Need {
     Row,
     /// A reference needs only that some row has the key, so updates of that row do not conflict with it.
     Presence,
@@ -129,7 +132,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Makes the edits, and hands them back. Keys must be unique once all are made, not in between.
-    pub async fn store(&mut self, table: &Table, edits: Vec<Edit>) -> Result<Vec<Edit>> {
+    pub async fn store(&mut self, table: &Table, mut edits: Vec<Edit>) -> Result<Vec<Edit>> {
         self.fetch_for(table, &edits).await?;
         let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
         let unique = || catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
@@ -137,6 +140,15 @@ impl<'a> Writer<'a> {
         let leaves = |edit: &Edit| {
             unique().try_fold(false, |left, index| if left { Ok(true) } else { edit.leaves(index) })
         };
+        let overlay = &self.transaction.scope.overlay;
+        if overlay.touches(table.id) {
+            for (at, edit) in edits.iter_mut().enumerate() {
+                edit.rewrites = edit.old.as_ref().and_then(|old| Some(overlay.get(&id(old))?.nth));
+                pace(at).await;
+            }
+            // PostgreSQL puts a row that it writes behind the others, and that is the order of their events.
+            edits.sort_by_key(|edit| edit.rewrites);
+        }
         let shared = self.transaction.scope.shared.clone();
         // By their place in `edits`, the snapshot's rows that end up under another primary key.
         let mut moved = HashMap::default();
@@ -247,7 +259,8 @@ impl<'a> Writer<'a> {
         self.fetch(wanted).await
     }
 
-    async fn fetch(&mut self, wanted: Vec<(&Index, Key, Need)>) -> Result<()> {
+    /// Fetches these keys, but for those that it already has.
+    pub async fn fetch(&mut self, wanted: Vec<(&Index, Key, Need)>) -> Result<()> {
         let shared = self.transaction.scope.shared.clone();
         let (mut lookups, mut unbuilt) = (Vec::new(), Vec::new());
         for (at, (index, key, need)) in wanted.into_iter().enumerate() {

@@ -45,6 +45,50 @@ fn a_write_by_primary_key_makes_one_request() {
     }
 }
 
+/// Users who follow each other, with a note on each follow, and 20,000 posts by the last of them.
+fn followers() -> Database {
+    Database::after(
+        "CREATE TABLE users (id int PRIMARY KEY);
+         CREATE TABLE follows (
+           source int REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE,
+           target int REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE,
+           PRIMARY KEY (source, target));
+         CREATE TABLE notes (id int PRIMARY KEY, source int, target int,
+           FOREIGN KEY (source, target) REFERENCES follows ON DELETE SET NULL ON UPDATE CASCADE);
+         CREATE TABLE posts (id int PRIMARY KEY, author int REFERENCES users);
+         INSERT INTO users SELECT generate_series(1, 2001);
+         INSERT INTO follows SELECT g, g % 2000 + 1 FROM generate_series(1, 2000) g;
+         INSERT INTO notes SELECT source, source, target FROM follows;
+         INSERT INTO posts SELECT g, 2001 FROM generate_series(1, 20000) g",
+    )
+}
+
+#[test]
+fn a_cascade_makes_no_request_for_each_row() {
+    let database = followers();
+    for sql in [
+        "DELETE FROM users WHERE id <= 2000",
+        // Each follow is moved twice, to a key that no row or event had before.
+        "UPDATE users SET id = id + 5000 WHERE id <= 2000",
+        "UPDATE users SET id = 2001 - id WHERE id <= 2000",
+    ] {
+        let (requests, _) = cost(&mut database.copy(), sql);
+        println!("{requests} {sql}");
+        assert!(requests < 200, "{requests} requests for {sql}");
+    }
+}
+
+#[test]
+fn a_key_that_forbids_a_deletion_reads_few_of_its_rows() {
+    let mut database = followers();
+    database.snapshot.take_cost();
+    let error = database.run("DELETE FROM users WHERE id = 2001").unwrap_err();
+    assert_eq!(error.code, SqlState::FOREIGN_KEY_VIOLATION);
+    let (_, rows) = database.snapshot.take_cost();
+    println!("{rows} rows");
+    assert!(rows < 200, "{rows} rows");
+}
+
 #[test]
 fn a_key_reaches_the_tables_through_every_operator() {
     let mut database = stories();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
-use weir_exec::{MemorySnapshot, Savepoint, Transaction, advise};
+use weir_exec::{Due, MemorySnapshot, Savepoint, Transaction, advise};
 use weir_expr::Context;
 use weir_plan::{Catalog, Constraint, Edit};
 use weir_sql::ddl::unused;
@@ -63,6 +63,10 @@ impl Open {
                     block_on(self.transaction.verify(&constraint, 0))?;
                 }
             }
+            Statement::SetConstraints { names, deferred } => {
+                self.transaction.set_constraints(names, *deferred)?;
+                block_on(self.transaction.check_references(Due::Now))?;
+            }
             Statement::Savepoint(name) => {
                 self.savepoints.push((
                     name.clone(),
@@ -120,10 +124,14 @@ impl Database {
 
     pub fn run(&mut self, sql: &str) -> Result<Vec<String>> {
         match (sql, &mut self.open) {
-            ("BEGIN", _) => self.open = Some(self.begin()),
+            ("BEGIN", _) => {
+                let open = self.begin();
+                self.open.insert(open).transaction.allow_deferral();
+            }
             ("ROLLBACK", _) => self.open = None,
             ("COMMIT", open) => {
                 let open = open.take().unwrap();
+                block_on(open.transaction.check_references(Due::AtCommit))?;
                 self.commit(open);
             }
             (_, Some(open)) => return open.run(sql),

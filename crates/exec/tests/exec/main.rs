@@ -10,6 +10,7 @@ mod generate;
 mod isolation;
 mod learned;
 mod oracle;
+mod random_keys;
 mod random_reads;
 mod random_views;
 mod recheck;

@@ -323,6 +323,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         on_delete,
         timing: weir_plan::Timing::NotDeferrable,
         on_update,
+        ordinal: 0,
     });
     let dropped = [ObjectId::Table(VOTES), ObjectId::Index(PRIMARY), ObjectId::Index(BY_STORY)];
     for (edits, refuses) in [

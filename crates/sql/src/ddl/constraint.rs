@@ -180,6 +180,7 @@ impl Editor {
             on_delete,
             on_update,
             timing: declared.timing,
+            ordinal: self.catalog.next_key_ordinal(),
         };
         self.edit_table(table.id, |table| table.foreign_keys.push(key));
         Ok(())

@@ -21,7 +21,7 @@ use crate::ast::{self, bail};
 
 /// To be raised whenever the encoding of anything in an [`Image`] changes. A test restores an image
 /// that is checked in, and fails if that no longer means what it did.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second.

@@ -43,7 +43,25 @@ impl Editor {
         })?;
         self.retype_default_and_checks(table.id, number)?;
         self.retype_predicates(table.id, number)?;
+        self.renumber_foreign_keys(table.id, number);
         self.retype_identity(table.id, number)
+    }
+
+    /// PostgreSQL makes the foreign keys from and to the column anew, so from now on they act last.
+    fn renumber_foreign_keys(&mut self, id: TableId, number: usize) {
+        let catalog = self.catalog.clone();
+        let has_column = |table, columns: &[usize]| table == id && columns.contains(&number);
+        let mut keys = Vec::from_iter(catalog.foreign_keys().filter(|(child, key)| {
+            has_column(child.id, &key.columns)
+                || catalog.index(key.references).is_some_and(|to| has_column(to.table, &to.columns))
+        }));
+        keys.sort_by_key(|(_, key)| key.ordinal);
+        for (ordinal, (child, key)) in (catalog.next_key_ordinal()..).zip(keys) {
+            self.edit_table(child.id, |child| {
+                let same = child.foreign_keys.iter_mut().filter(|it| it.name == key.name);
+                same.for_each(|key| key.ordinal = ordinal);
+            });
+        }
     }
 
     /// A check that comes out differently is a new one to the migration, which tests the old rows.

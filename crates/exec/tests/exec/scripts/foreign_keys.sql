@@ -87,3 +87,29 @@ UPDATE amounts SET n = 1.00 WHERE n = 1;
 UPDATE amounts SET n = 2.00 WHERE n = 2;
 UPDATE amounts SET n = n;
 SELECT * FROM payments;
+
+-- Keys act in the order in which they were written, and the rows of a cascade wait for the rest.
+CREATE TABLE root (id int PRIMARY KEY);
+CREATE TABLE forbids_first (id int PRIMARY KEY, a int, FOREIGN KEY (a) REFERENCES root, b int REFERENCES root ON DELETE CASCADE);
+CREATE TABLE deletes_first (id int PRIMARY KEY, a int REFERENCES root ON DELETE CASCADE, b int REFERENCES root ON DELETE RESTRICT);
+CREATE TABLE middle (id int PRIMARY KEY REFERENCES root ON DELETE CASCADE);
+CREATE TABLE bottom (id int PRIMARY KEY REFERENCES middle ON DELETE CASCADE, a int REFERENCES root);
+INSERT INTO root SELECT generate_series(1, 3);
+INSERT INTO forbids_first VALUES (1, 1, 1);
+INSERT INTO deletes_first VALUES (1, 2, 2);
+INSERT INTO middle VALUES (3);
+INSERT INTO bottom VALUES (3, 3);
+DELETE FROM root WHERE id = 1;
+DELETE FROM root WHERE id = 2;
+DELETE FROM root WHERE id = 3;
+SELECT * FROM root;
+
+-- A default is set by one cascade before a longer one deletes the row, whichever parent goes first.
+CREATE TABLE top (id int PRIMARY KEY, up int);
+CREATE TABLE side (id int PRIMARY KEY, up int NOT NULL);
+INSERT INTO top SELECT g, g % 2 FROM generate_series(0, 3) g;
+INSERT INTO side VALUES (1, 1), (3, 1), (5, 3);
+ALTER TABLE side ADD FOREIGN KEY (up) REFERENCES top ON DELETE CASCADE;
+ALTER TABLE top ADD FOREIGN KEY (up) REFERENCES top ON DELETE CASCADE;
+ALTER TABLE side ADD FOREIGN KEY (up) REFERENCES side ON DELETE SET DEFAULT;
+DELETE FROM top WHERE id < 2;
