@@ -194,7 +194,7 @@ impl<'a> Statements<'a> {
         let constraint = match self.dice.below(8) {
             0 if column.starts_with('i') => "UNIQUE".into(),
             1 if column.starts_with('i') => format!("CHECK ({column} > 0)"),
-            2 if column.starts_with('i') => format!("REFERENCES {}", self.referenced(table, 1)?.1),
+            2 if column.starts_with('i') => format!("REFERENCES {}", self.referenced(1)?.1),
             _ => return Some(format!("ADD {}", self.definition(column))),
         };
         Some(format!(
@@ -312,7 +312,7 @@ impl<'a> Statements<'a> {
         let second =
             self.dice.any(table.columns("i")).filter(|it| it.name != first && it.name != "id");
         let columns = [first].into_iter().chain(second.map(|it| it.name.as_str())).collect_vec();
-        let (width, referenced) = self.referenced(table, columns.len())?;
+        let (width, referenced) = self.referenced(columns.len())?;
         Some(format!(
             "ADD CONSTRAINT {name} FOREIGN KEY ({}) REFERENCES {referenced}",
             columns[..width].join(", ")
@@ -320,7 +320,7 @@ impl<'a> Statements<'a> {
     }
 
     /// The number of columns of some key, up to `max_width`, and what follows `REFERENCES` for it.
-    fn referenced(&self, child: &Relation, max_width: usize) -> Option<(usize, String)> {
+    fn referenced(&self, max_width: usize) -> Option<(usize, String)> {
         let (dice, parent) = (self.dice, self.dice.any(self.catalog.relations("t"))?);
         let unique = self
             .catalog
@@ -331,16 +331,12 @@ impl<'a> Statements<'a> {
             .map(|part| part.columns())
             .filter(|key| key.len() <= max_width && key.iter().all(|it| it.starts_with('i')));
         let key = dice.any(keys).filter(|_| dice.one_in(2)).unwrap_or_else(|| vec!["id".into()]);
-        // If one key cascades from a row and another forbids its deletion, the outcome depends on
-        // which acts first. So all the keys that refer to one table have the same actions.
+        // If one key cascades from a row and another forbids the deletion of a second, the outcome depends
+        // on where PostgreSQL has the two on disk. So all the keys that refer to one table have the same actions.
         let mut actions = self.habits.actions.borrow_mut();
         let actions = actions.entry(parent.name.clone()).or_insert_with(|| {
             format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS))
         });
-        // Likewise if one key of a row deletes it and another changes it, or forbids the deletion.
-        let mut deletes = self.habits.is_deleted_by_keys.borrow_mut();
-        let cascades = actions.starts_with("ON DELETE CASCADE");
-        (*deletes.entry(child.name.clone()).or_insert(cascades) == cascades).then_some(())?;
         // PostgreSQL checks the outcome of `SET DEFAULT` at once even for a deferred key, and Weir does not.
         let timing = if actions.contains("DEFAULT") {
             ""

@@ -25,8 +25,6 @@ pub struct Habits {
     factors: RefCell<BTreeMap<&'static str, usize>>,
     /// The actions of the foreign keys that refer to each table.
     pub actions: RefCell<BTreeMap<String, String>>,
-    /// For each table with foreign keys, whether they delete its rows.
-    pub is_deleted_by_keys: RefCell<BTreeMap<String, bool>>,
 }
 
 /// What was used or seen last, the latest first.
