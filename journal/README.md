@@ -28,6 +28,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [pulling-answers](pulling-answers.md): why changes are no longer pushed to held keys, how an answer knows that it is out of date, and what a later prototype found.
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
+- [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.
 - [learning-by-waste](learning-by-waste.md): which wasteful reads are worth a build, in what order, and how a build is paced.
 - [keeping-plans](keeping-plans.md): every step of a migration had each worker plan all its statements again, which set the held rate.
 - [windows-of-time](windows-of-time.md): counts over the last day are stored too, and entries in the log move their edge.
