@@ -57,6 +57,12 @@ impl AggregateFunction {
         }
     }
 
+    /// Whether a few large values can give a result that is too large. A `bigint` is the sum of smaller integers.
+    pub fn can_overflow(&self) -> bool {
+        use AggregateFunction::{BoolAnd, BoolOr, Count, Max, Min, Sum};
+        !matches!(self, Count | Sum(Type::Int8) | Min | Max | BoolAnd | BoolOr)
+    }
+
     /// Whether the order of the rows can matter.
     pub fn is_ordered(&self) -> bool {
         matches!(

@@ -71,7 +71,12 @@ impl Plan {
         match self {
             Plan::View { .. } | Plan::FlatMap { .. } => true,
             Plan::TopK { .. } => !self.exprs().into_iter().all(is_count),
-            Plan::Aggregate { aggregates, .. } if !Aggregate::are_leakproof(aggregates) => true,
+            // A reader can choose its rows as well as its expressions.
+            Plan::Aggregate { aggregates, .. } => {
+                !Aggregate::are_leakproof(aggregates)
+                    || aggregates.iter().any(|of| of.function.can_overflow())
+                    || self.exprs().into_iter().any(is_risky)
+            }
             _ => self.exprs().into_iter().any(is_risky),
         }
     }

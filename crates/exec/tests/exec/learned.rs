@@ -313,6 +313,28 @@ fn no_error_of_what_is_joined_to_a_view_tells_of_a_row_that_it_hides() {
 }
 
 #[test]
+fn no_overflow_of_a_sum_that_is_joined_to_a_view_tells_of_a_row_that_it_hides() {
+    for kind in ["", "MATERIALIZED"] {
+        let mut database = Database::after(&format!(
+            "CREATE TABLE posts (id int PRIMARY KEY, topic int, secret int);
+             CREATE TABLE releases (id int PRIMARY KEY, name int);
+             INSERT INTO posts VALUES (1, 1, 1), (2, 2, 7); INSERT INTO releases VALUES (1, 1);
+             CREATE {kind} VIEW shown AS SELECT posts.* FROM posts JOIN releases ON name = topic"
+        ));
+        for large in ["1e308::float8", "9e131071", "interval '170000000 years'"] {
+            let mut outcome = |guess: i32| {
+                database.run(&format!(
+                    "WITH terms (n, x) AS (VALUES ({guess}, {large}), ({guess}, {large}))
+                     SELECT * FROM shown JOIN (SELECT n, sum(x) FROM terms GROUP BY n) sums
+                       ON n = secret WHERE id = 2"
+                ))
+            };
+            assert_eq!(outcome(7), outcome(8), "{kind}: {large}");
+        }
+    }
+}
+
+#[test]
 fn a_panic_of_the_planner_fails_only_its_statement() {
     let mut database = Database::after("CREATE TABLE posts (id int PRIMARY KEY)");
     let mut broken = query(&database, "SELECT * FROM posts");
