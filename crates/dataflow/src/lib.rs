@@ -28,7 +28,7 @@ const SPARE_ROWS: usize = 2 * MAX_REFERRERS;
 /// The most that it may change in all. Beyond this, building them again is no dearer.
 const MAX_ROWS: usize = 100_000;
 /// The most bytes of all the rows that go to the log together: its own changes, those that follow from
-/// them, and the old rows that were looked up for that.
+/// them, and the questions and answers that it took.
 pub const MAX_BYTES: usize = 48 << 20;
 
 /// Answers a question, or gives `None` if it cannot yet.
@@ -80,7 +80,7 @@ pub struct Flow<'a> {
 /// The old rows that have been given. Each is asked for, unpacked and counted once.
 struct OldRows {
     rows: HashMap<(TableId, Key), Option<Row>>,
-    /// What counts against [`MAX_BYTES`] so far: these rows, and all the changes.
+    /// What counts against [`MAX_BYTES`] so far: these rows with their keys, the searches, and all the changes.
     bytes: usize,
 }
 
@@ -131,8 +131,15 @@ impl<'a> Flow<'a> {
                 continue;
             }
             let corrections = corrections.filter(|c| c.table == id).map_or(&[][..], |c| &c.rows);
-            let mut operator =
-                Operator { catalog, table, deltas, facts, old_rows, is_waiting: false };
+            let mut operator = Operator {
+                catalog,
+                table,
+                deltas,
+                facts,
+                old_rows,
+                search_bytes: 0,
+                is_waiting: false,
+            };
             // An operator cannot pause, so all of its rows together get the fuel of one.
             let outcome = fuel::for_row(|| match derivation {
                 Derivation::Groups(groups) => operator.groups(groups, corrections, time),
@@ -142,6 +149,7 @@ impl<'a> Flow<'a> {
                 waiting.insert(id);
                 continue;
             }
+            old_rows.bytes += operator.search_bytes;
             let mut changed = outcome.ok_or(Stop::Unfit(id))?;
             changed.retain(|_, (before, after)| before != after);
             let pack = |row: &Option<Row>| row.as_deref().map(PackedRow::pack);
@@ -181,6 +189,8 @@ struct Operator<'a, 'f> {
     deltas: &'a Deltas,
     facts: &'a mut Facts<'f>,
     old_rows: &'a mut OldRows,
+    /// What its questions that are not about one row take, with their answers.
+    search_bytes: usize,
     /// Whether a question has gone unanswered. It then goes on only to ask the others.
     is_waiting: bool,
 }
@@ -189,6 +199,16 @@ impl<'a> Operator<'a, '_> {
     fn ask(&mut self, question: &Question) -> Option<Fact> {
         let fact = (self.facts)(question);
         self.is_waiting |= fact.is_none();
+        // The key of a search is sent twice: in the question, and as a read.
+        self.search_bytes += match (question, &fact) {
+            (Question::Referrers(.., key), Some(Fact::Referrers(keys))) => {
+                [key, key].into_iter().chain(keys).map(|key| key.as_bytes().len()).sum()
+            }
+            (Question::Extreme(.., key), Some(Fact::Extreme(value))) => {
+                2 * key.as_bytes().len() + value.heap_size()
+            }
+            _ => 0,
+        };
         fact
     }
 
@@ -206,7 +226,8 @@ impl<'a> Operator<'a, '_> {
                 return None;
             }
         };
-        self.old_rows.bytes += row.as_ref().map_or(0, |row| row.as_bytes().len());
+        self.old_rows.bytes +=
+            key.as_bytes().len() + row.as_ref().map_or(0, |row| row.as_bytes().len());
         let table = self.catalog.table(table).expect("a stored table's sources exist");
         Some(entry.insert(row.map(|row| table.unpack(row.as_bytes()))).clone())
     }

@@ -382,3 +382,28 @@ fn a_large_parameter_tells_nothing_of_a_hidden_row() {
         assert_eq!(outcome("m"), outcome("z"), "{costly}");
     }
 }
+
+/// The log would refuse the write. A key is sent again with its question, and the next `min` with its answer.
+#[test]
+fn a_stored_table_is_suspended_before_its_keys_and_extremes_make_a_write_too_large() {
+    let long = "repeat('z', 20000) || n";
+    for (view, write) in [
+        ("n, min(body) FROM notes GROUP BY n", "DELETE FROM notes WHERE id < 0".to_owned()),
+        (
+            "body, count(*) FROM notes GROUP BY body",
+            format!("INSERT INTO notes SELECT n, n, {long} FROM generate_series(2001, 3200) n"),
+        ),
+    ] {
+        let database = Database::after(&format!(
+            "CREATE TABLE notes (id int PRIMARY KEY, n int, body text);
+             INSERT INTO notes SELECT -n, n, 'a' FROM generate_series(1, 2000) n;
+             INSERT INTO notes SELECT n, n, {long} FROM generate_series(1, 2000) n;
+             CREATE MATERIALIZED VIEW summary AS SELECT {view}"
+        ));
+        let mut open = database.begin();
+        open.run(&write).unwrap();
+        let (_, changes) = open.transaction.finish();
+        let consequences = block_on(open.transaction.consequences(&changes, None, &[])).unwrap();
+        assert_eq!((consequences.unfit.len(), consequences.derived.facts.len()), (1, 0), "{view}");
+    }
+}
