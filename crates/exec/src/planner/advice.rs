@@ -24,7 +24,7 @@ pub(super) struct Advisor<'a> {
     pub is_thorough: bool,
     /// What has been made, whether or not it came to be used.
     made: Vec<Object>,
-    /// The stored groups that a trial has found the view to need. Those that differ only in their aggregates,
+    /// The new stored groups that a trial has found the view to need. Those that differ only in their aggregates,
     /// as those of sibling subqueries do, are made as one.
     pub siblings: Vec<Groups>,
 }
@@ -62,7 +62,8 @@ fn advice_for(
     let read = read_of(view, reader, &view.query.order);
     let (trial, with) = as_if_advised(read.clone(), &planner.catalog, false)?;
     let siblings = trial.step.all().filter_map(|step| {
-        match with.table(step.access()?.table)?.derivation.as_deref()? {
+        let new = Some(step.access()?.table).filter(|&id| catalog.table(id).is_none())?;
+        match with.table(new)?.derivation.as_deref()? {
             Derivation::Groups(groups) => catalog.table(groups.source).map(|_| groups.clone()),
             Derivation::Join(_) => None,
         }

@@ -4,6 +4,7 @@ use futures::TryStreamExt;
 use futures::executor::block_on;
 use itertools::Itertools;
 use weir_expr::Context;
+use weir_plan::Derivation;
 use weir_sql::Statement;
 use weir_types::{Json, ReaderId, SqlState, Value};
 
@@ -406,4 +407,21 @@ fn a_stored_table_is_suspended_before_its_keys_and_extremes_make_a_write_too_lar
         let consequences = block_on(open.transaction.consequences(&changes, None, &[])).unwrap();
         assert_eq!((consequences.unfit.len(), consequences.derived.facts.len()), (1, 0), "{view}");
     }
+}
+
+#[test]
+fn a_new_stored_table_does_not_copy_the_aggregates_of_one_that_its_view_shares() {
+    let mut database = tallies();
+    let view = "CREATE MATERIALIZED VIEW totals WITH (key = 'id') AS SELECT id,
+                  (SELECT count(*) FROM votes WHERE story = id) AS n,
+                  (SELECT sum(weight) FROM votes WHERE story = id) AS total FROM stories";
+    database.run("CREATE TABLE stories (id int PRIMARY KEY)").unwrap();
+    database.run(view).unwrap();
+    let catalog = database.snapshot.catalog();
+    let stored = catalog.derived_from(catalog.table_named("votes").unwrap().id).iter();
+    let counts = stored.filter_map(|&id| match catalog.table(id)?.derivation.as_deref()? {
+        Derivation::Groups(groups) => Some(groups.aggregates.len()),
+        Derivation::Join(_) => None,
+    });
+    assert_eq!(counts.collect_vec(), [2, 1]);
 }
