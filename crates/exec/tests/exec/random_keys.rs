@@ -204,7 +204,7 @@ fn random_graphs_of_foreign_keys() {
     let postgres = Postgres::start().unwrap();
     let mut client = postgres.connect().unwrap();
     // It is to take rows as they lie, and not in the order of an index.
-    client.batch_execute("SET enable_indexscan = off").unwrap();
+    client.batch_execute("SET enable_indexscan = off; SET enable_bitmapscan = off").unwrap();
     let seeds = chosen_seeds().unwrap_or(0..600);
     let (mut succeeded, mut reordered, mut skipped, mut differences) = (0, 0, 0, Vec::new());
     for seed in seeds.clone() {
