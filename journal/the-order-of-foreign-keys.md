@@ -29,7 +29,8 @@ A foreign key now keeps its age in the catalog, which raised the formats of the 
 
 ## What remains
 
-- Rows have their turns in the order in which Weir read them, with those that the transaction has written last. PostgreSQL's order is that of its plan and its pages.
+- Rows have their turns in the order in which Weir read them, with those that the transaction has written last. PostgreSQL's order is that of its plan and its pages:
+  through an index, it may find a row that it has written at its old place. The history fuzzer excludes no keys, so it could report such a case.
 - If a row takes a key that a later row of the same statement gives up, as in `SET id = id + 1`, PostgreSQL refuses the statement. Weir allows it,
   and then each key acts on all those rows at once, so that no referrer moves twice.
 - A key that is added while another transaction adds one takes its age from its statement's snapshot, and not from its commit.

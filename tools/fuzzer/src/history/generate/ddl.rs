@@ -116,10 +116,6 @@ impl<'a> Statements<'a> {
         let index = self.dice.any(self.catalog.parts("x")).filter(|_| self.dice.one_in(4));
         let name = index.map(|index| index.name.as_str()).or_else(|| self.droppable())?;
         let new = self.new_name(name.chars().next()?, 5)?;
-        let mut actions = self.habits.actions.borrow_mut();
-        if let Some(kept) = actions.get(name).cloned() {
-            actions.insert(new.clone(), kept);
-        }
         Some(format!("ALTER {} {name} RENAME TO {new}", kind_of(name)))
     }
 
@@ -331,18 +327,9 @@ impl<'a> Statements<'a> {
             .map(|part| part.columns())
             .filter(|key| key.len() <= max_width && key.iter().all(|it| it.starts_with('i')));
         let key = dice.any(keys).filter(|_| dice.one_in(2)).unwrap_or_else(|| vec!["id".into()]);
-        // If one key cascades from a row and another forbids the deletion of a second, the outcome depends
-        // on where PostgreSQL has the two on disk. So all the keys that refer to one table have the same actions.
-        let mut actions = self.habits.actions.borrow_mut();
-        let actions = actions.entry(parent.name.clone()).or_insert_with(|| {
-            format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS))
-        });
-        // PostgreSQL checks the outcome of `SET DEFAULT` at once even for a deferred key, and Weir does not.
-        let timing = if actions.contains("DEFAULT") {
-            ""
-        } else {
-            self.maybe(6, " DEFERRABLE INITIALLY DEFERRED")
-        };
+        let actions =
+            format!("ON DELETE {} ON UPDATE {}", dice.pick(&ACTIONS), dice.pick(&ACTIONS));
+        let timing = self.maybe(6, " DEFERRABLE INITIALLY DEFERRED");
         Some((key.len(), format!("{} ({}) {actions}{timing}", parent.name, key.join(", "))))
     }
 

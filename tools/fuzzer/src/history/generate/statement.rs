@@ -23,8 +23,6 @@ pub type Choice<'a> = (&'static str, usize, fn(&Statements<'a>) -> Option<String
 pub struct Habits {
     /// What the usual weight of each kind of statement is multiplied by.
     factors: RefCell<BTreeMap<&'static str, usize>>,
-    /// The actions of the foreign keys that refer to each table.
-    pub actions: RefCell<BTreeMap<String, String>>,
 }
 
 /// What was used or seen last, the latest first.
