@@ -54,7 +54,7 @@ pub(crate) fn existing_duplicate(table: &Table, index: &Index, row: &Row) -> Err
 
 /// `row` of `child` refers to a row that `parent` does not have.
 pub fn orphan(child: &Table, reference: &ForeignKey, parent: &Table, row: &Row) -> Error {
-    let (name, key) = (&reference.name, key(child, &reference.columns, row));
+    let (name, key) = (&reference.name, key(child, &reference.as_written(&reference.columns), row));
     let message = format!(
         "insert or update on table \"{}\" violates foreign key constraint \"{name}\"",
         child.name
@@ -71,7 +71,7 @@ pub(crate) fn still_referenced(
     (child, reference): (&Table, &ForeignKey),
     row: &Row,
 ) -> Error {
-    let (name, key) = (&reference.name, key(parent, &index.columns, row));
+    let (name, key) = (&reference.name, key(parent, &reference.as_written(&index.columns), row));
     let message = format!(
         "update or delete on table \"{}\" violates foreign key constraint \"{name}\" on table \"{}\"",
         parent.name, child.name

@@ -149,6 +149,8 @@ pub struct ForeignKey {
     pub name: String,
     /// The referring columns, in the order of the columns of `references`.
     pub columns: Vec<usize>,
+    /// The places of those columns, in the order in which they were written.
+    pub written_order: Vec<usize>,
     /// The unique index of the table referred to.
     pub references: IndexId,
     /// What deleting a row does to those that refer to it.
@@ -159,6 +161,13 @@ pub struct ForeignKey {
     pub timing: Timing,
     /// Greater than that of every foreign key that was made before it. Keys act in this order.
     pub ordinal: u64,
+}
+
+impl ForeignKey {
+    /// Its `columns`, or those of the index that it refers to, in the order in which they were written.
+    pub fn as_written(&self, columns: &[usize]) -> Vec<usize> {
+        self.written_order.iter().map(|&place| columns[place]).collect()
+    }
 }
 
 /// When a foreign key is checked. Its actions are always taken at once.

@@ -157,11 +157,8 @@ impl Premise {
             let unmatched = these.iter().filter(|reference| !those.contains(reference));
             altered.extend(unmatched.map(|reference| Premise::Referrers(reference.parent)));
         }
-        let loses_a_rule = |table: &Table| {
-            let kept = new.table(table.id).map_or_else(Vec::new, |table| rules(table, new));
-            rules(table, old).iter().any(|rule| !kept.contains(rule))
-        };
-        altered.extend(old.tables().any(|t| loses_a_rule(t)).then_some(Premise::Constraints));
+        let is_laxer = old.tables().any(|table| loses_a_constraint(table, old, new));
+        altered.extend(is_laxer.then_some(Premise::Constraints));
         altered.extend(revoked(old, new));
         let differs = old.roles() != new.roles()
             || names(old) != names(new)
@@ -169,6 +166,12 @@ impl Premise {
         altered.extend(differs.then_some(Premise::Everything));
         altered
     }
+}
+
+/// Whether a `table` of `old` has some constraint that it lacks in `new`.
+pub fn loses_a_constraint(table: &Table, old: &Catalog, new: &Catalog) -> bool {
+    let kept = new.table(table.id).map_or_else(Vec::new, |table| rules(table, new));
+    rules(table, old).iter().any(|rule| !kept.contains(rule))
 }
 
 /// Whether a table or a view of `old` has another name, other columns, defaults or constraints, or

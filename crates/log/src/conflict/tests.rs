@@ -319,6 +319,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
     child.foreign_keys.push(ForeignKey {
         name,
         columns,
+        written_order: vec![0, 1],
         references: PRIMARY,
         on_delete,
         timing: weir_plan::Timing::NotDeferrable,

@@ -157,8 +157,10 @@ impl Editor {
             return Err(Error::new(SqlState::INVALID_FOREIGN_KEY, message));
         }
         let name = self.constraint_name(table, node, &written, "fkey");
+        let place = |theirs: &usize| index.columns.iter().position(|column| column == theirs);
+        let written_order = referenced.iter().filter_map(place).collect();
         let mut pairs: Vec<(usize, usize)> = written.into_iter().zip(referenced).collect();
-        pairs.sort_by_key(|(_, theirs)| index.columns.iter().position(|column| column == theirs));
+        pairs.sort_by_key(|(_, theirs)| place(theirs));
         for &(ours, theirs) in &pairs {
             let (ours, theirs) = (&table.columns[ours], &parent.columns[theirs]);
             weir_expr::Resolver::refuse_unknown_length(&ours.ty)?;
@@ -176,6 +178,7 @@ impl Editor {
         let key = ForeignKey {
             name,
             columns,
+            written_order,
             references: index.id,
             on_delete,
             on_update,

@@ -36,8 +36,11 @@ pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: boo
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
     if let Rule::Foreign { key, parent, index } = constraint.rule {
-        text +=
-            &format!(" REFERENCES {}({})", quote_ident(&parent.name), list(parent, &index.columns));
+        text += &format!(
+            " REFERENCES {}({})",
+            quote_ident(&parent.name),
+            list(parent, &key.as_written(&index.columns))
+        );
         for (event, what) in [("UPDATE", key.on_update), ("DELETE", key.on_delete)] {
             if what != ReferentialAction::NoAction {
                 text += &format!(" ON {event} {}", action(what).1);

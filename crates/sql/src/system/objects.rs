@@ -178,7 +178,7 @@ impl Constraint<'_> {
         match self.rule {
             Rule::Primary(index) | Rule::Unique(index) => index.columns.clone(),
             Rule::Check(check) => check.expr.columns().into_iter().collect(),
-            Rule::Foreign { key, .. } => key.columns.clone(),
+            Rule::Foreign { key, .. } => key.as_written(&key.columns),
         }
     }
 }

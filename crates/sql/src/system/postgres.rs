@@ -264,7 +264,7 @@ fn constraint_rows(catalog: &Catalog) -> Vec<Vec<Value>> {
                 (index_oid, parent_oid) = (index.id.0, parent.id.0);
                 let letter = |action| definitions::action(action).0;
                 letters = [letter(key.on_update), letter(key.on_delete), "s"];
-                referenced = Some(numbers(&index.columns));
+                referenced = Some(numbers(&key.as_written(&index.columns)));
             }
         }
         let mut row = row![constraint.oid, constraint.name, constraint.kind().0];

@@ -121,7 +121,10 @@ fn key_columns(catalog: &Catalog) -> Vec<Vec<Value>> {
     let mut rows = Vec::new();
     for key in constraints(catalog).iter().filter(|c| !matches!(c.rule, Rule::Check(_))) {
         rows.extend(key.columns().into_iter().zip(1..).map(|(column, place): (_, i32)| {
-            let theirs = matches!(key.rule, Rule::Foreign { .. }).then_some(place);
+            let theirs = match key.rule {
+                Rule::Foreign { key, .. } => Some(key.written_order[place as usize - 1] as i32 + 1),
+                _ => None,
+            };
             row![key.name, &*key.table.name, &*key.table.columns[column].name, place, theirs]
         }));
     }

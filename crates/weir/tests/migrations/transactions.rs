@@ -727,6 +727,40 @@ fn a_staged_copy_cannot_write_to_a_column_that_was_dropped() -> Result<()> {
 }
 
 #[test]
+fn a_copy_does_not_get_past_a_constraint_that_went_with_its_column() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    for (mode, begin) in
+        [("auto", ""), ("staged", ""), ("staged", "BEGIN; SELECT FROM t WHERE id = 0")]
+    {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE DEFAULT 2);
+             INSERT INTO t VALUES (1, 2)",
+        )?;
+        loader.batch_execute(&format!("SET weir.copy = '{mode}'; {begin}"))?;
+        let mut copy = loader.copy_in("COPY t (id, a) FROM STDIN")?;
+        admin.batch_execute("ALTER TABLE t DROP a")?;
+        writeln!(copy, "5\t2")?;
+        assert_eq!(code(copy.finish()), "42703", "{mode} {begin}");
+        loader.batch_execute("ROLLBACK")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_transaction_keeps_the_schema_in_which_its_first_statement_failed() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut client) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    admin.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    client.batch_execute("BEGIN; SAVEPOINT s")?;
+    assert_eq!(code(client.batch_execute("SELECT a FROM t")), "42703");
+    admin.batch_execute("ALTER TABLE t ADD a int")?;
+    client.batch_execute("ROLLBACK TO s")?;
+    assert_eq!(code(client.batch_execute("SELECT a FROM t")), "42703");
+    Ok(())
+}
+
+#[test]
 fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
     let cluster = cluster()?;
     let (mut client, mut loader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
@@ -890,5 +924,23 @@ fn a_transaction_does_not_contradict_a_staged_copy_that_it_has_rolled_back() -> 
         let rest = "ROLLBACK TO s; SELECT FROM t, p; ROLLBACK TO s; FETCH c; ROLLBACK";
         assert_eq!(codes(&mut loader, rest), format!("ok {later} ok {later} ok"), "{write}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_foreign_key_shows_its_columns_as_they_were_written() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    client.batch_execute(
+        "CREATE TABLE t (a int, b int, x int, y int, PRIMARY KEY (a, b));
+         ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (x, y) REFERENCES t (b, a)",
+    )?;
+    let shown =
+        "SELECT pg_get_constraintdef(oid), conkey, confkey FROM pg_constraint WHERE conname = 'k'";
+    assert_eq!(rows(&mut client, shown)?, "FOREIGN KEY (x, y) REFERENCES t(b, a),{3,4},{2,1}");
+    let places =
+        "SELECT column_name, position_in_unique_constraint FROM information_schema.key_column_usage
+        WHERE constraint_name = 'k' ORDER BY ordinal_position";
+    assert_eq!(rows(&mut client, places)?, "x,2 y,1");
     Ok(())
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, CopyIn, OutputColumn};
+use weir_plan::{Catalog, Column, CopyIn, OutputColumn, loses_a_constraint};
 use weir_sql::Statement;
 use weir_sql::ddl::widens;
 use weir_types::{Error, Result, SqlState};
@@ -48,6 +48,22 @@ impl Copying {
         copy
     }
 
+    /// Whether a column that it fills is gone from `catalog`.
+    fn has_lost_a_column(&self, catalog: &Catalog) -> bool {
+        let copy = self.plan();
+        let is_lost =
+            |(expr, column): (&Expr, &Column)| column.dropped && !expr.columns().is_empty();
+        let columns = catalog.table(copy.table).into_iter().flat_map(|table| &table.columns);
+        copy.row.iter().zip(columns).any(is_lost)
+    }
+
+    /// Whether it makes sense only before the migrations that led to `catalog`, and yet could no longer be
+    /// checked against the constraints that there were then.
+    fn is_stranded(&self, catalog: &Catalog) -> bool {
+        self.has_lost_a_column(catalog)
+            && loses_a_constraint(&self.plan().bound, &self.0.catalog, catalog)
+    }
+
     /// Whether it can take the values that have been decoded for `older`.
     fn can_replace(&self, older: &Copying) -> bool {
         let (old, new) = (older.plan(), self.plan());
@@ -83,11 +99,9 @@ impl Session {
         let rivals = self.worker.stream().head().state.rivals.clone();
         let is_second = catalog.version() > premises.version
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
-        // A column that it fills is gone, but there may be another of that name.
-        let is_lost =
-            |(expr, column): (&Expr, &Column)| column.dropped && !expr.columns().is_empty();
-        let columns = catalog.table(copy.table).into_iter().flat_map(|table| &table.columns);
-        if is_second || copy.row.iter().zip(columns).any(is_lost) {
+        let is_second = is_second || begun.is_stranded(&catalog);
+        // If a column that it fills is gone, there may be another of that name.
+        if is_second || begun.has_lost_a_column(&catalog) {
             match self.bind_copy(&begun.1, &catalog).await {
                 Ok(anew) if anew.can_replace(begun) => return Ok(anew),
                 Ok(_) if is_second => {
@@ -154,6 +168,9 @@ impl Session {
         if !has_snapshot {
             let anew = self.carry_copy(copying, catalog.clone()).await?;
             load.rebind(anew.plan(), anew.0.premises_under(&catalog));
+        } else if copying.is_stranded(&catalog) {
+            let message = "a column was dropped after this transaction had begun";
+            return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
         }
         Ok(load)
     }

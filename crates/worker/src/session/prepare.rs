@@ -77,11 +77,17 @@ impl Session {
     pub async fn bind(&mut self, source: &Arc<Source>) -> Result<Arc<Prepared>> {
         self.check_not_failed(source)?;
         let binding = self.bind_source(source, &self.catalog()).await;
+        // A transaction may outlive the error, which has then shown it a schema that it must keep to.
+        let may_go_on = self.transaction.as_ref().is_some_and(|open| open.depth() > 0);
         let binding = match binding {
-            Err(error) if may_be_news(&error) && self.pinned_catalog().is_none() => {
+            Err(error) if (may_be_news(&error) || may_go_on) && self.pinned_catalog().is_none() => {
                 self.guard.interrupt.check()?;
                 let step = self.worker.latest().await?;
-                self.bind_source(source, &step.state.catalog).await?
+                let binding = self.bind_source(source, &step.state.catalog).await;
+                if binding.is_err() && may_go_on {
+                    self.pin(step);
+                }
+                binding?
             }
             binding => binding?,
         };

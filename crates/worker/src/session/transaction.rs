@@ -239,7 +239,7 @@ impl Session {
         Some(&self.transaction.as_ref()?.data.as_ref()?.workspace.transaction)
     }
 
-    fn pin(&mut self, step: Arc<Step>) {
+    pub(super) fn pin(&mut self, step: Arc<Step>) {
         self.floor = self.floor.max(step.position);
         let data = Data::new(self.workspace(step, Purpose::Writing));
         self.open_implicit().data = Some(data);
