@@ -26,6 +26,16 @@ pub(crate) struct Reads {
     pub premises: BTreeSet<Premise>,
 }
 
+/// Whether `read` is of one of `tables`.
+pub fn is_of(read: &Read, tables: &BTreeSet<TableId>, catalog: &Catalog) -> bool {
+    match read {
+        Read::Table(table) | Read::Schema(table) => tables.contains(table),
+        Read::Key(index, _) | Read::Presence(index, _) => {
+            catalog.index(*index).is_some_and(|index| tables.contains(&index.table))
+        }
+    }
+}
+
 impl Reads {
     pub fn new(budget: &Budget) -> Reads {
         let (reads, query_keys, revisions, revision_count, premises) = Default::default();
@@ -69,12 +79,7 @@ impl Reads {
 
     /// Forgets the reads of some tables.
     pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
-        self.reads.retain(|read, _| match read {
-            Read::Table(table) | Read::Schema(table) => !tables.contains(table),
-            Read::Key(index, _) | Read::Presence(index, _) => {
-                catalog.index(*index).is_none_or(|index| !tables.contains(&index.table))
-            }
-        });
+        self.reads.retain(|read, _| !is_of(read, tables, catalog));
     }
 
     pub fn list(&self) -> Vec<Read> {

@@ -292,14 +292,29 @@ impl Transaction {
     /// Takes its reads of stored tables to be reads of all the tables beneath those, and says whether it
     /// had any. They then still mean something if a stored table is no longer kept.
     pub fn coarsen_stored_reads(&self) -> bool {
-        let (catalog, reads) = (&self.scope.shared.stored, &self.scope.shared.reads);
+        let (stored, beneath) = self.stored_tables_read();
+        self.scope.shared.reads.lock().forget(&stored, &self.scope.shared.stored);
+        beneath.into_iter().for_each(|table| self.assume_read(table));
+        !stored.is_empty()
+    }
+
+    /// What [`coarsen_stored_reads`](Self::coarsen_stored_reads) would make of its reads, if it would change them.
+    pub fn coarse_reads(&self) -> Option<Vec<Read>> {
+        let (catalog, (stored, beneath)) = (&self.scope.shared.stored, self.stored_tables_read());
+        let others =
+            self.reads().into_iter().filter(|read| !crate::reads::is_of(read, &stored, catalog));
+        (!stored.is_empty()).then(|| others.chain(beneath.into_iter().map(Read::Table)).collect())
+    }
+
+    /// The stored tables that it has read, and the tables of SQL beneath those.
+    fn stored_tables_read(&self) -> (BTreeSet<TableId>, BTreeSet<TableId>) {
+        let catalog = &self.scope.shared.stored;
         let is_stored =
             |id: &TableId| catalog.table(*id).is_some_and(|table| table.derivation.is_some());
         let stored = BTreeSet::from_iter(self.tables_read().filter(is_stored));
-        reads.lock().forget(&stored, catalog);
         let beneath = stored.iter().flat_map(|&table| catalog.beneath(table));
-        beneath.filter(|table| !is_stored(table)).for_each(|table| self.assume_read(table));
-        !stored.is_empty()
+        let beneath = beneath.filter(|table| !is_stored(table)).collect();
+        (stored, beneath)
     }
 
     /// What has been read so far.

@@ -162,13 +162,26 @@ impl Workspace {
     pub(crate) fn observed(&self) -> Observed {
         let (reads, step) = (self.transaction.reads(), self.step());
         let (tables, premises) = (self.tables(&step.state.catalog), self.transaction.premises());
-        Observed { reads, tables, premises, snapshot: step.position }
+        Observed {
+            coarse_reads: self.transaction.coarse_reads(),
+            reads,
+            tables,
+            premises,
+            snapshot: step.position,
+        }
     }
 
     /// Asks the log only whether the rows that have been read so far are still current.
     pub(crate) fn validation(&self) -> Submission {
         let reads = self.transaction.reads();
         Submission { reads, reads_any_schema: true, ..self.snapshot.submission() }
+    }
+
+    /// After a conflict, makes its reads independent of stored tables if the catalog has changed: it may have read one
+    /// that is no longer kept, though nothing beneath that has changed. Says whether they are worth validating again.
+    pub(crate) fn outlive_stored_tables(&self) -> bool {
+        let latest = self.worker().stream().head().state.catalog.clone();
+        !Arc::ptr_eq(&latest, &self.step().state.catalog) && self.transaction.coarsen_stored_reads()
     }
 
     /// Asks the log to commit the writes.
@@ -182,6 +195,8 @@ impl Workspace {
 /// What a transaction has read, and a position up to which none of it has changed.
 pub(crate) struct Observed {
     pub reads: Vec<Read>,
+    /// What can stand for those if they are of a stored table that is no longer kept.
+    pub coarse_reads: Option<Vec<Read>>,
     /// The tables that the reads are of.
     pub tables: Vec<Arc<Table>>,
     /// The parts of the schema that its statements relied on.

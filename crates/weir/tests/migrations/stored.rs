@@ -450,3 +450,28 @@ fn a_write_that_would_change_too_many_of_their_bytes_succeeds() -> Result<()> {
     ensure!(number(&mut client, "SELECT * FROM letters")? == 250 * 300_000);
     Ok(())
 }
+
+#[test]
+fn a_transaction_outlives_a_stored_table_that_it_has_read() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut client) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    admin.batch_execute(
+        "CREATE TABLE votes (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)",
+    )?;
+    client.batch_execute("SET weir.copy = 'staged'")?;
+    for is_copy in [false, true] {
+        admin.batch_execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM votes")?;
+        client.batch_execute("BEGIN; SELECT * FROM total")?;
+        admin.batch_execute("DROP MATERIALIZED VIEW total")?;
+        if is_copy {
+            let mut copy = client.copy_in("COPY other FROM STDIN")?;
+            writeln!(copy, "1")?;
+            assert_eq!(code(copy.finish()), "ok");
+        } else {
+            assert_eq!(code(client.batch_execute("INSERT INTO other VALUES (1), (1)")), "23505");
+        }
+        client.batch_execute("COMMIT")?;
+    }
+    assert_eq!(number(&mut admin, "SELECT count(*) FROM other")?, 1);
+    Ok(())
+}

@@ -167,12 +167,7 @@ impl Committing {
         let mut refusal = validate().await;
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
-            // It may have read a stored table that is no longer kept, though nothing beneath that has changed.
-            let is_outdated = !Arc::ptr_eq(
-                &worker.stream().head().state.catalog,
-                &self.workspace.step().state.catalog,
-            );
-            if is_outdated && self.transaction().coarsen_stored_reads() {
+            if self.workspace.outlive_stored_tables() {
                 refusal = validate().await;
             }
         }

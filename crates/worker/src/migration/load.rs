@@ -59,13 +59,18 @@ impl Observed {
 
     /// Moves the snapshot up to the committed `position`, if the reads hold there.
     async fn advance(&mut self, worker: &Worker, position: Position) -> Result<()> {
-        if !self.reads.is_empty() {
+        while !self.reads.is_empty() {
             let verdict = worker.stream().submit(self.submission(worker.migrations())).await;
             if let Err(Refusal::Conflict { at }) = verdict {
                 worker.catch_up(at).await;
                 check_remain(&self.tables, worker)?;
+                if let Some(reads) = self.coarse_reads.take() {
+                    self.reads = reads;
+                    continue;
+                }
             }
             verdict.map_err(harmless)?;
+            break;
         }
         self.snapshot = position;
         Ok(())

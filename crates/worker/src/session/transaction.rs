@@ -400,9 +400,12 @@ impl Session {
                     }
                 }
                 .err();
-                let conflict = self.refused(refusal.ok_or(error)?).await;
+                let conflict = self.refused(refusal.ok_or_else(|| error.clone())?).await;
                 let workspace = &self.data().workspace;
                 workspace.check_tables_remain(&workspace.step().state.catalog)?;
+                if workspace.outlive_stored_tables() {
+                    return Box::pin(self.confirm(Err(error))).await;
+                }
                 Err(conflict)
             }
             result => result.map_err(expired),
