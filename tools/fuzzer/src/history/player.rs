@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 use weir_harness::{Cluster, PATIENCE};
 
@@ -151,13 +151,20 @@ impl Player {
     /// Lets every statement end, rolls back what is open, audits once more, and empties the database.
     pub fn finish(&mut self) -> Result<()> {
         self.hold(false)?;
-        // Idle blocks go first, since the running statements may be waiting for them.
-        let order = (0..SESSIONS.len()).sorted_by_key(|&at| self.sessions[at].running.is_some());
-        for session in order {
-            self.wait_for(session)?;
+        // A block is rolled back as soon as its statement has ended, since the others may be waiting for it.
+        let (mut left, mut since) = (Vec::from_iter(0..SESSIONS.len()), Instant::now());
+        while let Some(&first) = left.first() {
+            let Some(at) = left.iter().position(|&at| self.sessions[at].running.is_none()) else {
+                let (name, sql) = (SESSIONS[first], self.sessions[first].running.iter().format(""));
+                ensure!(since.elapsed() < PATIENCE / 2, "session {name} is stuck in {sql}");
+                self.receive_all(WAIT_WHILE_HELD)?;
+                continue;
+            };
+            let session = left.remove(at);
             if self.sessions[session].status != Status::Idle {
                 self.record.sessions[session].push(self.sessions[session].ask("ROLLBACK")?);
             }
+            since = Instant::now();
         }
         self.admins.iter_mut().try_for_each(|admin| self.auditor.audit(admin))?;
         let catalog = self.catalog(None)?;

@@ -338,9 +338,10 @@ impl Record {
                 let has_cause = match code.as_str() {
                     "40001" => {
                         transaction.is_block()
-                            && others
-                                .iter()
-                                .any(|it| may_conflict(transaction, it, are_linked(all)))
+                            && others.iter().any(|it| {
+                                may_conflict(transaction, it, are_linked(all))
+                                    || renews_its_index(transaction, it, all)
+                            })
                     }
                     "57014" => {
                         let drops = |t: &&Transaction| t.texts().any(|sql| sql.starts_with("DROP"));
@@ -356,6 +357,19 @@ impl Record {
             }
         }
     }
+}
+
+/// Whether `other` loaded or truncated the table of an index that `transaction` drops. That is a conflict over a
+/// table, though `DROP INDEX` names none.
+fn renews_its_index(transaction: &Transaction, other: &Transaction, all: &[Transaction]) -> bool {
+    let renews = |sql: &&str| sql.starts_with("COPY") || sql.starts_with("TRUNCATE");
+    let renewed = BTreeSet::from_iter(other.texts().filter(renews).flat_map(relations_in));
+    let dropped = transaction.texts().filter(|sql| sql.starts_with("DROP INDEX")).flat_map(words);
+    let made = |index: &str, table: &str| {
+        let head = format!("INDEX {index} ON {table} ");
+        all.iter().flat_map(Transaction::texts).any(|sql| sql.contains(&head))
+    };
+    other.is_committed && { dropped }.any(|index| renewed.iter().any(|table| made(index, table)))
 }
 
 /// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by
