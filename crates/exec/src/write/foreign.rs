@@ -12,12 +12,13 @@
 //! so a cascade costs a few round trips for each level, however many rows that has.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::{CastContext, Context, Expr, Resolver};
 use weir_plan::{Catalog, Column, ForeignKey, Index, Premise, ReferentialAction, Table};
-use weir_types::{Error, HashMap, HashSet, Key, Result, Row, SqlState, TableId, Value};
+use weir_types::{Error, HashMap, HashSet, Key, Lease, Result, Row, SqlState, TableId, Value};
 
 use super::referrers::{Reference, Referrers, Wanted};
 use super::writer::{Edit, Need, Writer};
@@ -60,11 +61,12 @@ impl<'a> Loss<'a> {
 }
 
 /// What some edits call for. They are one row's, unless [`queue_events`] keeps a batch together.
-enum Event<'a> {
-    /// The action of the foreign key with this number among the round's [`Referrers`].
-    Act(usize, &'a [Edit]),
-    /// The checks of the rows' own references.
-    Check(&'a Table, &'a [Edit]),
+struct Events<'a> {
+    table: &'a Table,
+    edits: &'a [Edit],
+    /// The foreign keys that refer to the table, by their numbers among the round's [`Referrers`]. The rows'
+    /// own references are checked when these have acted.
+    numbers: Range<usize>,
 }
 
 /// What an event comes to, once its referrers are known.
@@ -119,8 +121,11 @@ impl Writer<'_> {
     async fn round(&mut self, batches: &[Batch]) -> Result<Vec<Batch>> {
         let catalog = self.transaction.scope.catalog.clone();
         let (references, events) = queue_events(&catalog, batches).await;
+        // Where many keys refer to a table, what is worked out can be far larger than the edits behind it.
+        let mut lease = self.transaction.scope.shared.budget.lease();
+        lease.grow(events.len() * (size_of::<Events>() + size_of::<Effect>()))?;
         // The edits are worked out before any is stored, so that all their keys can be fetched at once.
-        let effects = self.effects(&references, &events).await?;
+        let effects = self.effects(&references, &events, &mut lease).await?;
         self.fetch_for_effects(&catalog, &effects).await?;
 
         let mut next = Vec::new();
@@ -147,12 +152,13 @@ impl Writer<'_> {
     async fn effects<'a>(
         &mut self,
         references: &[Reference<'a>],
-        events: &[Event<'a>],
+        events: &[Events<'a>],
+        lease: &mut Lease,
     ) -> Result<Vec<Effect<'a>>> {
         let wanted = |&reference| Wanted { reference, lost: Vec::new(), acts: false };
         let mut wanted = Vec::from_iter(references.iter().map(wanted));
-        for (at, event) in events.iter().enumerate() {
-            let Event::Act(number, edits) = *event else { continue };
+        let acts = events.iter().flat_map(|it| it.numbers.clone().map(|number| (number, it.edits)));
+        for (at, (number, edits)) in acts.enumerate() {
             let Wanted { reference, lost, acts } = &mut wanted[number];
             for loss in edits.iter().filter_map(|edit| Loss::of(edit, reference.index)) {
                 match loss.action(reference.key) {
@@ -162,29 +168,30 @@ impl Writer<'_> {
                     ReferentialAction::NoAction | ReferentialAction::Restrict => {}
                     _ => *acts = true,
                 }
+                lease.grow(size_of::<&Row>())?;
                 lost.push(loss.old);
             }
             pace(at).await;
         }
         let mut referrers = Referrers::read(self, &wanted).await?;
 
-        let mut effects = Vec::new();
-        for (at, event) in events.iter().enumerate() {
-            match *event {
-                Event::Check(table, edits) => effects.push(Effect::Check(table, edits)),
-                Event::Act(number, edits) => {
-                    let reference = (number, references[number]);
-                    match self.act(reference, edits, &mut referrers).await {
-                        Ok(more) => effects.extend(more),
-                        // The effects before it may have an error of their own, which comes first.
-                        Err(error) => {
-                            effects.push(Effect::Fail(error));
-                            break;
-                        }
+        let (mut effects, mut steps) = (Vec::new(), 0..);
+        for &Events { table, edits, ref numbers } in events {
+            for number in numbers.clone() {
+                match self.act((number, references[number]), edits, &mut referrers, lease).await {
+                    Ok(more) => effects.extend(more),
+                    // The effects before it may have an error of their own, which comes first.
+                    Err(error) => {
+                        effects.push(Effect::Fail(error));
+                        return Ok(effects);
                     }
                 }
+                pace(steps.next().expect("it has no end")).await;
             }
-            pace(at).await;
+            if !table.foreign_keys.is_empty() && edits.iter().any(|edit| edit.new.is_some()) {
+                effects.push(Effect::Check(table, edits));
+            }
+            pace(steps.next().expect("it has no end")).await;
         }
         Ok(effects)
     }
@@ -195,6 +202,7 @@ impl Writer<'_> {
         (number, reference): (usize, Reference<'a>),
         edits: &'a [Edit],
         referrers: &mut Referrers<'a>,
+        lease: &mut Lease,
     ) -> Result<Vec<Effect<'a>>> {
         let Reference { child, key, parent, index } = reference;
         let losses = Vec::from_iter(edits.iter().filter_map(|edit| Loss::of(edit, index)));
@@ -209,12 +217,16 @@ impl Writer<'_> {
             }
             for (slot, row) in referrers.of(number, &loss.key) {
                 slots.push(slot);
-                made.push(self.follow(reference, loss, row).await?);
+                let edit = self.follow(reference, loss, row).await?;
+                // One row can be edited many times before the first of those edits is stored.
+                let values = edit.new.as_ref().map_or(0, |new| size_of_val(&new[..]));
+                lease.grow(2 * size_of::<Edit>() + values)?;
+                made.push(edit);
                 pace(made.len()).await;
             }
         }
         for (at, (slot, edit)) in slots.into_iter().zip(&made).enumerate() {
-            referrers.replace(child, slot, edit.new.as_ref());
+            referrers.replace(child, slot, edit.new.as_ref())?;
             pace(at).await;
         }
 
@@ -237,6 +249,7 @@ impl Writer<'_> {
                 effects.push(Effect::Strand(reference, loss));
             }
         }
+        lease.grow(size_of_val(&effects[..]))?;
         Ok(effects)
     }
 
@@ -355,9 +368,8 @@ impl Writer<'_> {
 async fn queue_events<'a>(
     catalog: &'a Catalog,
     batches: &'a [Batch],
-) -> (Vec<Reference<'a>>, Vec<Event<'a>>) {
+) -> (Vec<Reference<'a>>, Vec<Events<'a>>) {
     let (mut references, mut events, mut numbers) = (Vec::new(), Vec::new(), HashMap::default());
-    let mut rows = 0..;
     for Batch { table, edits } in batches {
         let numbers = numbers.entry(table.id).or_insert_with(|| {
             let first = references.len();
@@ -366,18 +378,12 @@ async fn queue_events<'a>(
         });
         // Row by row, a referrer that followed its parent to a key would move on with that key's
         // former holder. PostgreSQL refuses such a statement. Here its rows have their events together.
-        let is_one = references[numbers.clone()].iter().any(|it| takes_early(edits, it.index));
+        let indexes = references[numbers.clone()].iter().map(|it| it.index);
+        let is_one = edits.len() > 1
+            && indexes.unique_by(|index| index.id).any(|index| takes_early(edits, index));
         for edits in edits.chunks(if is_one { edits.len() } else { 1 }) {
-            for number in numbers.clone() {
-                let columns = &references[number].index.columns;
-                if edits.iter().any(|edit| edit.disturbs(columns).is_some()) {
-                    events.push(Event::Act(number, edits));
-                }
-            }
-            if !table.foreign_keys.is_empty() && edits.iter().any(|edit| edit.new.is_some()) {
-                events.push(Event::Check(table, edits));
-            }
-            pace(rows.next().expect("it has no end")).await;
+            events.push(Events { table, edits, numbers: numbers.clone() });
+            pace(events.len()).await;
         }
     }
     (references, events)

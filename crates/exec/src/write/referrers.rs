@@ -8,11 +8,14 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{ForeignKey, Index, JoinKey, JoinKind, Plan, Table};
-use weir_types::{HashMap, HashSet, Key, Result, Row};
+use weir_types::{HashMap, HashSet, Key, Lease, Result, Row};
 
 use super::writer::Writer;
 use crate::constraint::on;
 use crate::slices::pace;
+
+/// About what an entry of a set takes, with the set's spare room but without its key's bytes.
+const ENTRY_BYTES: usize = 2 * size_of::<(usize, Key, usize)>();
 
 /// A foreign key, with both of its ends.
 #[derive(Clone, Copy)]
@@ -33,22 +36,26 @@ pub(super) struct Wanted<'a> {
 }
 
 /// A foreign key is known here by its number: its place among those that were [`Wanted`].
-#[derive(Default)]
 pub(super) struct Referrers<'a> {
     references: Vec<Reference<'a>>,
     /// Each row once, however many keys lead to it. It keeps its slot when its primary key changes.
     slots: Vec<Row>,
-    /// For each lost key of a table that the round edits, the slots of the rows that refer to it now.
-    by_key: HashMap<(usize, Key), BTreeSet<usize>>,
+    /// In the tables that the round edits: a foreign key, a key that a row now refers to by it, and that
+    /// row's slot. It is complete only for the lost keys.
+    by_key: BTreeSet<(usize, Key, usize)>,
     /// The lost keys that rows of the other tables refer to. Those rows are not read, since they may be many.
     held: HashSet<(usize, Key)>,
+    /// Covers the entries of both sets.
+    lease: Lease,
 }
 
 impl<'a> Referrers<'a> {
     /// Makes one query for each foreign key.
     pub async fn read(writer: &mut Writer<'_>, wanted: &[Wanted<'a>]) -> Result<Referrers<'a>> {
         let references = wanted.iter().map(|wanted| wanted.reference).collect();
-        let mut referrers = Referrers { references, ..Referrers::default() };
+        let (slots, by_key, held) = Default::default();
+        let lease = writer.transaction.scope.shared.budget.lease();
+        let mut referrers = Referrers { references, slots, by_key, held, lease };
         let mut slots = HashMap::default();
         for (number, Wanted { reference, lost, .. }) in wanted.iter().enumerate() {
             if lost.is_empty() {
@@ -65,13 +72,11 @@ impl<'a> Referrers<'a> {
                 let flip = |pair: JoinKey| JoinKey { left: pair.right, right: pair.left, ..pair };
                 let pairs = on(key).into_iter().map(flip).collect();
                 let held = writer.read(&keys.join(JoinKind::Semi, rows, pairs, None)).await?;
+                referrers.lease.grow(held.len() * ENTRY_BYTES)?;
                 referrers.held.extend(held.iter().map(|values| (number, Key::of(values.iter()))));
                 continue;
             }
 
-            // A key that nothing refers to yet has an entry too, since an action may lead a row to it.
-            let entry = |old: &&Row| ((number, old.key(&index.columns)), BTreeSet::new());
-            referrers.by_key.extend(lost.iter().map(entry));
             let primary = writer.primary(child);
             let rows = writer.read(&rows.join(JoinKind::Semi, keys, on(key), None)).await?;
             for (at, row) in rows.into_iter().enumerate() {
@@ -80,7 +85,7 @@ impl<'a> Referrers<'a> {
                         referrers.slots.push(row.clone());
                         referrers.slots.len() - 1
                     });
-                referrers.by_key.entry((number, row.key(&key.columns))).or_default().insert(slot);
+                referrers.add(number, row.key(&key.columns), slot)?;
                 pace(at).await;
             }
         }
@@ -89,31 +94,44 @@ impl<'a> Referrers<'a> {
 
     /// Whether any row refers to a lost `key`.
     pub fn exist(&self, number: usize, key: &Key) -> bool {
-        let name = (number, key.clone());
-        self.held.contains(&name) || self.by_key.get(&name).is_some_and(|slots| !slots.is_empty())
+        self.held.contains(&(number, key.clone())) || self.slots_of(number, key).next().is_some()
     }
 
     /// The rows that refer to a lost `key` by a foreign key that acts, each with its slot.
     pub fn of(&self, number: usize, key: &Key) -> Vec<(usize, Row)> {
-        let slots = &self.by_key[&(number, key.clone())];
-        slots.iter().map(|&slot| (slot, self.slots[slot].clone())).collect()
+        self.slots_of(number, key).map(|slot| (slot, self.slots[slot].clone())).collect()
     }
 
     /// Notes that the row of `table` in `slot` has become `new`, or has been deleted.
-    pub fn replace(&mut self, table: &Table, slot: usize, new: Option<&Row>) {
-        let references = self.references.iter().enumerate();
-        for (number, Reference { key, .. }) in references.filter(|(_, it)| it.child.id == table.id)
-        {
-            let name = |row: &Row| (number, row.key(&key.columns));
-            if let Some(slots) = self.by_key.get_mut(&name(&self.slots[slot])) {
-                slots.remove(&slot);
+    pub fn replace(&mut self, table: &Table, slot: usize, new: Option<&Row>) -> Result<()> {
+        for number in 0..self.references.len() {
+            let Reference { child, key, .. } = self.references[number];
+            if child.id != table.id {
+                continue;
             }
-            if let Some(slots) = new.and_then(|new| self.by_key.get_mut(&name(new))) {
-                slots.insert(slot);
+            let old = self.slots[slot].key(&key.columns);
+            let new = new.map(|new| new.key(&key.columns));
+            if new.as_ref() != Some(&old) {
+                self.by_key.remove(&(number, old, slot));
+                if let Some(new) = new.filter(|new| !new.has_null()) {
+                    self.add(number, new, slot)?;
+                }
             }
         }
         if let Some(new) = new {
             self.slots[slot] = new.clone();
         }
+        Ok(())
+    }
+
+    fn add(&mut self, number: usize, key: Key, slot: usize) -> Result<()> {
+        self.lease.grow(ENTRY_BYTES + key.heap_size())?;
+        self.by_key.insert((number, key, slot));
+        Ok(())
+    }
+
+    fn slots_of(&self, number: usize, key: &Key) -> impl Iterator<Item = usize> {
+        let entries = (number, key.clone(), 0)..=(number, key.clone(), usize::MAX);
+        self.by_key.range(entries).map(|&(_, _, slot)| slot)
     }
 }

@@ -90,6 +90,23 @@ fn a_key_that_forbids_a_deletion_reads_few_of_its_rows() {
 }
 
 #[test]
+fn what_each_key_notes_of_each_deleted_row_is_on_the_budget() {
+    let delete_under = |keys: usize| {
+        let keys = "REFERENCES users ON DELETE CASCADE ".repeat(keys);
+        let database = Database::after(&format!(
+            "CREATE TABLE users (id int PRIMARY KEY);
+             CREATE TABLE posts (id int PRIMARY KEY, author int {keys});
+             INSERT INTO users SELECT generate_series(1, 1000)"
+        ));
+        let (mut open, snapshot) = (database.begin(), Arc::new(database.snapshot.clone()));
+        open.transaction = Transaction::new(snapshot, open.catalog.clone(), Budget::new(2 << 20));
+        open.run("DELETE FROM users").map(drop).map_err(|error| error.code)
+    };
+    assert_eq!(delete_under(50), Ok(()));
+    assert_eq!(delete_under(400), Err(SqlState::OUT_OF_MEMORY));
+}
+
+#[test]
 fn a_key_reaches_the_tables_through_every_operator() {
     let mut database = stories();
     for (sql, rows) in [
