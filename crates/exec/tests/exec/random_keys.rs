@@ -155,11 +155,11 @@ impl Case {
         }
         let refused = self.keys.iter().filter(|sql| run(sql).is_err());
         let mut lines = Vec::from_iter(refused.cloned());
-        // Of several faults that wait for the commit, Weir may name any.
-        let defers = self.keys.iter().any(|key| key.ends_with("DEFERRED"));
-        for sql in &self.writes {
-            run(sql).map_err(|(code, message)| match defers && code == "23503" {
-                true => (code, String::new()),
+        for (at, sql) in self.writes.iter().enumerate() {
+            // Of several faults that wait for the commit, Weir may name any.
+            let commits = at + 1 == self.writes.len();
+            run(sql).map_err(|(code, message)| match commits && self.is_deferred(&message) {
+                true => (code, "a deferred key is broken".into()),
                 false => (code, message),
             })?;
         }
@@ -167,6 +167,13 @@ impl Case {
             lines.extend(run(&format!("SELECT {table}, * FROM t{table} ORDER BY id"))?);
         }
         Ok(lines)
+    }
+
+    /// Whether an error's `message` names a key that is initially deferred.
+    fn is_deferred(&self, message: &str) -> bool {
+        let deferred = self.keys.iter().filter(|key| key.ends_with("DEFERRED"));
+        let mut names = deferred.filter_map(|key| key.split(' ').nth(5));
+        names.any(|name| message.contains(&format!("constraint \"{name}\"")))
     }
 
     fn in_weir(&self) -> Outcome {
