@@ -67,6 +67,17 @@ Two details were not foreseen. A read through an index that is then dropped coul
 index's keys; now they go on doing so for the minute that the log remembers keys at all. And the reads made by the check itself must be kept apart from the
 transaction's own, or two inserts of one key would conflict through an index that later fails.
 
+Stored tables brought the first of those back. A read of one that was then dropped became a read of all the tables beneath it, so on a busy table a `DROP` or a replacement of a view
+failed nearly every open transaction that had read it. An independent review found that; the test of histories tells rows apart only by their tables, and could not.
+
+| | |
+|---|---|
+| Go on keeping the table until those transactions have ended | Exact. But planners must not read it, drafts must not reuse it, and the indexes that its upkeep needs must stay too, under names that a draft may want. A dropped column would still end it at once. Not built |
+| Compute the read again without the table | The reads of that need an index, which may never have existed. Not built |
+| Have the changes beneath it write its keys | Chosen: it is what a dropped index already does, with the columns traced to their sources (`conflict/dropped.rs`) |
+
+That is exact for an aggregate read by its columns, and for a join read by a column that is also its partners' key. Otherwise a write to a partner still meets every read.
+
 ## A transaction's DDL was run again at the commit
 
 That was the simple way to get fresh ids and to follow other changes. It also took a second `now()`, and resolved names a second time.

@@ -9,11 +9,12 @@ use std::{collections::VecDeque, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{ClusterState, Entry, Roster, Submission, SubmissionId};
-use weir_plan::{Index, Read, Staleness};
+use weir_plan::{Read, Staleness};
 use weir_planted::Bug;
-use weir_types::{Change, Position, TableId};
+use weir_types::{Change, IndexId, Key, Position, TableId};
 
 use super::History;
+use super::dropped::{Dropped, Source};
 use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::span::{Span, Token};
@@ -64,7 +65,7 @@ struct Batch<'a> {
     stored: Coalesced,
     span: Span,
     /// The indexes that were dropped within the memory of the history.
-    dropped: Vec<Arc<Index>>,
+    dropped: Vec<Arc<Dropped>>,
     refused: Vec<(SubmissionId, Refusal)>,
 }
 
@@ -259,38 +260,59 @@ impl Batch<'_> {
 
         let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
         let mut last = None;
-        for read in &submission.reads {
-            let (table, written) = match read {
-                Read::Schema(table) => (Some(*table), None),
-                Read::Table(table) => (Some(*table), any_row(*table)),
-                Read::Key(index, key) | Read::Presence(index, key) => {
-                    let dropped = || self.dropped.iter().find(|other| other.id == *index);
-                    match catalog.index(*index).or_else(dropped).map(|index| index.table) {
-                        // Nothing is known of what was written under its keys, so any write counts.
-                        None => match self.history.table_of_faded(*index) {
-                            Some(table) if catalog.table(table).is_some() => {
-                                (Some(table), any_row(table))
-                            }
-                            _ => (None, Some(self.span.last)),
-                        },
-                        Some(table) if key.is_empty() => (Some(table), any_row(table)),
-                        Some(table) => {
-                            let written = |token| spans().find_map(|s| s.written(table, token));
-                            // A renewal replaces the table's indexes, but not those that it had lost.
-                            let is_lost = catalog.index(*index).is_none();
-                            let renewed = is_lost.then(|| written(Token::of_renewal(table)));
-                            let token = Token::of_read(read, *index, key);
-                            (Some(table), written(token).max(renewed.flatten()))
-                        }
-                    }
-                }
-            };
-            let is_users =
-                |table: &TableId| catalog.table(*table).is_some_and(|t| t.derivation.is_none());
-            tables.extend(table.filter(|table| !submission.reads_any_schema || !is_users(table)));
+        let mut depend = |table: TableId, written: Option<Position>| {
+            let is_users = || catalog.table(table).is_some_and(|t| t.derivation.is_none());
+            tables.extend((!submission.reads_any_schema || !is_users()).then_some(table));
             last = last.max(written);
+        };
+        for read in &submission.reads {
+            match read {
+                Read::Schema(table) => depend(*table, None),
+                Read::Table(table) => depend(*table, any_row(*table)),
+                Read::Key(id, key) | Read::Presence(id, key) => match catalog.index(*id) {
+                    Some(index) if key.is_empty() => depend(index.table, any_row(index.table)),
+                    Some(index) => {
+                        let token = Token::of_read(read, *id, key);
+                        depend(index.table, spans().find_map(|s| s.written(index.table, token)));
+                    }
+                    None => match self.written_beneath_dropped(read, (*id, key), snapshot) {
+                        Some(sources) => sources.for_each(|(table, at)| depend(table, at)),
+                        None => return Some(self.span.last),
+                    },
+                },
+            }
         }
         tables.dedup();
         tables.into_iter().filter_map(schema).chain(last).max().filter(|&at| at > snapshot)
+    }
+
+    /// For a `read` of `key` in an index that is [gone](super::dropped): each table that it rests on, with the
+    /// last write there that may have altered it. `None` if the index is unknown.
+    fn written_beneath_dropped(
+        &self,
+        read: &Read,
+        (index, key): (IndexId, &Key),
+        snapshot: Position,
+    ) -> Option<impl Iterator<Item = (TableId, Option<Position>)>> {
+        let recent = self.dropped.iter().find(|dropped| dropped.index.id == index);
+        let dropped = recent.or_else(|| self.history.faded_index(index))?;
+        let (spans, owner) = (self.after(snapshot), dropped.index.table);
+        // A stored table that was stale for a while wrote no tokens then. Of faded spans that is not known.
+        let has_lapsed = dropped.sources.iter().any(|source| source.table != owner)
+            && (snapshot < self.history.verdicts_known_after()
+                || spans.clone().any(|span| span.schemas.get(&owner) > Some(&snapshot)));
+        let has_tokens = recent.is_some() && !has_lapsed;
+        Some(dropped.sources.iter().map(move |&Source { table, ref columns }| {
+            let written = |token| spans.clone().find_map(|span| span.written(table, token));
+            let key = key.prefix(if has_tokens { columns.len() } else { 0 });
+            if key.is_empty() {
+                return (table, spans.clone().find_map(|span| span.tables.get(&table).copied()));
+            }
+            // A renewal replaces the table's indexes, but not those that it had lost.
+            (
+                table,
+                written(Token::of_read(read, index, &key)).max(written(Token::of_renewal(table))),
+            )
+        }))
     }
 }

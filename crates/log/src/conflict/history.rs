@@ -5,11 +5,13 @@
 //! the last write to each table is known, which still lets a long transaction on quiet tables commit.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use weir_cluster::{ClusterState, Entry, SubmissionId};
 use weir_plan::Catalog;
-use weir_types::{IndexId, Position, TableId};
+use weir_types::{IndexId, Position};
 
+use super::dropped::Dropped;
 use super::span::Span;
 use crate::protocol::Refusal;
 
@@ -33,8 +35,8 @@ pub struct History {
     start: Position,
     /// All that is left of the spans that have expired.
     faded: Span,
-    /// The table of each index that was dropped in those spans.
-    faded_indexes: BTreeMap<IndexId, TableId>,
+    /// The indexes that were dropped in those spans.
+    faded_indexes: BTreeMap<IndexId, Arc<Dropped>>,
     /// Oldest first, each with the age of the log when it was opened.
     spans: VecDeque<(i64, Span)>,
     age_micros: i64,
@@ -99,9 +101,9 @@ impl History {
         self.faded.last
     }
 
-    /// The table of an index that was dropped so long ago that its keys are no longer recorded.
-    pub(super) fn table_of_faded(&self, index: IndexId) -> Option<TableId> {
-        self.faded_indexes.get(&index).copied()
+    /// An index that was dropped so long ago that its keys are no longer recorded.
+    pub(super) fn faded_index(&self, index: IndexId) -> Option<&Arc<Dropped>> {
+        self.faded_indexes.get(&index)
     }
 
     pub(super) fn max_tokens(&self) -> usize {
@@ -133,7 +135,7 @@ impl History {
             kept += 1;
         }
         for (_, span) in self.spans.drain(..self.spans.len() - kept) {
-            self.faded_indexes.extend(span.dropped.iter().map(|index| (index.id, index.table)));
+            self.faded_indexes.extend(span.dropped.iter().map(|it| (it.index.id, it.clone())));
             self.faded.absorb(span, catalog);
         }
         while self.faded_indexes.len() > MAX_FADED_INDEXES {

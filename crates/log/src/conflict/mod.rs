@@ -8,6 +8,7 @@
 //! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
 
 mod checker;
+mod dropped;
 mod history;
 mod latest;
 mod reservations;

@@ -9,10 +9,11 @@
 use std::sync::Arc;
 
 use weir_cluster::{Backfill, ClusterState, Command, MigrationId, SubmissionId};
-use weir_plan::{Catalog, Constraint, Index, Read, Table};
+use weir_plan::{Catalog, Constraint, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::dropped::Dropped;
 use crate::protocol::Verdict;
 
 /// Stands for the rows with certain values in the leading columns of an index.
@@ -48,9 +49,9 @@ impl Token {
     }
 }
 
-/// The key of a row in an index of its table.
-fn key_of(row: &PackedRow, table: &Table, index: &Index) -> Key {
-    row.key_or(&index.columns, |column| table.columns[column].missing.clone())
+/// The key that a row of `table` has in `columns`.
+fn key_of(row: &PackedRow, table: &Table, columns: &[usize]) -> Key {
+    row.key_or(columns, |column| table.columns[column].missing.clone())
 }
 
 /// Each map gives the last position at which its key was written.
@@ -62,9 +63,8 @@ pub struct Span {
     pub catalog: Position,
     pub schemas: HashMap<TableId, Position>,
     pub tables: HashMap<TableId, Position>,
-    /// The indexes that were dropped here, from tables that kept their rows. Open transactions may have
-    /// read through them, so changes go on writing their tokens for as long as this span is remembered.
-    pub dropped: Vec<Arc<Index>>,
+    /// The indexes that were dropped here, from tables that kept their rows or with stored tables.
+    pub dropped: Vec<Arc<Dropped>>,
     /// `None` once they have been shed.
     pub tokens: Option<HashMap<Token, Position>>,
     pub verdicts: HashMap<SubmissionId, Verdict>,
@@ -90,19 +90,23 @@ impl Span {
     pub fn write(
         &mut self,
         changes: &[Change],
-        (catalog, dropped): (&Catalog, &[Arc<Index>]),
+        (catalog, dropped): (&Catalog, &[Arc<Dropped>]),
         max_tokens: usize,
     ) {
         for run in changes.chunk_by(|a, b| a.table == b.table) {
             let table = catalog.table(run[0].table).expect("accepted changes have a table");
-            let dropped = dropped.iter().filter(|index| index.table == table.id);
-            let indexes = catalog.indexes_of(table.id).iter().chain(dropped);
+            let dropped = dropped.iter().flat_map(|dropped| {
+                let sources = dropped.sources.iter().filter(|source| source.table == table.id);
+                sources.map(|source| (&dropped.index, &source.columns))
+            });
+            let indexes = catalog.indexes_of(table.id).iter().map(|index| (index, &index.columns));
+            let indexes = indexes.chain(dropped);
             self.tables.insert(table.id, self.last);
             for change in run {
                 self.tokens.take_if(|tokens| tokens.len() > max_tokens);
                 let Some(tokens) = &mut self.tokens else { break };
-                for index in indexes.clone() {
-                    let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, index));
+                for (index, columns) in indexes.clone() {
+                    let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, columns));
                     let after = key(&change.after);
                     let lost = key(&change.before).filter(|key| Some(key) != after.as_ref());
                     if let Some(key) = lost.as_ref().filter(|_| index.unique) {
@@ -142,15 +146,17 @@ impl Span {
                 continue;
             }
             let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
-            self.dropped.extend(gone.cloned());
+            self.dropped.extend(gone.map(Dropped::alone));
         }
-        // One that is stale misses changes, so what has been read from it proves nothing.
         for old in before.stored_tables() {
-            if after.table(old.id).is_none() || before.is_exact(old.id) != after.is_exact(old.id) {
+            let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
+            if after.table(old.id).is_none() {
+                self.dropped.extend(gone.map(|index| Dropped::with_table(index, before)));
+            } else if before.is_exact(old.id) != after.is_exact(old.id) {
+                // One that is stale misses changes, so what has been read from it proves nothing.
                 self.schemas.insert(old.id, self.last);
             } else {
-                let gone = before.indexes_of(old.id).iter().filter(|i| after.index(i.id).is_none());
-                self.dropped.extend(gone.cloned());
+                self.dropped.extend(gone.map(Dropped::alone));
             }
         }
         let made = after.tables().filter(|table| before.table(table.id).is_none());

@@ -475,3 +475,24 @@ fn a_transaction_outlives_a_stored_table_that_it_has_read() -> Result<()> {
     assert_eq!(number(&mut admin, "SELECT count(*) FROM other")?, 1);
     Ok(())
 }
+
+#[test]
+fn a_dropped_view_does_not_make_rivals_of_the_writers_of_other_keys() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut client) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    admin.batch_execute(
+        "CREATE TABLE votes (id serial PRIMARY KEY, post int); CREATE TABLE other (id serial PRIMARY KEY)",
+    )?;
+    let view = "CREATE MATERIALIZED VIEW counts WITH (key = 'post') AS SELECT post, count(*) FROM votes GROUP BY post";
+    for (post, outcome) in [(2, "ok"), (1, "40001")] {
+        admin.batch_execute(view)?;
+        client.batch_execute(
+            "BEGIN; SELECT * FROM counts WHERE post = 1; INSERT INTO other DEFAULT VALUES",
+        )?;
+        admin.batch_execute("INSERT INTO votes (post) VALUES (3)")?;
+        admin.batch_execute("DROP MATERIALIZED VIEW counts")?;
+        admin.batch_execute(&format!("INSERT INTO votes (post) VALUES ({post})"))?;
+        assert_eq!(code(client.batch_execute("COMMIT")), outcome);
+    }
+    Ok(())
+}

@@ -490,6 +490,90 @@ fn a_reader_of_a_stored_table_conflicts_if_its_row_changes_or_the_table_goes_sta
     assert!(is_conflict(log.submit(&rebuilt)));
 }
 
+impl Log {
+    fn begin_reading(&mut self, read: Read) -> Submission {
+        Submission { reads_any_schema: true, ..self.begin(vec![read], vec![]) }
+    }
+
+    fn drop_stored(&mut self, table: TableId) {
+        let indexes = self.state.catalog.indexes_of(table).iter().map(|it| ObjectId::Index(it.id));
+        self.declare(indexes.chain([ObjectId::Table(table)]).map(Edit::Remove).collect());
+    }
+}
+
+#[test]
+fn a_reader_of_a_dropped_table_meets_just_the_writes_that_would_have_changed_its_key() {
+    let mut log = Log::with(&[COUNTS, JOINED]);
+    let [before, after, quiet] =
+        [7, 8, 9].map(|story| log.begin_reading(key(COUNTS_PRIMARY, &[story])));
+    let [partnered, unpartnered] =
+        [5, 6].map(|story| log.begin_reading(key(JOINED_BY_STORY, &[story])));
+    let first = log.run(vote(1, 7));
+    log.drop_stored(COUNTS);
+    log.drop_stored(JOINED);
+    let (second, third) = (log.run(vote(1, 8)), log.run(vec![insert(OTHER, [5, 0, 0])]));
+    for (reader, at) in [(before, first), (after, second), (partnered, third)] {
+        assert_eq!(log.submit(&reader), Err(Refusal::Conflict { at }));
+    }
+    assert!(log.submit(&quiet).is_ok() && log.submit(&unpartnered).is_ok());
+
+    // Once its keys are no longer recorded, any write beneath it counts, and no other.
+    log.idle(70);
+    let [first, second] = [9, 9].map(|story| log.begin_reading(key(COUNTS_PRIMARY, &[story])));
+    log.run(vec![insert(OTHER, [9, 0, 0])]);
+    assert!(log.submit(&first).is_ok());
+    log.run(vote(2, 8));
+    assert!(is_conflict(log.submit(&second)));
+}
+
+#[test]
+fn a_read_that_is_confirmed_across_a_drop_would_have_found_the_same_rows() {
+    let ways =
+        [(COUNTS, COUNTS_PRIMARY, 0), (JOINED, JOINED_PRIMARY, 0), (JOINED, JOINED_BY_STORY, 1)];
+    let mut confirmed = 0;
+    for seed in 0..3000 {
+        let (mut log, mut random) = (Log::with(&[COUNTS, JOINED]), StdRng::seed_from_u64(seed));
+        let (table, index, column) = ways[seed as usize % ways.len()];
+        let rows = |log: &Log| {
+            Vec::from_iter(log.computed(table).into_iter().filter(|it| it[column] == Value::Int(0)))
+        };
+        let (read_at, drop_at) = (6, random.random_range(6..12));
+        let mut read = None;
+        for step in 0..12 {
+            if step == read_at {
+                read = Some((log.begin_reading(key(index, &[0])), rows(&log)));
+            }
+            if step == drop_at {
+                log.drop_stored(table);
+            }
+            let [user, story] = [3, 4].map(|below| random.random_range(0..below));
+            let is_stale = log.state.catalog.stale().contains_key(&table);
+            match random.random_range(0..10) {
+                0 | 1 if (read_at..drop_at).contains(&step) && is_stale => log.build(table),
+                0 | 1 if (read_at..drop_at).contains(&step) => {
+                    log.command(Command::KeepUp(table, Upkeep::Suspend));
+                }
+                2 => drop(log.run(toggle(&log, OTHER, [story, 0, 1], 1))),
+                3 => log.fail_over(),
+                _ => drop(log.run(toggle(&log, VOTES, [user, story, 0], 2))),
+            }
+        }
+        let (submission, found) = read.unwrap();
+        if log.submit(&submission).is_ok() {
+            assert_eq!(rows(&log), found, "seed {seed}");
+            confirmed += 1;
+        }
+    }
+    assert!(confirmed > 300, "only {confirmed} were confirmed");
+}
+
+/// Deletes the row whose primary key is the first `width` of `values`, or else inserts them.
+fn toggle(log: &Log, table: TableId, values: [i64; 3], width: usize) -> Vec<Change> {
+    let key = Key::of(values[..width].iter().copied().map(Value::Int));
+    let before = log.rows(table).get(&key).map(|row| PackedRow::pack(row));
+    vec![Change { table, after: before.is_none().then(|| row(values)), before }]
+}
+
 #[test]
 fn writers_wait_for_a_reader_of_their_count_that_has_precedence() {
     let mut log = Log::with(&[COUNTS]);
