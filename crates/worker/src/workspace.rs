@@ -164,6 +164,7 @@ impl Workspace {
         let (tables, premises) = (self.tables(&step.state.catalog), self.transaction.premises());
         Observed {
             coarse_reads: self.transaction.coarse_reads(),
+            is_coarse: false,
             reads,
             tables,
             premises,
@@ -197,6 +198,8 @@ pub(crate) struct Observed {
     pub reads: Vec<Read>,
     /// What can stand for those if they are of a stored table that is no longer kept.
     pub coarse_reads: Option<Vec<Read>>,
+    /// Whether it has come to that.
+    pub is_coarse: bool,
     /// The tables that the reads are of.
     pub tables: Vec<Arc<Table>>,
     /// The parts of the schema that its statements relied on.

@@ -54,7 +54,8 @@ pub struct Load {
 impl Observed {
     fn submission(&self, migrations: &Migrations) -> Submission {
         let empty = migrations.empty_submission(self.snapshot);
-        Submission { reads: self.reads.clone(), reads_any_schema: true, ..empty }
+        let reads = self.coarse_reads.as_ref().filter(|_| self.is_coarse).unwrap_or(&self.reads);
+        Submission { reads: reads.clone(), reads_any_schema: true, ..empty }
     }
 
     /// Moves the snapshot up to the committed `position`, if the reads hold there.
@@ -64,8 +65,8 @@ impl Observed {
             if let Err(Refusal::Conflict { at }) = verdict {
                 worker.catch_up(at).await;
                 check_remain(&self.tables, worker)?;
-                if let Some(reads) = self.coarse_reads.take() {
-                    self.reads = reads;
+                if self.coarse_reads.is_some() && !self.is_coarse {
+                    self.is_coarse = true;
                     continue;
                 }
             }
