@@ -29,8 +29,11 @@ A foreign key now keeps its age in the catalog, which raised the formats of the 
 
 ## What remains
 
-- Rows have their turns in the order in which Weir read them, with those that the transaction has written last. PostgreSQL's order is that of its plan and its pages:
+- Rows have their turns in the order of their primary keys, with those that the transaction has written last. PostgreSQL's order is that of its plan and its pages:
   through an index, it may find a row that it has written at its old place. The history fuzzer excludes no keys, so it could report such a case.
+  It did while the order was that of the shards: renumbering a tree failed here, because a child was checked before its parent had moved it.
+- Keys that a change of type makes anew keep their order. In PostgreSQL they take that of their rows in `pg_depend`, which a vacuum can upset: the same script then
+  cascades one day and is restricted the next. The history fuzzer met that once, and now sorts that table first.
 - If a row takes a key that a later row of the same statement gives up, as in `SET id = id + 1`, PostgreSQL refuses the statement. Weir allows it,
   and then each key acts on all those rows at once, so that no referrer moves twice.
 - A key that is added while another transaction adds one takes its age from its statement's snapshot, and not from its commit.

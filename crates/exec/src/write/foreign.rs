@@ -79,6 +79,18 @@ enum Effect<'a> {
 }
 
 impl Writer<'_> {
+    /// Sorts the `edits` of an `UPDATE` or a `DELETE` by their old primary keys, if their order can matter.
+    ///
+    /// They come in the order of the shards. PostgreSQL's is that of its disk, which is most often this one.
+    pub fn put_in_order(&self, table: &Table, edits: &mut [Edit]) {
+        let catalog = &self.transaction.scope.catalog;
+        // Even if they keep their keys, it is the order in which a later statement finds them.
+        if edits.len() > 1 && !references_to(catalog, table).is_empty() {
+            let primary = &self.primary(table).columns;
+            edits.sort_by_cached_key(|edit| edit.old.as_ref().map(|old| old.key(primary)));
+        }
+    }
+
     /// Checks the references that stored `edits` make, and acts on those that they break.
     pub async fn settle(&mut self, table: &Arc<Table>, edits: &[Edit]) -> Result<()> {
         let catalog = &self.transaction.scope.catalog;

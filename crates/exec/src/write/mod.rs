@@ -197,7 +197,8 @@ impl Writer<'_> {
         scope.shared.for_each(rows, compute).await.map(|()| computed)
     }
 
-    async fn apply(&mut self, table: &Arc<Table>, edits: Vec<Edit>) -> Result<()> {
+    async fn apply(&mut self, table: &Arc<Table>, mut edits: Vec<Edit>) -> Result<()> {
+        self.put_in_order(table, &mut edits);
         let edits = self.store(table, edits).await?;
         self.settle(table, &edits).await
     }
