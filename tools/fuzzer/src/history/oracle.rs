@@ -195,8 +195,10 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
             ("42P07" | "42710", "42703" | "42P01") | ("42703", "42P07" | "42710")
         );
     // Weir makes all the changes of one statement before it looks at rows.
+    let has_several = |sql: &str| sql.starts_with("ALTER") && sql.contains(", A");
     let has_two_faults = has_two_faults
-        || (sql.starts_with("ALTER") && sql.contains(", A") && ours.starts_with("42"));
+        || (has_several(sql) && ours.starts_with("42"))
+        || (sql.split(BATCH).any(has_several) && (ours, theirs) == ("42710", "23505"));
     ours == theirs
         || has_two_faults
         || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))

@@ -30,6 +30,11 @@ BEGIN
         EXECUTE format('DROP VIEW IF EXISTS %s CASCADE', view);
     END LOOP;
     IF replaced IS NULL THEN
+        -- A new type has a column's foreign keys made anew, in the order in which their dependencies lie on disk, and
+        -- they then act in that order. It is the order of their ages only until a vacuum has left holes.
+        IF (SELECT count(*) FROM pg_constraint WHERE contype = 'f') > 1 THEN
+            CLUSTER pg_depend USING pg_depend_depender_index;
+        END IF;
         EXECUTE change;
     END IF;
     -- Each pass creates the views whose sources are there.

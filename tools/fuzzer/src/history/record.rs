@@ -359,17 +359,25 @@ impl Record {
     }
 }
 
-/// Whether `other` loaded or truncated the table of an index that `transaction` drops. That is a conflict over a
-/// table, though `DROP INDEX` names none.
+/// Whether `other` staged a load into, or truncated, the table of an index that `transaction` drops. That is a conflict
+/// over a table, though `DROP INDEX` names none.
 fn renews_its_index(transaction: &Transaction, other: &Transaction, all: &[Transaction]) -> bool {
-    let renews = |sql: &&str| sql.starts_with("COPY") || sql.starts_with("TRUNCATE");
-    let renewed = BTreeSet::from_iter(other.texts().filter(renews).flat_map(relations_in));
-    let dropped = transaction.texts().filter(|sql| sql.starts_with("DROP INDEX")).flat_map(words);
-    let made = |index: &str, table: &str| {
-        let head = format!("INDEX {index} ON {table} ");
-        all.iter().flat_map(Transaction::texts).any(|sql| sql.contains(&head))
+    let is_staged = |sql: &str| {
+        let mut same = other.statements.iter().positions(|statement| statement.sql == sql);
+        same.any(|at| other.is_staged(at, all))
     };
-    other.is_committed && { dropped }.any(|index| renewed.iter().any(|table| made(index, table)))
+    let renews = |&sql: &&str| sql.starts_with("TRUNCATE") || is_staged(sql);
+    let renewed = BTreeSet::from_iter(other.lasting_texts().filter(renews).flat_map(relations_in));
+    // Names are used again, so it is the last index of that name that was made before the drop.
+    let table_of = |index: &str| {
+        let earlier =
+            all.iter().filter(|t| t.is_committed && t.life().start < transaction.life().end);
+        let head = format!("INDEX {index} ON ");
+        let made = earlier.flat_map(Transaction::lasting_texts).filter(|sql| sql.contains(&head));
+        made.last().and_then(|sql| relations_in(sql).next())
+    };
+    let dropped = transaction.texts().filter(|sql| sql.starts_with("DROP INDEX")).flat_map(words);
+    other.is_committed && dropped.filter_map(table_of).any(|table| renewed.contains(table))
 }
 
 /// Whether `other`, which ran at the same time, excuses a `40001`. Rows are told apart only by
