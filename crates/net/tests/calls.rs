@@ -4,10 +4,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
 use weir_net::{Address, CallError, Endpoint, GREETING, Request, sim};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ARRIVING_BYTES: u32 = 400 << 10;
+/// Of the simulated network.
+const MAX_LATENCY: Duration = Duration::from_millis(100);
+/// How long a server waits for more of a frame that it has made room for.
+const MAX_STALL: Duration = Duration::from_secs(3);
 
 /// Returns `payload` after `delay_ms`.
 #[derive(Serialize, Deserialize)]
@@ -83,14 +88,17 @@ fn a_large_request_waits_for_room_which_a_stalled_caller_loses() {
         let mut stalled = endpoint.host().connect(&server()).await.unwrap();
         let prefix = [ARRIVING_BYTES, !ARRIVING_BYTES, 0].map(u32::to_le_bytes).concat();
         stalled.write_all(&[&GREETING[..], &prefix].concat()).await.unwrap();
+        let sent = Instant::now();
+        // Each connection has its own delays, so a later frame could overtake that prefix.
+        tokio::time::sleep(2 * MAX_LATENCY).await;
         assert_eq!(echo(&endpoint, 0, b"small").await.unwrap(), b"small");
+        assert!(sent.elapsed() < MAX_STALL, "a small frame waited");
         let large = vec![7; 2 * ARRIVING_BYTES as usize];
-        let (mut pongs, call) = (Vec::new(), echo(&endpoint, 0, &large));
-        tokio::pin!(call);
-        tokio::select! {
-            _ = &mut call => panic!("both frames were let in"),
-            _ = stalled.read_to_end(&mut pongs) => assert!(call.await.unwrap() == large),
-        }
+        assert!(echo(&endpoint, 0, &large).await.unwrap() == large);
+        assert!(sent.elapsed() >= MAX_STALL, "both frames were let in");
+        // The hang-up was sent before that reply, which may have overtaken it too.
+        let hang_up = timeout(MAX_LATENCY, stalled.read_to_end(&mut Vec::new())).await.map(drop);
+        hang_up.expect("the stalled caller kept its connection");
     });
 }
 
