@@ -69,7 +69,8 @@ impl Workspace {
     }
 
     /// Fails if a table of `known` that the transaction has used has been dropped since. To the log that
-    /// is a conflict like any other, but running the transaction again would not help.
+    /// is a conflict like any other, but a client that ran it again would most often not be helped. What Weir runs again
+    /// by itself is spared this, since it may have come to the table only by a foreign key.
     pub(crate) fn check_tables_remain(&self, known: &Catalog) -> Result<()> {
         check_remain(&self.tables(known), self.worker())
     }

@@ -457,6 +457,20 @@ fn a_write_that_fails_in_a_table_that_is_gone_is_told_so() -> Result<()> {
 }
 
 #[test]
+fn a_batch_outlives_a_table_that_it_came_to_by_a_foreign_key() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(
+        "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY REFERENCES p); INSERT INTO p VALUES (1)",
+    )?;
+    let dropping = meanwhile(&cluster, "SELECT pg_sleep(0.5); DROP TABLE c")?;
+    assert_eq!(code(writer.batch_execute("DELETE FROM p; SELECT pg_sleep(1.5)")), "ok");
+    assert_eq!(dropping.join().unwrap(), "ok ok");
+    assert_eq!(rows(&mut admin, "SELECT * FROM p")?, "");
+    Ok(())
+}
+
+#[test]
 fn a_constraint_that_a_transaction_adds_fails_its_statement() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 0)?;

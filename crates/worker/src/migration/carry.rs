@@ -174,7 +174,9 @@ impl Committing {
         if let Some(Refusal::Conflict { at }) = refusal {
             worker.catch_up(at).await;
         }
-        self.workspace.check_tables_remain(&self.known)?;
+        if let Err(error) = self.workspace.check_tables_remain(&self.known) {
+            return Err(if self.retry == Retry::Ours { concurrent_change() } else { error });
+        }
         refusal.map_or(Ok(()), Err)?;
         if self.changes_schema && !self.is_current_in(&step.state.catalog) {
             return Err(concurrent_change());

@@ -401,8 +401,10 @@ impl Session {
                 }
                 .err();
                 let conflict = self.refused(refusal.ok_or_else(|| error.clone())?).await;
-                let workspace = &self.data().workspace;
-                workspace.check_tables_remain(&workspace.step().state.catalog)?;
+                let (is_block, workspace) = (self.in_block(), &self.data().workspace);
+                if is_block {
+                    workspace.check_tables_remain(&workspace.step().state.catalog)?;
+                }
                 if workspace.outlive_stored_tables() {
                     return Box::pin(self.confirm(Err(error))).await;
                 }
