@@ -42,5 +42,5 @@ pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written};
 pub use upkeep::Consequences;
-pub use violation::{duplicate, orphan};
+pub use violation::{dropped_column, duplicate, orphan};
 pub use weir_types::{Budget, Lease};

@@ -82,11 +82,12 @@ pub(crate) fn still_referenced(
         .with_constraint(name)
 }
 
-pub(crate) fn dropped_column(table: &Table, column: &Column) -> Error {
+/// A transaction gives values to a `column` that has been dropped since it began.
+pub fn dropped_column(table: &Table, column: &Column) -> Error {
     let (relation, column) = (&table.name, &column.name);
     let message = format!("column \"{column}\" of relation \"{relation}\" does not exist");
     Error::new(SqlState::UNDEFINED_COLUMN, message)
-        .with_detail("It was dropped after this transaction had written to it.")
+        .with_detail("It was dropped while this transaction was open.")
 }
 
 pub(crate) fn affected_twice() -> Error {

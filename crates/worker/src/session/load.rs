@@ -48,19 +48,19 @@ impl Copying {
         copy
     }
 
-    /// Whether a column that it fills is gone from `catalog`.
-    fn has_lost_a_column(&self, catalog: &Catalog) -> bool {
+    /// The first column that it fills and that is gone from `catalog`.
+    fn lost_column(&self, catalog: &Catalog) -> Option<&Column> {
         let copy = self.plan();
         let is_lost =
             |(expr, column): (&Expr, &Column)| column.dropped && !expr.columns().is_empty();
         let columns = catalog.table(copy.table).into_iter().flat_map(|table| &table.columns);
-        copy.row.iter().zip(columns).any(is_lost)
+        Some(&copy.bound.columns[copy.row.iter().zip(columns).position(is_lost)?])
     }
 
     /// Whether it makes sense only before the migrations that led to `catalog`, and yet could no longer be
     /// checked against the constraints that there were then.
     fn is_stranded(&self, catalog: &Catalog) -> bool {
-        self.has_lost_a_column(catalog)
+        self.lost_column(catalog).is_some()
             && loses_a_constraint(&self.plan().bound, &self.0.catalog, catalog)
     }
 
@@ -101,7 +101,7 @@ impl Session {
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
         let is_second = is_second || begun.is_stranded(&catalog);
         // If a column that it fills is gone, there may be another of that name.
-        if is_second || begun.has_lost_a_column(&catalog) {
+        if is_second || begun.lost_column(&catalog).is_some() {
             match self.bind_copy(&begun.1, &catalog).await {
                 Ok(anew) if anew.can_replace(begun) => return Ok(anew),
                 Ok(_) if is_second => {
@@ -168,9 +168,10 @@ impl Session {
         if !has_snapshot {
             let anew = self.carry_copy(copying, catalog.clone()).await?;
             load.rebind(anew.plan(), anew.0.premises_under(&catalog));
-        } else if copying.is_stranded(&catalog) {
-            let message = "a column was dropped after this transaction had begun";
-            return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+        } else if let Some(column) = copying.lost_column(&catalog)
+            && copying.is_stranded(&catalog)
+        {
+            return Err(weir_exec::dropped_column(&copying.plan().bound, column));
         }
         Ok(load)
     }
