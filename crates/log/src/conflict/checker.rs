@@ -14,7 +14,7 @@ use weir_planted::Bug;
 use weir_types::{Change, IndexId, Key, Position, TableId};
 
 use super::History;
-use super::dropped::{Dropped, Source};
+use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::reservations::Reservations;
 use super::span::{Span, Token};
@@ -302,17 +302,17 @@ impl Batch<'_> {
             && (snapshot < self.history.verdicts_known_after()
                 || spans.clone().any(|span| span.schemas.get(&owner) > Some(&snapshot)));
         let has_tokens = recent.is_some() && !has_lapsed;
-        Some(dropped.sources.iter().map(move |&Source { table, ref columns }| {
-            let written = |token| spans.clone().find_map(|span| span.written(table, token));
-            let key = key.prefix(if has_tokens { columns.len() } else { 0 });
+        Some(dropped.sources.iter().map(move |source| {
+            let table = source.table;
+            let key = key.prefix(if has_tokens { source.columns.len() } else { 0 });
             if key.is_empty() {
                 return (table, spans.clone().find_map(|span| span.tables.get(&table).copied()));
             }
+            let (before, after) =
+                (Token::of_read(read, index, &key), Token::of_read(read, source, &key));
+            let written = |token| spans.clone().find_map(|span| span.written(table, token));
             // A renewal replaces the table's indexes, but not those that it had lost.
-            (
-                table,
-                written(Token::of_read(read, index, &key)).max(written(Token::of_renewal(table))),
-            )
+            (table, [before, after, Token::of_renewal(table)].into_iter().filter_map(written).max())
         }))
     }
 }

@@ -1,6 +1,6 @@
 //! Indexes that were dropped while open transactions may have read through them.
 //!
-//! A migration must not fail those transactions. So changes go on writing the tokens of such an index for as
+//! A migration must not fail those transactions. So changes go on writing tokens for such an index for as
 //! long as its drop is remembered. Nothing changes a stored table that is gone, so its tokens are written by the
 //! changes that would have changed it: a vote for story 7 writes the token of that story's count.
 

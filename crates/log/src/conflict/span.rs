@@ -6,28 +6,47 @@
 //! one more, which is all that a read of the key's presence meets. A span may shed its tokens to save
 //! memory, and then any write to a table meets every read of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_cluster::{Backfill, ClusterState, Command, MigrationId, SubmissionId};
 use weir_plan::{Catalog, Constraint, Read, Table};
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use super::dropped::Dropped;
+use super::dropped::{Dropped, Source};
 use crate::protocol::Verdict;
 
 /// Stands for the rows with certain values in the leading columns of an index.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Token([u64; 2]);
 
+/// Tells the tokens of one index from those of the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Salt(u64);
+
+impl From<IndexId> for Salt {
+    fn from(index: IndexId) -> Self {
+        Self(u64::from(index.0))
+    }
+}
+
+impl From<&Source> for Salt {
+    /// Dropped indexes that rest on the same columns have the same tokens, so a write pays for them once.
+    fn from(source: &Source) -> Self {
+        let mix = |salt, column: &usize| xxh3_64_with_seed(&column.to_le_bytes(), salt);
+        Self(source.columns.iter().fold(u64::from(source.table.0), mix))
+    }
+}
+
 impl Token {
-    pub fn new(index: IndexId, prefix: &[u8]) -> Self {
-        Self::hash(prefix, u64::from(index.0))
+    pub fn new(salt: impl Into<Salt>, prefix: &[u8]) -> Self {
+        Self::hash(prefix, salt.into().0)
     }
 
     /// Stands for a row's giving up `key`.
-    fn of_loss(index: IndexId, key: &[u8]) -> Self {
-        Self::hash(key, !u64::from(index.0))
+    fn of_loss(salt: Salt, key: &[u8]) -> Self {
+        Self::hash(key, !salt.0)
     }
 
     /// Stands for all the rows of `table` being replaced at once, with no change for each.
@@ -35,10 +54,10 @@ impl Token {
         Self::hash(&[], u64::from(table.0))
     }
 
-    /// The token that `read`, which is of `key` in `index`, depends on.
-    pub fn of_read(read: &Read, index: IndexId, key: &Key) -> Self {
+    /// The token that `read`, which is of `key` in some index, depends on.
+    pub fn of_read(read: &Read, index: impl Into<Salt>, key: &Key) -> Self {
         match read {
-            Read::Presence(..) => Self::of_loss(index, key.as_bytes()),
+            Read::Presence(..) => Self::of_loss(index.into(), key.as_bytes()),
             _ => Self::new(index, key.as_bytes()),
         }
     }
@@ -97,26 +116,28 @@ impl Span {
             let table = catalog.table(run[0].table).expect("accepted changes have a table");
             let dropped = dropped.iter().flat_map(|dropped| {
                 let sources = dropped.sources.iter().filter(|source| source.table == table.id);
-                sources.map(|source| (&dropped.index, &source.columns))
+                sources.map(|source| (Salt::from(source), &source.columns, dropped.index.unique))
             });
-            let indexes = catalog.indexes_of(table.id).iter().map(|index| (index, &index.columns));
-            let indexes = indexes.chain(dropped);
+            let dropped = BTreeSet::from_iter(dropped);
+            let indexes = catalog.indexes_of(table.id).iter();
+            let indexes = indexes.map(|index| (index.id.into(), &index.columns, index.unique));
+            let indexes = indexes.chain(dropped.iter().copied());
             self.tables.insert(table.id, self.last);
             for change in run {
                 self.tokens.take_if(|tokens| tokens.len() > max_tokens);
                 let Some(tokens) = &mut self.tokens else { break };
-                for (index, columns) in indexes.clone() {
+                for (salt, columns, is_unique) in indexes.clone() {
                     let key = |row: &Option<PackedRow>| Some(key_of(row.as_ref()?, table, columns));
                     let after = key(&change.after);
                     let lost = key(&change.before).filter(|key| Some(key) != after.as_ref());
-                    if let Some(key) = lost.as_ref().filter(|_| index.unique) {
-                        tokens.insert(Token::of_loss(index.id, key.as_bytes()), self.last);
+                    if let Some(key) = lost.as_ref().filter(|_| is_unique) {
+                        tokens.insert(Token::of_loss(salt, key.as_bytes()), self.last);
                     }
                     for key in lost.iter().chain(&after) {
                         let mut end = 0;
                         for column in key.columns() {
                             end += column.len();
-                            tokens.insert(Token::new(index.id, &key.as_bytes()[..end]), self.last);
+                            tokens.insert(Token::new(salt, &key.as_bytes()[..end]), self.last);
                         }
                     }
                 }

@@ -527,6 +527,20 @@ fn a_reader_of_a_dropped_table_meets_just_the_writes_that_would_have_changed_its
 }
 
 #[test]
+fn a_write_pays_once_for_all_the_dropped_indexes_that_had_the_same_columns() {
+    let tokens = |drops: u32| {
+        let mut log = Log::new(PLENTY);
+        for id in (0..drops).map(|nth| IndexId(30_000 + nth)) {
+            log.declare(vec![index(id, VOTES, &[2], false)]);
+            log.declare(vec![Edit::Remove(ObjectId::Index(id))]);
+        }
+        log.run(vote(1, 7));
+        log.history.newest_first().map(|span| span.token_count()).sum::<usize>()
+    };
+    assert_eq!([tokens(1), tokens(30)], [tokens(0) + 1; 2]);
+}
+
+#[test]
 fn a_read_that_is_confirmed_across_a_drop_would_have_found_the_same_rows() {
     let ways =
         [(COUNTS, COUNTS_PRIMARY, 0), (JOINED, JOINED_PRIMARY, 0), (JOINED, JOINED_BY_STORY, 1)];
