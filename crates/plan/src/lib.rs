@@ -9,6 +9,7 @@ mod catalog;
 mod changes;
 mod constraint;
 mod display;
+mod learned;
 mod lookup;
 mod object;
 mod plan;
@@ -24,11 +25,12 @@ pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Edit, Ids, Object, ObjectId, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use constraint::Constraint;
+pub use learned::LearnedRead;
 pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
 pub use object::{
-    Check, Column, Definition, ForeignKey, Identity, Index, LearnedRead, Names, Partial, Reader,
+    Check, Column, Definition, ForeignKey, Identity, Index, Names, Partial, Reader,
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};

@@ -10,7 +10,7 @@ use weir_types::{
     ViewId,
 };
 
-use crate::{Derivation, ObjectId, Query};
+use crate::{Derivation, LearnedRead, ObjectId, Query};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -382,16 +382,6 @@ impl Reader {
         (!is_done && self.learned.len() < Self::MAX_LEARNED)
             .then_some(LearnedRead { pattern, is_thorough })
     }
-}
-
-/// A way in which a view is read, beyond giving a key.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LearnedRead {
-    /// Tests, a limit or an aggregate over the view, with parameters for all values.
-    pub pattern: crate::Plan,
-    /// Whether it needs more than an index for its key and order, because its tests drop most rows, or
-    /// because it merges very many lists.
-    pub is_thorough: bool,
 }
 
 /// A source of distinct integers. Its next value is the cluster's state, not the catalog's.

@@ -402,3 +402,38 @@ fn until_a_read_is_learned_it_looks_up_only_the_columns_that_it_gives() {
         assert!(rows < 60, "{read} read {rows} rows");
     }
 }
+
+#[test]
+fn a_replaced_view_and_those_above_it_keep_what_they_have_learned() {
+    let tally = |columns| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW tally WITH (key = 'topic') AS
+               SELECT {columns} FROM posts p LEFT JOIN votes v ON v.post = p.id GROUP BY p.id"
+        )
+    };
+    let mut database = Database::after(&format!(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int, author int);
+         CREATE TABLE votes (id int PRIMARY KEY, post int, weight int);
+         INSERT INTO posts SELECT g, 1, 5 FROM generate_series(1, 4) g;
+         INSERT INTO votes VALUES (1, 2, 1), (2, 2, 1), (3, 4, 5);
+         {};
+         CREATE MATERIALIZED VIEW authored WITH (key = 'author') AS SELECT id, author, score FROM tally",
+        tally("p.id, topic, author, count(v.id) AS score")
+    ));
+    let reads = ["tally WHERE topic = 1", "authored WHERE author = 5"]
+        .map(|rows| format!("SELECT id FROM {rows} ORDER BY score DESC, id LIMIT 2"));
+    reads.iter().for_each(|read| check(&mut database, read, &["2", "4"]));
+
+    let columns = "coalesce(sum(weight), 0) AS score, 0 AS spare, author, topic, p.id";
+    database.run(&tally(columns)).unwrap();
+    for read in &reads {
+        assert_eq!(database.run(read).unwrap(), ["4", "2"]);
+        let (plan, before) = (query(&database, read).plan, database.snapshot.catalog().clone());
+        learn(&mut database, &plan);
+        assert_eq!(
+            database.snapshot.catalog().indexes().count(),
+            before.indexes().count(),
+            "{read}"
+        );
+    }
+}

@@ -210,7 +210,8 @@ impl Editor {
         self.put_view(view)
     }
 
-    /// A way to read `view`. If `old` had the same, it keeps its id and what has been learned of it.
+    /// A way to read `view`. If `old` had the same, it keeps what has been learned of it, so that those reads
+    /// are provided for before it takes over. If the query is the same too, it keeps its id.
     pub(super) fn reader(
         &mut self,
         view: &View,
@@ -218,17 +219,22 @@ impl Editor {
         key: Vec<usize>,
         old: Option<&View>,
     ) -> Reader {
-        let mut readers =
-            old.iter().filter(|old| old.query == view.query).flat_map(|old| &old.readers);
-        let same = readers.find(|reader| (&reader.name, &reader.key) == (&name, &key)).cloned();
-        let (learned, indexes) = Default::default();
-        same.unwrap_or_else(|| Reader {
-            id: ReaderId(self.fresh_id()),
-            name,
-            key,
-            learned,
-            indexes,
-        })
+        let names = |view: &View, key: &[usize]| {
+            Vec::from_iter(key.iter().map(|&column| view.query.columns[column].name.clone()))
+        };
+        let earlier = old.and_then(|old| {
+            let is_same =
+                |it: &&Reader| it.name == name && names(old, &it.key) == names(view, &key);
+            Some((old, old.readers.iter().find(is_same)?))
+        });
+        let learned = match earlier {
+            Some((old, reader)) if old.query == view.query => return reader.clone(),
+            Some((old, reader)) => {
+                reader.learned.iter().filter_map(|read| read.carried_over(old, view)).collect()
+            }
+            None => Vec::new(),
+        };
+        Reader { id: ReaderId(self.fresh_id()), name, key, learned, indexes: Vec::new() }
     }
 
     /// Puts `view` in the catalog, with the indexes and the stored tables that its readers need.
@@ -238,7 +244,14 @@ impl Editor {
             inline_views(&view.query.plan, &self.catalog)?;
         }
         for at in 0..view.readers.len() {
-            let (reader, notices) = self.provide_for(&view, &view.readers[at])?;
+            let (reader, notices) = match self.provide_for(&view, &view.readers[at]) {
+                // What Weir has learned by itself must not fail a statement.
+                Err(_) if self.catalog.reader(view.readers[at].id).is_none() => self.provide_for(
+                    &view,
+                    &Reader { learned: Vec::new(), ..view.readers[at].clone() },
+                )?,
+                provided => provided?,
+            };
             let is_new = self.catalog.reader(reader.id).is_none();
             self.notices.extend(notices.into_iter().filter(|_| is_new));
             view.readers[at] = reader;
