@@ -90,6 +90,11 @@ impl Needs {
 
     /// Fails unless `catalog` lets `role` run the statement.
     pub fn check(&self, role: RoleId, catalog: &Catalog) -> Result<()> {
+        self.check_since(role, catalog, catalog)
+    }
+
+    /// The same, for a statement that was `bound` to an earlier catalog.
+    pub fn check_since(&self, role: RoleId, bound: &Catalog, catalog: &Catalog) -> Result<()> {
         let roles = catalog.roles();
         let Some(role) = roles.get(role) else {
             if self.is_free {
@@ -101,6 +106,12 @@ impl Needs {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
         match self.privileges.iter().find(|(object, needed)| !roles.allow(role, *object, *needed)) {
+            // Its grants have been cleared away since, so there is no telling whether this one was revoked.
+            Some(&(object, _))
+                if let (Some(gone), None) = (bound.object(object), catalog.object(object)) =>
+            {
+                bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", gone.name())
+            }
             Some(&(object, _)) => {
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
             }

@@ -260,6 +260,10 @@ fn a_writer_relies_on_the_names_that_it_used_and_meets_a_migration_row_by_row() 
         admin.batch_execute(&format!("{counts}; REVOKE ALL ON {table} FROM web"))?;
         assert_eq!(codes(&mut web, "COMMIT"), expected, "{table}");
     }
+    admin.batch_execute("CREATE VIEW gone AS SELECT 1; GRANT SELECT ON gone TO web")?;
+    web.batch_execute("BEGIN; SELECT FROM gone")?;
+    admin.batch_execute("DROP VIEW gone; REVOKE ALL ON t FROM web")?;
+    assert_eq!(codes(&mut web, "SELECT FROM gone; ROLLBACK"), "42P01 ok");
     Ok(())
 }
 

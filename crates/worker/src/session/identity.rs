@@ -68,6 +68,10 @@ impl Session {
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
     pub(super) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
-        binding.needs.check(self.role, &self.worker.stream().head().state.catalog)
+        binding.needs.check_since(
+            self.role,
+            &binding.catalog,
+            &self.worker.stream().head().state.catalog,
+        )
     }
 }
