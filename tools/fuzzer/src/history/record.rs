@@ -91,6 +91,19 @@ impl Transaction<'_> {
             && self.lasting_texts().any(drops)
     }
 
+    /// Whether it drops, by name, the constraint or the unique index that the error in `reply` names.
+    pub fn drops_constraint_of(&self, reply: &Reply) -> bool {
+        let Reply::Failed { code, message } = reply else { return false };
+        let Some((_, name)) = message.split_once("constraint \"") else { return false };
+        let drops = |sql| {
+            words(sql).tuple_windows().any(|(verb, kind, dropped)| {
+                (verb, name.split('"').next()) == ("DROP", Some(dropped))
+                    && matches!(kind, "CONSTRAINT" | "INDEX")
+            })
+        };
+        code.starts_with("23") && self.lasting_texts().any(drops)
+    }
+
     /// Its statements that succeeded and were not rolled back, with each batch taken apart.
     fn lasting_texts(&self) -> impl Iterator<Item = &str> {
         let lasts =

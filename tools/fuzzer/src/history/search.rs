@@ -321,6 +321,20 @@ impl Search<'_> {
             self.excused
                 .insert(item, "PostgreSQL cannot alter a table with pending trigger events");
         }
+        let all = self.transactions;
+        let transaction = &all[self.items[item].transaction];
+        let ours = &transaction.statements[mismatch.at];
+        let time = transaction.life().start..ours.answered;
+        if ours.reply.code().is_none()
+            && transaction.has_snapshot(mismatch.at)
+            && transaction.is_staged(mismatch.at, all)
+            && all
+                .iter()
+                .any(|it| it.migrates_during(&time) && it.drops_constraint_of(&mismatch.theirs))
+        {
+            self.excused
+                .insert(item, "a staged COPY was not held to a constraint that had been dropped");
+        }
         if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
             self.mismatches.insert(item, mismatch);
         }
