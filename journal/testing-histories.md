@@ -70,15 +70,14 @@ These are single runs, and they flatter it in three ways.
 | A constraint that a transaction adds, and drops again with its table, is not checked against rows committed meanwhile | Fixed. Its tables count as read |
 | A transaction is carried over a migration that had read its table, which no serial order allows | Fixed, and the test demands it. If the change and the read were made by two transactions, it is [by design](migrations-meet-transactions.md), and the history is counted as undecided |
 
-The generator avoids four smaller differences, each with a comment where it does. PostgreSQL rejects a constant that is too large
-even if no row is updated. It checks `SET DEFAULT` at once for a deferred key. Of two keys that cascade from one row and forbid its deletion, it
-lets the older act first. And it checks a row that a `WITH` statement inserts before the second level of a cascade.
+The generator avoids one smaller difference: PostgreSQL rejects a constant that is too large even if no row is updated. It once avoided three more, all about
+[the order of foreign keys](the-order-of-foreign-keys.md).
 
 An early run, at `431b30c`, took three minutes on 14 clusters: 804 histories, 76,164 statements and 858,398 more in audits. None failed, and six were
 undecided. That was too short to meet bugs that show once in several thousand histories.
 
 A run at `32bb53e` was meant to take an hour on six clusters, and stopped at its tenth failure, after 43 minutes and 4,379 histories. Twenty more minutes
-at `a5425f6` played 2,268 and had two. **No hour has passed without a failure.**
+at `a5425f6` played 2,268 and had two.
 
 | Failures | Cause | |
 |---|---|---|
@@ -102,6 +101,27 @@ The first 1,030 histories under those rules had three failures, and the next 1,8
 | 200653 | A transaction made a view and dropped it again, and missed the `DROP` of the view beneath | Fixed: each statement's footprint counts, and not only their sum |
 | 400276 | Weir removed an index of its own, and that failed a transaction which had altered a table with a foreign key | Fixed: the key needs one index, and not all that would do |
 | 200231 | PostgreSQL could not run a batch in its place (`55006`), and by chance gave the same error in a later one | The test's mistake: now undecided |
+
+## The last long runs
+
+Each ran on VMs, with three clusters for every four cores. The first two lasted about an hour, on one machine each. The next three were stopped once their failures had been mended.
+
+| Commit | Histories | Failures | Cause |
+|---|--:|--:|---|
+| `3ea8c4f` | over 5,600 | 1 | Foreign keys acted in another order than PostgreSQL's. We first kept the generator away from that, which an independent check found less strict. [They now act in its order](the-order-of-foreign-keys.md) |
+| `428e8a8` | over 5,400 | 1 | The test did not know that `ADD ... DEFAULT now()` is a rival |
+| `935376b` | 3,800 | 1 | A `COPY` that gave a dropped column its default value got past the unique index that went with the column |
+| | | 1 | A transaction whose first statement failed went on, after `ROLLBACK TO`, in a later schema |
+| | | 1 | A foreign key showed its columns in the order of its index |
+| `04f6171` | 5,800 | 2 | A transaction had read a stored table that a migration then dropped. A commit allowed for that, but a write that failed and a staged `COPY` got `40001` |
+| | | 2 | The test waited for one session, which was waiting for another's open `COPY` |
+| | | 2 | The test did not know the table of a `DROP INDEX`, and so found no cause for its conflict with a load |
+| `6fd8a65` and `6331fa9` | 17,000 | 1 | Rows had their foreign keys' turns in the order of their shards |
+| | | 1 | A batch got `42P01` for a dropped table that it had come to only by a foreign key |
+| | | 1 | The error for a column that had been dropped under a staged `COPY` did not name it |
+| | | 2 | The test's: PostgreSQL's own order of keys depends on its vacuums, and an `ALTER` with two faults was part of a batch |
+
+**A clean hour says less than we thought.** These were old defects, which the first two hours could have met. And slower machines reach other orders of events: both false hangs were on the smallest VMs.
 
 ## Wrong guesses
 

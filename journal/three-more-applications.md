@@ -52,6 +52,7 @@ When the memtables came back, the caches evicted. But entries are small and scat
 
 Side by side at 1 GiB, one run each, the caches then stayed at 321 MB, where the old ones went from 403 to 263 and then to 452. The rates after two minutes were 14,000 and 11,600, and in the last minute 13,100 and 11,900.
 The same change gave cells two thirds of the room in place of a half, since a personal answer was hit less than one time in ten. We did not measure the two apart.
+The room that is left also takes bursts: with full caches and sixteen clients building large values, workers of 512 and 1,024 MiB peaked at 510 and 1,032, where they had at 565 and 1,132.
 
 ## How far apart entries are
 
