@@ -16,6 +16,7 @@ mod block;
 mod estimate;
 mod facts;
 mod join;
+mod narrow;
 mod pages;
 mod pattern;
 mod stored;

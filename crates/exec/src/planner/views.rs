@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{Numbering, Plan, Top};
 use weir_types::{Error, Result, SqlState, Value};
 
 use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
+use super::narrow::{Columns, narrow};
 use super::stored::without_padding;
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
@@ -19,7 +21,7 @@ impl Planner<'_> {
             // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
             plan.raise_barriers(&self.catalog, &|_| true);
-            self.expand(plan, Place::default(), 0, &mut 0)?;
+            self.expand(plan, None, Place::default(), 0, &mut 0)?;
             self.forget_unread_times(plan);
         }
         Ok(())
@@ -145,9 +147,13 @@ impl Planner<'_> {
     }
 
     /// Replaces each view by its definition, and the aggregates in those by stored tables.
+    ///
+    /// Within a view, only some columns of `plan` are `read`. A statement is taken to read all of a view's, since
+    /// what was built for the view must serve it.
     fn expand(
         &mut self,
         plan: &mut Plan,
+        read: Option<Columns>,
         place: Place,
         depth: usize,
         operators: &mut usize,
@@ -164,8 +170,10 @@ impl Planner<'_> {
             let mut definition = definition.clone();
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
+            let read = read.unwrap_or_else(|| (0..definition.width()).collect());
             self.expand(
                 &mut definition,
+                Some(read),
                 Place { in_view: true, is_joined: false },
                 depth + 1,
                 operators,
@@ -174,11 +182,12 @@ impl Planner<'_> {
                 if definition.width() == width { definition } else { definition.select(0..width) };
             return Ok(());
         }
+        let mut reads = read.iter().flat_map(|read| narrow(plan, read)).collect_vec().into_iter();
         let reads_view = matches!(plan, Plan::Aggregate { .. })
             && plan.operators().any(|below| matches!(below, Plan::View { .. }));
         let is_joined = place.is_joined || matches!(plan, Plan::Join { .. });
         for input in plan.children_mut() {
-            self.expand(input, Place { is_joined, ..place }, depth + 1, operators)?;
+            self.expand(input, reads.next(), Place { is_joined, ..place }, depth + 1, operators)?;
         }
         if let Plan::Aggregate { input, group, aggregates } = plan {
             // Beneath a join, the distinct rows of another are mostly a subquery's arguments, which are

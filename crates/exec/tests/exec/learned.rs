@@ -437,3 +437,32 @@ fn a_replaced_view_and_those_above_it_keep_what_they_have_learned() {
         );
     }
 }
+
+#[test]
+fn another_aggregate_in_a_view_builds_nothing_for_the_views_above_it() {
+    let tally = |more| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW tally WITH (key = 'id') AS
+               SELECT p.id, topic, count(v.id) AS score {more} FROM posts p LEFT JOIN votes v ON v.post = p.id GROUP BY p.id"
+        )
+    };
+    let mut database = Database::after(&format!(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int);
+         CREATE TABLE votes (id int PRIMARY KEY, post int, weight int);
+         INSERT INTO posts SELECT g, 1 FROM generate_series(1, 4) g;
+         INSERT INTO votes VALUES (1, 2, 1), (2, 2, 1), (3, 4, 5);
+         {};
+         CREATE MATERIALIZED VIEW best WITH (key = 'topic') AS SELECT id, topic, score FROM tally ORDER BY score DESC, id",
+        tally("")
+    ));
+    let read = "SELECT id FROM best WHERE topic = 1 LIMIT 2";
+    let used = |database: &Database| {
+        let best = database.snapshot.catalog().views().find(|view| view.name == "best").unwrap();
+        best.readers[0].indexes.clone()
+    };
+    let before = used(&database);
+    // Nor does it matter to them that the new column fails for some posts.
+    database.run(&tally(", 1 / coalesce(sum(weight), 0) AS lightness")).unwrap();
+    assert_eq!(used(&database), before);
+    assert_eq!(database.run(read).unwrap(), ["2", "4"]);
+}
