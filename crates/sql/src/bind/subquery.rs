@@ -94,8 +94,9 @@ impl Binder<'_> {
 
     /// `operands op ANY (subquery)`, or with `negate`, whether the test fails for any row.
     fn quantified(&mut self, link: &SubLink, negate: bool) -> Result<Expr> {
-        let mut operands = self.row_or_value(ast::required(&link.testexpr)?)?;
+        // If both are faulty, PostgreSQL tells of the subquery.
         let rows = self.subselect(ast::required(&link.subselect)?)?;
+        let mut operands = self.row_or_value(ast::required(&link.testexpr)?)?;
         let width = rows.columns.len();
         if width != operands.len() {
             let problem = if width > operands.len() { "many" } else { "few" };
