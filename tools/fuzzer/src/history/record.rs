@@ -228,11 +228,15 @@ impl Transaction<'_> {
             Kind::Read | Kind::Write => true,
             // Adding a constraint counts as a read if the constraint does not last.
             Kind::Ddl => {
-                adds_a_constraint(sql)
-                    && texts[at + 1..]
-                        .iter()
-                        .flat_map(|sql| words(sql))
-                        .any(|word| matches!(word, "DROP" | "ROLLBACK"))
+                let later = &texts[at + 1..];
+                let is_undone = |word| matches!(word, "DROP" | "ROLLBACK");
+                // A new type makes a column's checks anew, and those do not outlast its next type.
+                let is_retyped_again = sql.split_once(" TYPE ").is_some_and(|(column, _)| {
+                    later.iter().any(|sql| sql.starts_with(&format!("{column} TYPE ")))
+                });
+                is_retyped_again
+                    || adds_a_constraint(sql)
+                        && later.iter().flat_map(|sql| words(sql)).any(is_undone)
             }
             _ => false,
         };
