@@ -50,12 +50,12 @@ pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 use crate::limits::{
-    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, REGROWTH_DELAY,
-    RESIZE_INTERVAL,
+    ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
+    REGROWTH_DELAY, RESIZE_INTERVAL, SHORT_QUEUE,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
-use crate::scheduler::{Scheduler, Turn, Work};
+use crate::scheduler::{Scheduler, Work};
 pub use crate::usage::{Meter, Sampler, Usage};
 
 /// How much of a worker the views may use.
@@ -221,17 +221,15 @@ impl Views {
             return Ok(false);
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
-        match self.0.scheduler.ask(work, fuel) {
-            Turn::Now => return Ok(false),
-            Turn::Later(turn) => {
-                if timeout(MAX_QUEUE_AGE, turn).await.is_ok() {
-                    return Ok(true);
-                }
-            }
-            Turn::Refused => {}
-        }
-        self.0.metrics.shed.inc();
-        Err(ReadError::Shed)
+        let Some((turn, place)) = self.0.scheduler.ask(work, fuel) else { return Ok(false) };
+        // A pool of connections can only wait, and refusing it would not help. A storm makes a long queue.
+        timeout(if place > SHORT_QUEUE { MAX_QUEUE_AGE } else { MAX_SHORT_QUEUE_AGE }, turn)
+            .await
+            .map(|_| true)
+            .map_err(|_| {
+                self.0.metrics.shed.inc();
+                ReadError::Shed
+            })
     }
 
     fn judge(&self, query: &ViewQuery, name: &[u8], floor: Position) -> Verdict {
@@ -308,7 +306,7 @@ impl Views {
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
     /// However many of those there are, other tasks get to run after each slice.
     pub async fn pause(&self, reader: Option<ReaderId>) {
-        if let Turn::Later(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
+        if let Some((turn, _)) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
             let _ = turn.await;
         }
     }

@@ -64,16 +64,10 @@ pub const FILL_FUEL: u64 = 8_000;
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
-/// A read that has waited this long for its turn is refused.
-pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(10);
-/// A view is swamped once its queue is longer than this, and its length times its age is more than that. A pool
-/// of connections makes a short queue, or a long one that moves fast. It can only wait, and refusing it would not help.
+/// A read that has waited this long for its turn is refused: if it joined a short queue, and otherwise.
 pub const SHORT_QUEUE: usize = 256;
-pub const MAX_BACKLOG: Duration = Duration::from_secs(512);
-/// It then takes a read only while its queue is younger than this.
-pub const SWAMPED_QUEUE_AGE: Duration = Duration::from_millis(8);
-/// It stays swamped for this long after it has last refused a read.
-pub const SWAMP_MEMORY: Duration = Duration::from_millis(200);
+pub const MAX_SHORT_QUEUE_AGE: Duration = Duration::from_secs(10);
+pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 /// How long a read waits for the cache to reach its floor, and for stored windows to catch up.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 

@@ -4,24 +4,17 @@
 //! the runtime reads its sockets and runs whatever is ready. So however many misses are waiting, a hit or the
 //! stream waits for one round, and so does a miss of a quiet view.
 //!
-//! A view whose queue has grown long and old is *swamped*. It then refuses at once the misses that it cannot start soon,
-//! since a late refusal helps nobody.
-//!
 //! Whoever is let through holds nothing, so one who is slow to go on delays nobody. [`FairQueue`] decides, and
-//! knows nothing of tasks or clocks. A [`Scheduler`] makes tasks wait on it.
+//! knows nothing of tasks or time. A [`Scheduler`] makes tasks wait on it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
 use weir_types::{HashMap, ReaderId};
 
-use crate::limits::{
-    MAX_BACKLOG, MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL, SHORT_QUEUE, SWAMP_MEMORY,
-    SWAMPED_QUEUE_AGE,
-};
+use crate::limits::{MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, ROUND_FUEL};
 
 /// What a turn is for. Each has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,14 +23,6 @@ pub enum Work {
     Fill(ReaderId),
     /// To go on with a long computation, for a view or else for a one-off query.
     Slice(Option<ReaderId>),
-}
-
-/// When some work may be done.
-pub enum Turn {
-    Now,
-    Later(oneshot::Receiver<()>),
-    /// Never: it is a fill of a view that is swamped.
-    Refused,
 }
 
 /// One who waits for a turn.
@@ -63,21 +48,19 @@ struct FairQueue<W> {
     /// The fills that have started and not ended, for each view and in all.
     flights: HashMap<ReaderId, usize>,
     all_flights: usize,
-    /// The views that are swamped, and when each last refused a read.
-    swamped: HashMap<ReaderId, Instant>,
 }
 
 struct Queue<W> {
     /// The fuel that it has had.
     served: u64,
-    /// Each with when it came, and the fuel that it is expected to spend.
-    waiters: VecDeque<(Instant, u64, W)>,
+    /// Each with the fuel that it is expected to spend.
+    waiters: VecDeque<(u64, W)>,
 }
 
 impl<W: Waiter> FairQueue<W> {
     fn new() -> Self {
-        let (queues, virtual_time, flights, all_flights, swamped) = Default::default();
-        FairQueue { credit: ROUND_FUEL, queues, virtual_time, flights, all_flights, swamped }
+        let (queues, virtual_time, flights, all_flights) = Default::default();
+        FairQueue { credit: ROUND_FUEL, queues, virtual_time, flights, all_flights }
     }
 
     fn has_room_for(&self, work: Work) -> bool {
@@ -95,32 +78,20 @@ impl<W: Waiter> FairQueue<W> {
         fits
     }
 
-    /// Adds `waiter` to its queue, and says whether it was let in.
-    fn wait(&mut self, work: Work, fuel: u64, waiter: W, now: Instant) -> bool {
+    /// Gives the length of the queue that `waiter` has joined.
+    fn wait(&mut self, work: Work, fuel: u64, waiter: W) -> usize {
         let queue =
             self.queues.entry(work).or_insert(Queue { served: 0, waiters: VecDeque::new() });
         queue.served = queue.served.max(self.virtual_time);
         // No round takes from a view that has no room, so its queue would grow with every read that is shed.
-        while queue.waiters.pop_front_if(|(.., oldest)| oldest.has_left()).is_some() {}
-        if let (Work::Fill(view), Some(&(since, ..))) = (work, queue.waiters.front()) {
-            let (length, age) = (queue.waiters.len(), now - since);
-            let is_full = match self.swamped.contains_key(&view) {
-                true => age > SWAMPED_QUEUE_AGE,
-                false => length > SHORT_QUEUE && age * length as u32 > MAX_BACKLOG,
-            };
-            if is_full {
-                self.swamped.insert(view, now);
-                return false;
-            }
-        }
-        queue.waiters.push_back((now, fuel, waiter));
-        true
+        while queue.waiters.pop_front_if(|(_, oldest)| oldest.has_left()).is_some() {}
+        queue.waiters.push_back((fuel, waiter));
+        queue.waiters.len()
     }
 
     /// Begins a round, and gives the waiters that it lets through.
-    fn round(&mut self, now: Instant) -> Vec<W> {
+    fn round(&mut self) -> Vec<W> {
         self.credit = ROUND_FUEL;
-        self.swamped.retain(|_, refused| now - *refused < SWAMP_MEMORY);
         let waiters = Vec::from_iter(std::iter::from_fn(|| self.next()));
         // With fuel to spare, nobody has had more than their share.
         let least = if self.credit > 0 { u64::MAX } else { self.virtual_time };
@@ -134,7 +105,7 @@ impl<W: Waiter> FairQueue<W> {
         });
         let (&work, _) = ready.min_by_key(|(_, queue)| queue.served)?;
         let queue = self.queues.get_mut(&work).expect("it was found");
-        let (_, fuel, waiter) = queue.waiters.pop_front().expect("it has a waiter");
+        let (fuel, waiter) = queue.waiters.pop_front().expect("it has a waiter");
         let fuel = if waiter.has_left() { 0 } else { fuel };
         self.virtual_time = self.virtual_time.max(queue.served);
         queue.served = self.virtual_time + fuel;
@@ -174,17 +145,18 @@ impl Scheduler {
         scheduler
     }
 
-    /// Asks for a turn at `work`, which will spend about so much `fuel`.
-    pub fn ask(&self, work: Work, fuel: u64) -> Turn {
+    /// Asks for a turn at `work`, which will spend about so much `fuel`. Gives what to wait for, if anything,
+    /// and its place in the queue.
+    pub fn ask(&self, work: Work, fuel: u64) -> Option<(oneshot::Receiver<()>, usize)> {
         let mut queue = self.queue.lock();
         if queue.try_start(work, fuel) {
-            return Turn::Now;
+            return None;
         }
         let (sender, receiver) = oneshot::channel();
-        let is_let_in = queue.wait(work, fuel, sender, Instant::now());
+        let place = queue.wait(work, fuel, sender);
         drop(queue);
         self.wanted.notify_one();
-        if is_let_in { Turn::Later(receiver) } else { Turn::Refused }
+        Some((receiver, place))
     }
 
     /// Notes that a fill of `view` has outlasted its turn.
@@ -197,7 +169,7 @@ impl Scheduler {
         loop {
             // The runtime comes back to a task that yields only once it has looked at its sockets.
             tokio::task::yield_now().await;
-            let waiters = self.queue.lock().round(Instant::now());
+            let waiters = self.queue.lock().round();
             if waiters.is_empty() {
                 self.wanted.notified().await;
             }
@@ -249,22 +221,21 @@ mod tests {
             [half; 3].map(|fuel| queue.try_start(Work::Fill(BUSY), fuel)),
             [true, true, false]
         );
-        (0..1000).for_each(|read| _ = queue.wait(Work::Fill(BUSY), half, read, Instant::now()));
-        assert_eq!(queue.round(Instant::now()), [0, 1]);
-        queue.wait(Work::Fill(QUIET), 1, -1, Instant::now());
-        assert_eq!(queue.round(Instant::now()), [-1, 2, 3]);
+        (0..1000).for_each(|read| _ = queue.wait(Work::Fill(BUSY), half, read));
+        assert_eq!(queue.round(), [0, 1]);
+        queue.wait(Work::Fill(QUIET), 1, -1);
+        assert_eq!(queue.round(), [-1, 2, 3]);
     }
 
     #[test]
     fn a_long_computation_gets_no_more_fuel_than_a_view_of_cheap_fills() {
         let (mut queue, mut order) = (FairQueue::new(), String::new());
-        (0..12)
-            .for_each(|_| _ = queue.wait(Work::Fill(QUIET), ROUND_FUEL / 2, 'f', Instant::now()));
-        queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S', Instant::now());
+        (0..12).for_each(|_| _ = queue.wait(Work::Fill(QUIET), ROUND_FUEL / 2, 'f'));
+        queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S');
         for _ in 0..8 {
-            order.extend(queue.round(Instant::now()));
+            order.extend(queue.round());
             if order.ends_with('S') {
-                queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S', Instant::now());
+                queue.wait(Work::Slice(None), 2 * ROUND_FUEL, 'S');
             }
             order.push(' ');
         }
@@ -276,12 +247,12 @@ mod tests {
         let mut queue = FairQueue::new();
         (0..MAX_FLIGHTS_PER_VIEW).for_each(|_| queue.begin_flight(BUSY));
         assert!(!queue.try_start(Work::Fill(BUSY), 1));
-        queue.wait(Work::Fill(BUSY), 1, "start", Instant::now());
-        queue.wait(Work::Slice(Some(BUSY)), 1, "go on", Instant::now());
+        queue.wait(Work::Fill(BUSY), 1, "start");
+        queue.wait(Work::Slice(Some(BUSY)), 1, "go on");
         assert!(queue.try_start(Work::Fill(QUIET), 1));
-        assert_eq!(queue.round(Instant::now()), ["go on"]);
+        assert_eq!(queue.round(), ["go on"]);
         queue.end_flight(BUSY);
-        assert_eq!(queue.round(Instant::now()), ["start"]);
+        assert_eq!(queue.round(), ["start"]);
     }
 
     #[test]
@@ -296,11 +267,8 @@ mod tests {
     fn those_who_have_left_take_no_turn_and_do_not_pile_up() {
         let mut queue = FairQueue::new();
         for waiter in ["gone", "gone", "first", "gone", "second"] {
-            queue.wait(Work::Fill(BUSY), ROUND_FUEL, waiter, Instant::now());
+            queue.wait(Work::Fill(BUSY), ROUND_FUEL, waiter);
         }
-        assert_eq!(
-            [queue.round(Instant::now()), queue.round(Instant::now())],
-            [vec!["first"], vec!["gone", "second"]]
-        );
+        assert_eq!([queue.round(), queue.round()], [vec!["first"], vec!["gone", "second"]]);
     }
 }
