@@ -5,14 +5,21 @@
 //! length lets a bloom filter find the end of the first column without knowing any type. An index
 //! goes by the id of its storage here.
 //!
+//! A *long* column is *abbreviated*, to its first bytes and a digest of them all. The engine keeps
+//! keys in memory and repeats them in its indexes, so their size must have a bound, and yet no value
+//! may be too long for an index. Equal values stay together, and the order is kept, except among long
+//! values that start alike. Those are a *cluster*, which [`crate::ordered`] sorts when it is read.
+//!
 //! The keys are in this order: the format's number, the indexes from the oldest to the newest, the
 //! store's records about itself, and the rows that bulk loads have staged, from the newest load to
 //! the oldest. Every batch writes a record, and a compaction rewrites all that lies between the
 //! first and the last key that were flushed. So the records are next to what is written in bulk.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use sha2::{Digest, Sha256};
 use weir_cluster::{ClusterState, MigrationId};
 use weir_plan::{RowOrder, SharedMap, Table};
 use weir_types::{IndexId, Key, PackedRow, ShardId, TableId, Value};
@@ -26,6 +33,36 @@ const LAST_ID_BEFORE_LOADS: u32 = u32::MAX / 2;
 
 /// The bytes of an index and a shard.
 const HEADER: usize = 6;
+
+/// A column whose encoding has more bytes than this is long. It keeps this many.
+pub const KEPT_BYTES: usize = 1 << 10;
+/// The digest stands for the value, so it must be one of which a client cannot make two alike.
+pub const DIGEST_BYTES: usize = 32;
+
+/// Where the first long column of `columns` starts, be they abbreviated or not. The last may be
+/// incomplete, as in a bound.
+pub fn first_long(columns: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    while columns.len() - at > KEPT_BYTES {
+        let Some(length) = Key::column_length(&columns[at..at + KEPT_BYTES]) else {
+            return Some(at);
+        };
+        at += length;
+    }
+    None
+}
+
+/// The length of the first column of `key`, capped, and then all its columns as they are stored.
+pub fn stored_form(key: &Key) -> (u8, Cow<'_, [u8]>) {
+    let ((length, mut rest), mut stored) = (key.stored_order(), Vec::new());
+    while let Some(at) = first_long(rest) {
+        let end = at + Key::column_length(&rest[at..]).expect("a key has whole columns");
+        stored.extend_from_slice(&rest[..at + KEPT_BYTES]);
+        stored.extend_from_slice(&Sha256::digest(&rest[at..end]));
+        rest = &rest[end..];
+    }
+    (length, if stored.is_empty() { rest.into() } else { [&stored, rest].concat().into() })
+}
 
 /// What the staged rows of a load are stored under, as if they were an index.
 pub fn staging(load: MigrationId) -> IndexId {
@@ -51,14 +88,25 @@ pub fn shard_prefix(index: IndexId, shard: ShardId) -> [u8; HEADER] {
 
 /// The start of every key of an index whose leading columns are `key`.
 pub fn key_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
-    let (length, bytes) = key.stored_order();
-    [&shard_prefix(index, shard)[..], &[length], bytes].concat()
+    let (length, bytes) = stored_form(key);
+    [&shard_prefix(index, shard)[..], &[length], &bytes].concat()
 }
 
-/// Sorts after every key of an index whose leading columns are `key`, and before any other that does.
-pub fn past(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
+/// Like [`key_prefix`], but of the whole cluster if the last column is long. So the rows before this
+/// are less than `key`, and those [past] it are greater.
+pub fn cluster_prefix(index: IndexId, shard: ShardId, key: &Key) -> Vec<u8> {
+    let mut prefix = key_prefix(index, shard, key);
+    if key.columns().last().is_some_and(|column| column.len() > KEPT_BYTES) {
+        prefix.truncate(prefix.len() - DIGEST_BYTES);
+    }
+    prefix
+}
+
+/// Sorts after every key that goes on from `prefix` with a column or a digest, and before any other
+/// that sorts after `prefix`.
+pub fn past(prefix: &[u8]) -> Vec<u8> {
     // No column starts with this byte.
-    [key_prefix(index, shard, key), vec![u8::MAX]].concat()
+    [prefix, &[u8::MAX; DIGEST_BYTES + 1]].concat()
 }
 
 /// `cursor`, which its maker may have given the id of an index, with that of the index's storage.

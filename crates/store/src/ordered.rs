@@ -9,11 +9,13 @@ use std::ops::ControlFlow;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{Packer, ShardId};
 
+use self::scan::Scan;
 use crate::engine::EngineError;
 use crate::history::Version;
 use crate::keys::{self, Layout};
 use crate::read::Budget;
 
+mod scan;
 #[cfg(test)]
 mod tests;
 
@@ -59,11 +61,12 @@ impl Version {
         (layout, shard, length): (&Layout, ShardId, u8),
         budget: &mut Budget,
     ) -> Result<Prefix, EngineError> {
-        let stored =
-            |key: &[u8]| [&keys::shard_prefix(layout.index, shard)[..], &[length], key].concat();
+        let (header, key) =
+            (keys::shard_prefix(layout.index, shard), keys::stored_form(&range.key).1);
+        let stored = [&header[..], &[length], &key].concat();
         let (mut packer, mut is_complete) = (Packer::default(), true);
         let most = range.rows.min(self.rows.rows_per_page()).max(1);
-        let mut visit = |_: &[u8], row: &[u8]| {
+        let mut visit = |row: &[u8]| {
             let (rows, bytes) = packer.size();
             if rows == most || bytes >= MAX_PREFIX_BYTES {
                 is_complete = false;
@@ -77,13 +80,16 @@ impl Version {
             range.bounds.is_none() && range.key.columns().count() == layout.columns.len();
         if !is_one_row {
             let (start, end) = range.span();
-            self.rows.scan_between(
-                (&stored(start.as_bytes()), &stored(end.as_bytes())),
-                range.reverse,
-                &mut visit,
-            )?;
-        } else if let Some(row) = self.rows.get(&stored(range.key.as_bytes()))? {
-            let _ = visit(&[], &row);
+            let mut scan = Scan {
+                rows: &*self.rows,
+                order: &layout.order,
+                span: (start.as_bytes(), end.as_bytes()),
+                reverse: range.reverse,
+                visit: &mut visit,
+            };
+            let _ = scan.list(&stored, range.key.as_bytes())?;
+        } else if let Some(row) = self.rows.get(&stored)? {
+            let _ = visit(&row);
         }
         budget.charge_seek();
         Ok(Prefix { rows: packer.finish(), is_complete })

@@ -52,8 +52,7 @@ impl<'a> Range<'a> {
         if range.key.is_empty() && !is_in_order {
             return range;
         }
-        range.start =
-            least.map(|value| keys::key_prefix(layout.index, shard, &range.key_with(value)));
+        range.start = least.map(|value| range.prefix_with(value));
         range.end = most.map(|value| range.past(value));
         if let Reduce::First { order, limit } = &selection.reduce
             && let Some(by) = order.first().filter(|by| !by.descending)
@@ -67,14 +66,14 @@ impl<'a> Range<'a> {
         range
     }
 
-    fn key_with(&self, value: &Value) -> Key {
+    fn prefix_with(&self, value: &Value) -> Vec<u8> {
         let mut key = self.key.clone();
         key.push(value);
-        key
+        keys::cluster_prefix(self.layout.index, self.shard, &key)
     }
 
     fn past(&self, value: &Value) -> Vec<u8> {
-        keys::past(self.layout.index, self.shard, &self.key_with(value))
+        keys::past(&self.prefix_with(value))
     }
 
     /// Whether the row with this key of the engine's, and all later ones, are of no use.

@@ -98,6 +98,13 @@ impl Key {
         std::iter::from_fn(move || (!reader.0.is_empty()).then(|| reader.column()))
     }
 
+    /// The length of the column that `bytes` start with, in either direction, if all of it is there.
+    pub fn column_length(bytes: &[u8]) -> Option<usize> {
+        let is_inverted = *bytes.first()? > u8::MAX / 2;
+        let mut cursor = Skipper { bytes, at: 0, mask: if is_inverted { u8::MAX } else { 0 } };
+        cursor.value().map(|()| cursor.at).filter(|&length| length <= bytes.len())
+    }
+
     /// Whether any column is NULL.
     pub fn has_null(&self) -> bool {
         self.0.contains(&NULL) && self.columns().any(|column| column == [NULL])
@@ -340,6 +347,65 @@ impl<'a> Reader<'a> {
 
     fn name(&mut self) -> Text {
         self.value().as_str().expect("members are named by text").into()
+    }
+}
+
+/// Steps over an encoding that may be inverted or cut short, and builds no value.
+struct Skipper<'a> {
+    bytes: &'a [u8],
+    at: usize,
+    mask: u8,
+}
+
+impl Skipper<'_> {
+    fn peek(&self) -> Option<u8> {
+        Some(self.bytes.get(self.at)? ^ self.mask)
+    }
+
+    fn byte(&mut self) -> Option<u8> {
+        self.peek().inspect(|_| self.at += 1)
+    }
+
+    fn value(&mut self) -> Option<()> {
+        let width = match self.byte()? {
+            tag if tag == NULL || tag == !NULL => 0,
+            FALSE | TRUE | LEAST_JSON => 0,
+            DATE => 4,
+            FLOAT | TIMESTAMP => 8,
+            UUID | INTERVAL => 16,
+            NUMERIC | TEXT | BYTES => {
+                self.bytes[self.at..].iter().position(|&byte| byte == END ^ self.mask)? + 1
+            }
+            JSON => return self.json(),
+            ARRAY => {
+                while self.peek()? != END {
+                    self.value()?;
+                }
+                1
+            }
+            tag => Some(usize::from(tag.abs_diff(ZERO))).filter(|&length| length <= 8)?,
+        };
+        self.at += width;
+        Some(())
+    }
+
+    fn json(&mut self) -> Option<()> {
+        let rank = self.byte()?;
+        let is_object = rank == Json::Object(Vec::new()).rank();
+        if !is_object && rank != Json::Array(Vec::new()).rank() {
+            return if rank == Json::Null.rank() { Some(()) } else { self.value() };
+        }
+        let mut count = 0_u64;
+        for _ in ZERO..self.byte()? {
+            count = count << 8 | u64::from(self.byte()?);
+        }
+        for _ in 0..count {
+            if is_object {
+                self.value()?;
+            }
+            self.json()?;
+        }
+        Some(())
     }
 }
 

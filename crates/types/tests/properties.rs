@@ -126,6 +126,18 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
+    fn the_end_of_a_column_is_found_in_any_order((a, b) in rows(), descending: bool, nulls_first: bool) {
+        let mut key = Key::EMPTY;
+        key.push_sorted(&a[0], descending, nulls_first);
+        let length = key.as_bytes().len();
+        key.extend(&Key::of(&b));
+        for cut in 0..=key.as_bytes().len() {
+            let found = Key::column_length(&key.as_bytes()[..cut]);
+            prop_assert_eq!(found, (cut >= length).then_some(length));
+        }
+    }
+
+    #[test]
     fn keys_compare_as_sql_does((a, b) in rows()) {
         let order = a.iter().zip(&b).fold(Ordering::Equal, |order, (a, b)| order.then(a.sql_cmp(b)));
         prop_assert_eq!(Key::of(&a).cmp(&Key::of(&b)), order);

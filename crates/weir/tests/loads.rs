@@ -244,3 +244,43 @@ fn an_index_that_changes_hands_after_a_load_keeps_its_rows() -> Result<()> {
     assert_eq!(rows(&mut client)?, 91);
     Ok(())
 }
+
+/// An index keeps only the start of a long value, and its digest.
+#[test]
+fn long_values_that_start_alike_are_told_apart_and_kept_in_order() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    let name = |n: i64| format!("{}{n:03}", "x".repeat(5000));
+    let lines = |ids: Range<i64>| String::from_iter(ids.map(|n| format!("{n}\t1\t{}\n", name(n))));
+    assert_eq!(copy(&mut client, 0..0, &lines(100..200))?, "ok");
+    assert_eq!(copy(&mut client, 0..0, &format!("1\t1\t{}\n", name(150)))?, "23505");
+    assert_eq!(copy(&mut client, 0..0, &format!("1\t1\t{0}\n2\t1\t{0}\n", name(1)))?, "23505");
+    let insert = "INSERT INTO t VALUES ($1, 1, $2)";
+    assert_eq!(code(client.execute(insert, &[&1_i64, &name(150)])), "23505");
+    assert_eq!(code(client.execute(insert, &[&200_i64, &name(200)])), "ok");
+
+    client.batch_execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, name text REFERENCES t (name));
+         CREATE MATERIALIZED VIEW named WITH (key = 'a') AS SELECT a, name, id FROM t ORDER BY name DESC;
+         CREATE MATERIALIZED VIEW uses WITH (key = 'name') AS
+             SELECT name, count(*) AS n, max(id) AS last FROM t GROUP BY name",
+    )?;
+    for (n, outcome) in [(150, "ok"), (1, "23503")] {
+        let mut writer = client.copy_in("COPY notes FROM STDIN")?;
+        writeln!(writer, "{n}\t{}", name(n))?;
+        assert_eq!(code(writer.finish()), outcome);
+    }
+    let mut ids = |sql: &str, n| -> Result<Vec<i64>> {
+        Ok(client.query(sql, &[&name(n)])?.iter().map(|row| row.get(0)).collect())
+    };
+    assert_eq!(ids("SELECT id FROM t WHERE name = $1", 123)?, [123]);
+    assert_eq!(ids("SELECT last FROM uses WHERE name = $1", 123)?, [123]);
+    assert_eq!(
+        ids("SELECT id FROM t WHERE name > $1 ORDER BY name", 120)?,
+        Vec::from_iter(121..=200)
+    );
+    assert_eq!(ids("SELECT count(*) FROM t WHERE a = 1 AND name <= $1", 120)?, [21]);
+    let page = "SELECT id FROM named WHERE a = 1 AND name < $1 ORDER BY name DESC LIMIT 3";
+    assert_eq!(ids(page, 150)?, [149, 148, 147]);
+    Ok(())
+}

@@ -11,7 +11,7 @@ use weir_types::{IndexId, Key, PackedRow, Row, ShardId, TableId, Type, Value};
 use super::merge;
 use crate::engine::{Batch, Write};
 use crate::history::Version;
-use crate::keys::{Layout, Schema};
+use crate::keys::{KEPT_BYTES, Layout, Schema};
 use crate::read::Budget;
 use crate::{Engine, MemoryEngine, RocksEngine};
 
@@ -70,6 +70,11 @@ fn random_row(random: &mut StdRng, id: i64) -> Row {
     let letters = ["a", "b", "\u{1}"].choose(random).unwrap();
     let name =
         Value::text(letters.repeat(*[0, 1, 2, 9, 252, 253, 254, 400].choose(random).unwrap()));
+    // Some are long or nearly so, and differ only at their ends.
+    let name = match *[0, 0, 0, 0, KEPT_BYTES - 3, KEPT_BYTES - 2, 3000].choose(random).unwrap() {
+        0 => name,
+        length => Value::text(letters.repeat(length) + &random.random_range(0..12).to_string()),
+    };
     let score = Value::Int(*[i64::MIN, -300, -1, 0, 1, 255, 256, i64::MAX].choose(random).unwrap());
     let [name, score] =
         [name, score].map(|v| if random.random_bool(0.1) { Value::Null } else { v });
@@ -102,6 +107,7 @@ fn compare(engine: &dyn Engine) {
         let row = PackedRow::pack(row);
         for layout in schema.indexes_of(TABLE) {
             let key = layout.key(layout.shard(&row, SHARDS), &row);
+            assert!(key.len() < KEPT_BYTES + 100, "a key of {} bytes", key.len());
             let write = if is_put { Write::Put(&key, row.as_bytes()) } else { Write::Delete(&key) };
             engine.write(&Batch::from_iter([write])).unwrap();
         }

@@ -113,7 +113,7 @@ impl Inspection {
         let mut visit = |key: &[u8], row: &[u8]| {
             *missing = missing.checked_sub(1).expect("no record was made that was not counted");
             if let Some(rule) = rule.filter(|_| slot.covers(row))
-                && cursor.offends(manifest, disk, slot, key)?
+                && cursor.offends(manifest, disk, slot, (key, row))?
             {
                 let breach = || Breach { rule, row: PackedRow::from_bytes(row.to_vec()) };
                 breaches.entry(shard).or_insert_with(breach);
@@ -146,9 +146,13 @@ impl Cursor {
         manifest: &Manifest,
         disk: &dyn Snapshot,
         slot: &Slot,
-        key: &[u8],
+        (key, row): (&[u8], &[u8]),
     ) -> Result<bool, EngineError> {
-        let key = Key::from_bytes(&key[1..]).prefix(slot.ruled);
+        let key = match keys::first_long(&key[1..]) {
+            None => Key::from_bytes(&key[1..]),
+            Some(_) => slot.key(&PackedRow::from_bytes(row.to_vec()).unpack()),
+        };
+        let key = key.prefix(slot.ruled);
         if key.has_null() {
             return Ok(false);
         }

@@ -176,7 +176,7 @@ impl Manifest {
         key: &Key,
     ) -> Result<Option<PackedRow>, EngineError> {
         let (header, (length, bytes)) =
-            (self.header(slot, key.shard(self.shard_count)), key.stored_order());
-        slot.first(disk, &[&header[..], &[length], bytes].concat())
+            (self.header(slot, key.shard(self.shard_count)), keys::stored_form(key));
+        slot.first(disk, &[&header[..], &[length], &bytes].concat())
     }
 }

@@ -17,7 +17,7 @@ use weir_net::{Endpoint, Request};
 use weir_types::{Error, HashSet, Key, PackedRow, Result, Row, ShardId, SqlState};
 
 use super::{Breach, Finding, Inspect, Manifest, Stage};
-use crate::keys::Schema;
+use crate::keys::{self, Schema};
 use crate::runs::{Runs, Sorter};
 
 /// How long a load goes on while some shard lacks a majority of its replicas.
@@ -161,9 +161,9 @@ impl Shipment {
                 continue;
             }
             let (shard, (length, bytes)) =
-                (key.shard(self.manifest.shard_count), key.stored_order());
+                (key.shard(self.manifest.shard_count), keys::stored_form(&key));
             let header = self.manifest.header(slot, shard);
-            self.boarding.push(shard, &[&header, &[length], bytes, &line], packed);
+            self.boarding.push(shard, &[&header, &[length], &bytes, &line], packed);
             self.records[usize::from(shard.0)] += 1;
         }
     }
