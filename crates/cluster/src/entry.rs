@@ -91,6 +91,27 @@ impl Submission {
             precedence: None,
         }
     }
+
+    /// Whether it leaves every row and the cluster's state as they are, whatever the leader makes of it.
+    pub fn only_validates(&self) -> bool {
+        // Every field is named, so that a new one cannot be overlooked here.
+        let Submission {
+            id: _,
+            snapshot: _,
+            reads: _,
+            reads_any_schema: _,
+            precedence: _,
+            commands,
+            changes,
+            amendments,
+            derived,
+        } = self;
+        // An update that changed nothing at its snapshot may change the newer row that it is redone on.
+        commands.is_empty()
+            && changes.is_empty()
+            && amendments.is_empty()
+            && *derived == Derived::default()
+    }
 }
 
 /// A change to the cluster's state.

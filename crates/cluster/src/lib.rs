@@ -20,7 +20,9 @@ mod tree;
 
 pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
-pub use migration::{Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration};
+pub use migration::{
+    Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, abridged,
+};
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report};
 pub use rivals::{Rival, Rivals};

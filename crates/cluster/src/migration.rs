@@ -5,9 +5,25 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::{Constraint, Edit};
-use weir_types::{IndexId, TableId};
+use weir_types::{Error, IndexId, TableId};
 
 use crate::WorkerId;
+
+/// The most that is kept of each text in the reason for an abort.
+const MAX_REASON_BYTES: usize = 1 << 10;
+
+/// `reason`, short enough for every node to keep. An error may quote a whole value, of any size.
+pub fn abridged(reason: &Error) -> Error {
+    let cut = |text: &String| match text.floor_char_boundary(MAX_REASON_BYTES) {
+        end if end == text.len() => text.clone(),
+        end => format!("{}...", &text[..end]),
+    };
+    let mut short = Error::new(reason.code, cut(&reason.message));
+    (short.detail, short.hint) = (reason.detail.as_ref().map(cut), reason.hint.as_ref().map(cut));
+    (short.table, short.column) = (reason.table.as_ref().map(cut), reason.column.as_ref().map(cut));
+    short.constraint = reason.constraint.as_ref().map(cut);
+    short
+}
 
 /// Names a migration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,15 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_plan::{Catalog, Constraint, Edit, Upkeep};
+use weir_plan::{Catalog, Constraint, Edit, ObjectId, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
     Absorption, Backfill, Command, Entry, MigrationId, Placement, Rivals, Roster, RunningMigration,
+    abridged,
 };
 
-/// How many aborted migrations keep their reason, for the statements that wait on them.
-const ABORTS_REMEMBERED: usize = 32;
+/// How many migrations keep their outcome, for the statements that wait on them.
+const OUTCOMES_REMEMBERED: usize = 256;
 /// How many dropped sequences keep their count of draws.
 const DROPPED_SEQUENCES_REMEMBERED: usize = 256;
 
@@ -48,7 +49,10 @@ pub struct ClusterState {
     pub settings: Settings,
     /// The `now()` for which stored windows are exact. While there are any, it follows the log's time in steps.
     pub window_time: i64,
-    aborts: Arc<VecDeque<(MigrationId, Error)>>,
+    /// Of the migrations that ended last, newest first: why each was aborted, or that it was published.
+    outcomes: Arc<VecDeque<(MigrationId, Option<Arc<Error>>)>>,
+    /// The sequences that were dropped last, newest first.
+    dropped_sequences: Arc<VecDeque<SequenceId>>,
     drawn: Arc<BTreeMap<SequenceId, u64>>,
     restarts: Arc<BTreeMap<SequenceId, u64>>,
 }
@@ -96,9 +100,22 @@ impl ClusterState {
         self.restarts.get(&sequence).copied().unwrap_or(0)
     }
 
+    /// Whether [`drawn`](Self::drawn) is true of a sequence. A transaction that began before one was
+    /// dropped may go on drawing from it, for as long as this holds.
+    pub fn knows_draws_of(&self, sequence: SequenceId) -> bool {
+        self.catalog.sequence(sequence).is_some() || self.dropped_sequences.contains(&sequence)
+    }
+
+    /// Whether a migration was published, or else why it was aborted. `None` proves neither: it is
+    /// still running, or ended long ago.
+    pub fn outcome(&self, id: MigrationId) -> Option<Result<(), &Error>> {
+        let (_, reason) = self.outcomes.iter().find(|(ended, _)| *ended == id)?;
+        Some(reason.as_deref().map_or(Ok(()), Err))
+    }
+
     /// Why a recent migration was aborted, if it was.
     pub fn abort_reason(&self, id: MigrationId) -> Option<&Error> {
-        self.aborts.iter().find(|(aborted, _)| *aborted == id).map(|(_, reason)| reason)
+        self.outcome(id)?.err()
     }
 
     /// Whether `command` may be appended now. One that lost a race gets `40001`.
@@ -135,15 +152,17 @@ impl ClusterState {
             }
             Command::Abort(id, _) => self.migration(*id).map(|_| ()),
             Command::Reserve { sequence, from, to } => {
+                expect(self.knows_draws_of(*sequence), "the sequence has been dropped")?;
                 expect(*from == self.drawn(*sequence) && from < to, "the sequence has moved on")
+            }
+            Command::Restart { sequence, .. } => {
+                expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
             Command::KeepUp(table, Upkeep::Rebuild) => {
                 expect(self.can_build(*table), "a source is being indexed")
             }
             Command::MoveWindows(to) => expect(*to > self.window_time, "the windows have moved"),
-            Command::Restart { .. } | Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => {
-                Ok(())
-            }
+            Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => Ok(()),
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
                 expect(!loaded.closing || self.may_close(*id), "another load is being published")
@@ -192,7 +211,7 @@ impl ClusterState {
     /// Whether the indexes that a stored table is built and kept by are complete. They are declared with it.
     pub fn can_build(&self, table: TableId) -> bool {
         let makes = |running: &&Arc<RunningMigration>| {
-            running.migration.undo.contains(&Edit::Remove(weir_plan::ObjectId::Table(table)))
+            running.migration.undo.contains(&Edit::Remove(ObjectId::Table(table)))
         };
         self.migrations.values().filter(makes).all(|running| running.is_backfilled())
     }
@@ -213,6 +232,7 @@ impl ClusterState {
                 (edits.len() * EDIT_BYTES).min(whole) + (later * EDIT_BYTES).min(whole)
             }
             Command::KeepUp(..) | Command::Rival(_) | Command::Abort(..) => EDIT_BYTES,
+            Command::Publish(_) => self.outcomes.len() * ITEM_BYTES,
             Command::Reserve { .. } | Command::Restart { .. } => self.drawn.len() * ITEM_BYTES,
             Command::Adjust { .. } | Command::Drain(_) => {
                 let shards = usize::from(self.placement.shard_count());
@@ -258,13 +278,12 @@ impl ClusterState {
             Command::Publish(id) => {
                 let running = self.migrations.remove(id).expect("the command was checked");
                 self.edit(&running.migration.publish);
+                self.remember_outcome(*id, None);
             }
             Command::Abort(id, reason) => {
                 let running = self.migrations.remove(id).expect("the command was checked");
                 self.edit(&running.migration.undo);
-                let aborts = Arc::make_mut(&mut self.aborts);
-                aborts.push_front((*id, reason.clone()));
-                aborts.truncate(ABORTS_REMEMBERED);
+                self.remember_outcome(*id, Some(Arc::new(abridged(reason))));
             }
             Command::Reserve { sequence, to, .. } => {
                 Arc::make_mut(&mut self.drawn).insert(*sequence, *to);
@@ -301,12 +320,27 @@ impl ClusterState {
         }
     }
 
+    fn remember_outcome(&mut self, id: MigrationId, reason: Option<Arc<Error>>) {
+        let outcomes = Arc::make_mut(&mut self.outcomes);
+        outcomes.truncate(OUTCOMES_REMEMBERED - 1);
+        outcomes.push_front((id, reason));
+    }
+
     fn edit(&mut self, edits: &[Edit]) {
+        let removed = edits.iter().filter_map(|edit| match edit {
+            Edit::Remove(ObjectId::Sequence(id)) => self.catalog.sequence(*id).map(|_| *id),
+            _ => None,
+        });
+        let removed = Vec::from_iter(removed);
         Arc::make_mut(&mut self.catalog).apply(edits);
-        // A transaction that began before a sequence was dropped may go on drawing from it.
-        let dropped = self.drawn.keys().filter(|&&id| self.catalog.sequence(id).is_none());
-        for id in Vec::from_iter(dropped.rev().skip(DROPPED_SEQUENCES_REMEMBERED).copied()) {
-            Arc::make_mut(&mut self.drawn).remove(&id);
+        for id in removed.into_iter().filter(|&id| self.catalog.sequence(id).is_none()) {
+            let dropped = Arc::make_mut(&mut self.dropped_sequences);
+            dropped.push_front(id);
+            if dropped.len() > DROPPED_SEQUENCES_REMEMBERED {
+                let forgotten = dropped.pop_back().expect("there are many");
+                Arc::make_mut(&mut self.drawn).remove(&forgotten);
+                Arc::make_mut(&mut self.restarts).remove(&forgotten);
+            }
         }
     }
 

@@ -1,7 +1,10 @@
 //! Commands are compare-and-swap: of two that race, the second is refused.
 
+use std::sync::Arc;
+
 use weir_cluster::{Adjustment, Backfill, ClusterState, Command, Migration, MigrationId};
-use weir_types::{Error, IndexId, SequenceId};
+use weir_plan::{Edit, Object, Sequence};
+use weir_types::{Error, IndexId, SequenceId, Type};
 
 /// Applies `command`, and checks that it could not be applied again.
 fn once(state: &mut ClusterState, command: Command) {
@@ -45,8 +48,27 @@ fn an_aborted_migration_leaves_its_reason() {
 }
 
 #[test]
+fn a_failure_that_is_forgotten_does_not_read_as_a_success() {
+    let mut state = placed();
+    let failed = declare(&mut state, IndexId(1));
+    once(&mut state, Command::Abort(failed, Error::unsupported("this")));
+    for _ in 0..1000 {
+        let id = declare(&mut state, IndexId(1));
+        assert_eq!(state.outcome(id), None);
+        state.apply_command(&Command::Publish(id));
+        assert_eq!(state.outcome(id), Some(Ok(())));
+    }
+    assert_eq!(state.outcome(failed), None);
+}
+
+#[test]
 fn no_value_of_a_sequence_is_reserved_twice() {
     let (mut state, sequence) = (placed(), SequenceId(1));
+    assert!(state.check(&Command::Reserve { sequence, from: 0, to: 32 }).is_err());
+    let (name, ty, owner) = ("s".to_owned(), Type::Int8, None);
+    let made = Sequence { id: sequence, name, ty, start: 1, increment: 1, min: 1, max: 99, owner };
+    let edits = vec![Edit::Put(Object::Sequence(Arc::new(made)))];
+    once(&mut state, Command::Declare { base: 0, edits, migration: None });
     once(&mut state, Command::Reserve { sequence, from: 0, to: 32 });
     once(&mut state, Command::Reserve { sequence, from: 32, to: 64 });
     assert_eq!(state.drawn(sequence), 64);

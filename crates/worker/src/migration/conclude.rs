@@ -1,6 +1,6 @@
 //! The end of a migration: checking old rows, building stored tables, and publishing or aborting.
 
-use weir_cluster::{Command, MigrationId};
+use weir_cluster::{Command, MigrationId, abridged};
 use weir_plan::{Edit, ObjectId};
 use weir_types::Result;
 
@@ -12,7 +12,7 @@ impl Migrations {
     pub(super) async fn conclude(&self, id: MigrationId) -> Result<()> {
         let end = match self.prepare(id).await {
             Ok(()) => Command::Publish(id),
-            Err(error) => Command::Abort(id, error),
+            Err(error) => Command::Abort(id, abridged(&error)),
         };
         self.submit(end).await
     }
