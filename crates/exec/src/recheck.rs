@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Constraint, ForeignKey, Index, Lookup, Read, Table, Target};
-use weir_types::{Error, Key, Result, Row, TableId, Value};
+use weir_types::{Error, Key, Result, Row, ShardId, TableId, Value};
 
 use crate::overlay::{Version, fit};
 use crate::slices::pace;
@@ -162,7 +162,14 @@ impl Transaction {
         let mut referrer = self.written(child.id).find(refers).cloned();
         let indexes = self.scope.shared.stored.indexes_of(child.id).iter();
         let mut fitting = Vec::from_iter(indexes.filter(|other| other.leads_with(&key.columns)));
-        assert!(!fitting.is_empty(), "a key has an index");
+        // Every key is given an index. Should one lack it, that costs a scan and nothing else.
+        if fitting.is_empty() && referrer.is_none() {
+            let count = self.scope.shared.snapshot.shard_count();
+            let shards = (0..count).map(ShardId).map(Target::Shard).collect();
+            let primary = self.scope.catalog.primary_key(child);
+            referrer = self.find(primary, shards, |row| refers(&row)).await?;
+            reads.push(Read::Table(child.id));
+        }
         // If none is ready then all are searched. The key's own migration waits for only one of them
         // to be complete, and the others belong to migrations that may be far behind.
         if let Some(&ready) = fitting.iter().find(|other| other.ready) {
@@ -211,17 +218,23 @@ impl Transaction {
         &self,
         index: &Index,
         keys: &Keys<'_>,
+        sought: impl FnMut(&Row) -> bool,
+    ) -> Result<Option<Row>> {
+        self.find(index, Vec::from_iter(keys.keys().cloned().map(Target::Key)), sought).await
+    }
+
+    /// The same, among any `targets` of `index`.
+    async fn find(
+        &self,
+        index: &Index,
+        targets: Vec<Target>,
         mut sought: impl FnMut(&Row) -> bool,
     ) -> Result<Option<Row>> {
         let scope = &self.scope;
         let table = scope.table(index.table)?;
         let (primary, selection) = (scope.catalog.primary_key(table), Arc::default());
-        let lookup = |key: &Key| Lookup {
-            index: index.id,
-            target: Target::Key(key.clone()),
-            selection: Arc::clone(&selection),
-        };
-        let lookups = keys.keys().map(lookup).collect();
+        let lookup = |target| Lookup { index: index.id, target, selection: Arc::clone(&selection) };
+        let lookups = targets.into_iter().map(lookup).collect();
         let mut answers = scope.shared.pager(lookups);
         while let Some(found) = answers.next().await? {
             for mut row in found.rows {

@@ -344,6 +344,13 @@ pub struct Definition {
     pub uses_zone: bool,
 }
 
+impl Definition {
+    /// Whether it may take a row whole, as `to_jsonb(t)` does. Only functions with this word in their names can.
+    pub fn may_take_whole_rows(&self) -> bool {
+        self.sql.contains("json")
+    }
+}
+
 /// What a relation and its columns were called when a [`Definition`] was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Names {

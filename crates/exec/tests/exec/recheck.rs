@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::executor::block_on;
 use weir_exec::{Budget, MemorySnapshot, Page, Recheck, Snapshot, Transaction};
-use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Table};
+use weir_plan::{Catalog, Constraint, Edit, Index, Lookup, ObjectId, Prefix, Range, Table};
 use weir_types::{IndexId, Result, SequenceId};
 
 use crate::database::Database;
@@ -81,5 +81,29 @@ fn another_migrations_index_hides_no_row_that_refers_to_a_deleted_one() {
         open.run("DELETE FROM parent").unwrap();
         let outcome = block_on(open.transaction.recheck(&constraint, 0)).unwrap();
         assert!(matches!(outcome, Recheck::Broken(_)), "with {} empty", unfilled.name);
+    }
+}
+
+#[test]
+fn a_key_without_an_index_is_checked_by_a_scan() {
+    let database = Database::after(
+        "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, p int);
+         CREATE INDEX by_p ON child (p); ALTER TABLE child ADD FOREIGN KEY (p) REFERENCES parent;
+         INSERT INTO parent VALUES (1), (2); INSERT INTO child VALUES (1, 1)",
+    );
+    let published = database.snapshot.catalog();
+    let (child, key) = published.foreign_keys().next().unwrap();
+    let constraint = Constraint::ForeignKey(child.id, key.clone());
+    let mut bare = Catalog::clone(published);
+    bare.apply(&[Table { foreign_keys: Vec::new(), ..Table::clone(child) }.into()]);
+    bare.apply(&[Edit::Remove(ObjectId::Index(published.index_named("by_p").unwrap().id))]);
+    let bare = Arc::new(bare);
+    for (id, is_broken) in [(1, true), (2, false)] {
+        let (snapshot, mut open) = (Arc::new(database.snapshot.clone()), database.begin());
+        open.transaction = Transaction::new(snapshot, bare.clone(), Budget::new(usize::MAX));
+        open.catalog = bare.clone();
+        open.run(&format!("DELETE FROM parent WHERE id = {id}")).unwrap();
+        let outcome = block_on(open.transaction.recheck(&constraint, 0)).unwrap();
+        assert_eq!(matches!(outcome, Recheck::Broken(_)), is_broken);
     }
 }

@@ -90,9 +90,9 @@ impl Editor {
 
     /// Fails if a view makes documents of whole rows of `table`, whose columns have just changed.
     fn check_whole_rows(&self, table: &Table) -> Result<()> {
-        // Only functions with this word in their names take a whole row, and binding is costly.
+        // Binding is costly.
         let may_take_rows = |view: &&Arc<View>| {
-            view.uses.contains(&ObjectId::Table(table.id)) && view.definition.sql.contains("json")
+            view.uses.contains(&ObjectId::Table(table.id)) && view.definition.may_take_whole_rows()
         };
         for view in self.catalog.views().filter(may_take_rows) {
             bind::view(Text::Kept(&view.definition), view.materialized, &self.catalog)

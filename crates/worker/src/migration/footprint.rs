@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Definition, Edit, Index, Object, ObjectId, Plan, Premise, RoleId, Table, View,
+    Catalog, Definition, Edit, ForeignKey, Index, Object, ObjectId, Plan, Premise, RoleId, Table,
+    View,
 };
 use weir_sql::ddl::unused;
 use weir_types::TableId;
@@ -26,6 +27,8 @@ pub(super) struct Footprint {
     names: BTreeSet<Premise>,
     /// The names to which it gives another meaning.
     renames: BTreeSet<Premise>,
+    /// The lists of columns of the rows that it may take whole. Unlike those of a `*`, they cannot change later either.
+    whole_rows: BTreeSet<Premise>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +73,8 @@ impl Footprint {
             && self.breaks.is_disjoint(&other.needs)
             && self.needs.is_disjoint(&other.breaks)
             && self.names.is_disjoint(&other.renames)
+            && self.whole_rows.is_disjoint(&other.renames)
+            && self.renames.is_disjoint(&other.whole_rows)
     }
 
     /// Whether it has all that `other` has. Needs of objects that `base` lacks do not count.
@@ -77,6 +82,7 @@ impl Footprint {
         self.claims.is_superset(&other.claims)
             && self.breaks.is_superset(&other.breaks)
             && self.names.is_superset(&other.names)
+            && self.whole_rows.is_superset(&other.whole_rows)
             && other.needs.difference(&self.needs).all(|&id| base.object(id).is_none())
     }
 
@@ -96,6 +102,12 @@ impl Footprint {
                     self.renames.insert(Premise::Name(*id));
                     if let Some(Object::Index(index)) = base.object(*id) {
                         self.name_columns_of(index, base);
+                        // A foreign key that loses this index is left to the others.
+                        let keys =
+                            base.table(index.table).into_iter().flat_map(|t| &t.foreign_keys);
+                        for key in keys.filter(|key| index.leads_with(&key.columns)) {
+                            self.need_indexes_for(index.table, key, base);
+                        }
                     }
                 }
                 Edit::PutRole(role) => {
@@ -144,6 +156,12 @@ impl Footprint {
         }
     }
 
+    /// Notes the indexes by which the rows that refer by `key` can be found. Any may be the one that remains.
+    fn need_indexes_for(&mut self, table: TableId, key: &ForeignKey, base: &Catalog) {
+        let fitting = base.indexes_of(table).iter().filter(|index| index.leads_with(&key.columns));
+        self.needs.extend(fitting.map(|index| ObjectId::Index(index.id)));
+    }
+
     /// Notes the names of the table and the columns of `index`, unless Weir made that for itself.
     fn name_columns_of(&mut self, index: &Index, base: &Catalog) {
         let Some(table) = base.table(index.table).filter(|_| !index.implicit) else { return };
@@ -177,7 +195,7 @@ impl Footprint {
             if let Some(referent) = base.index(key.references).filter(|_| is_new) {
                 self.name_columns_of(referent, base);
             }
-            // For a key that exists already, any other change keeps some index.
+            // For a key that exists already, a change that removes one of its indexes needs the others.
             let own = base.index_for_key(table.id, key).filter(|_| is_new).map(|index| index.id);
             self.needs.extend(own.into_iter().chain([key.references]).map(ObjectId::Index));
         }
@@ -200,6 +218,11 @@ impl Footprint {
         self.needs.extend(&view.uses);
         if base.view(view.id).is_none_or(|old| old.definition != view.definition) {
             self.name_all_in(&view.definition);
+            for used in view.uses.iter().filter(|_| view.definition.may_take_whole_rows()) {
+                if let ObjectId::Table(table) = used {
+                    self.whole_rows.insert(Premise::Columns(*table));
+                }
+            }
         }
         // Every view beneath it too, or two changes could each close one half of a circle of views.
         let (mut beneath, mut unvisited) = (BTreeSet::new(), view.uses.clone());
