@@ -10,17 +10,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use weir_cluster::{MigrationId, WorkerId};
+use weir_cluster::{MigrationId, WorkerId, abridged};
 use weir_exec::{Page, Snapshot, Transaction};
 use weir_log::Step;
 use weir_net::Request;
-use weir_plan::{Constraint, Lookup, Prefix, Range, Staleness, Target};
+use weir_plan::{Catalog, Constraint, Index, Lookup, Prefix, Range, Staleness, Target};
 use weir_store::Priority;
-use weir_types::{Error, Position, Result, ShardId, SqlState, TableId};
+use weir_types::{Error, IndexId, Position, Result, ShardId, SqlState, TableId};
 
 use super::{Migrations, cut_off};
 
@@ -65,7 +66,8 @@ impl Request for Check {
 impl Migrations {
     pub(super) fn serve_checks(&self) {
         let this = self.clone();
-        self.0.endpoint.serve(move |check: Check| this.clone().check_shard(check));
+        let shorten = |error| abridged(&error);
+        self.0.endpoint.serve(move |check: Check| this.clone().check_shard(check).map_err(shorten));
     }
 
     /// Has `task` done for every shard, unless it is called off. Fails with the error of a row that breaks a
@@ -137,11 +139,16 @@ impl Migrations {
             if is_reflexive && shard != ShardId(0) {
                 continue;
             }
-            let part = (!is_reflexive).then_some((table, shard));
+            let (part, catalog) = match is_reflexive {
+                true => (None, catalog.clone()),
+                false => {
+                    let (index, catalog) = divide(constraint, catalog).ok_or_else(cut_off)?;
+                    (Some((index, shard)), Arc::new(catalog))
+                }
+            };
             let snapshot = Background { migrations: self.clone(), step: step.clone(), task, part };
             let grant = self.0.grants.grant();
-            let transaction =
-                Transaction::new(Arc::new(snapshot), catalog.clone(), grant.budget().clone());
+            let transaction = Transaction::new(Arc::new(snapshot), catalog, grant.budget().clone());
             let mut turn = grant.turn_to_write();
             while let Err(error) = transaction.verify(constraint, step.entry.time).await {
                 turn.wait_after(error).await?;
@@ -149,6 +156,22 @@ impl Migrations {
         }
         Ok(())
     }
+}
+
+/// The index by whose shards the check of `constraint` is divided, and the catalog to plan each part with.
+///
+/// A row is in another shard of each index, and the parts are planned at different positions, while other
+/// indexes come and go. So the choice cannot be the planner's, and the others are kept from it.
+fn divide(constraint: &Constraint, catalog: &Catalog) -> Option<(IndexId, Catalog)> {
+    let table = catalog.table(constraint.table())?;
+    if let Constraint::Unique(index) = constraint {
+        return Some((index.id, catalog.clone()));
+    }
+    let others = catalog.indexes_of(table.id).iter().filter(|index| index.id != table.primary);
+    let unready = others.map(|index| Index { ready: false, ..Index::clone(index) }.into());
+    let mut plain = catalog.clone();
+    plain.apply(&Vec::from_iter(unready));
+    Some((table.primary, plain))
 }
 
 /// Whether the error is about the moment, and not about the data.
@@ -161,17 +184,16 @@ pub(super) struct Background {
     pub migrations: Migrations,
     pub step: Arc<Step>,
     pub task: Task,
-    /// A table of which scans see only one shard.
-    pub part: Option<(TableId, ShardId)>,
+    /// An index of which scans see only one shard. Those of any other index see every row.
+    pub part: Option<(IndexId, ShardId)>,
 }
 
 impl Background {
     fn is_hidden(&self, lookup: &Lookup) -> bool {
-        let (Target::Shard(shard), Some((table, own))) = (&lookup.target, self.part) else {
+        let (Target::Shard(shard), Some((index, own))) = (&lookup.target, self.part) else {
             return false;
         };
-        *shard != own
-            && self.step.state.catalog.index(lookup.index).is_some_and(|i| i.table == table)
+        lookup.index == index && *shard != own
     }
 }
 
