@@ -371,7 +371,7 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<bool> {
         let columns = request.statement.columns().expect("it has returned rows");
-        let (mut count, mut delivery) = (0, Delivery::default());
+        let (mut count, mut delivery) = (0, Delivery::of(rows));
         while Some(count) != max_rows {
             let (output, formats, zone) =
                 (&mut self.wire.output, request.formats, self.session.zone());

@@ -36,8 +36,6 @@ const UNWATCHED: Duration = Duration::from_secs(1);
 const SLOW_READER: Duration = Duration::from_secs(2);
 /// Less than this is never a reason to drop a client.
 const SLOW_READER_BYTES: usize = 1 << 20;
-/// The most that is sent as one row.
-const MAX_ROW_BYTES: usize = 128 << 20;
 
 /// The sending of one result, which its client may be slow to take.
 #[derive(Default)]
@@ -47,28 +45,27 @@ pub(crate) struct Delivery {
     lease: Option<Lease>,
     /// For a large row, from before it is encoded until it has been sent.
     row: Option<Lease>,
+    /// Whether the rows hold that themselves, as those of a write that has committed do.
+    is_secured: bool,
 }
 
 impl Delivery {
-    /// Makes room to encode a row, which can take far more than it does to hold: its columns may share
-    /// one value, or be padded. Gives about the fuel that encoding it will take.
+    pub(crate) fn of(rows: &Rows) -> Delivery {
+        Delivery { is_secured: rows.is_secured(), ..Delivery::default() }
+    }
+
+    /// Makes room to encode a row. Gives about the fuel that encoding it will take.
     pub(crate) fn admit(
         &mut self,
         row: &[weir_types::Value],
         columns: &[OutputColumn],
         budget: &Budget,
     ) -> Result<u64> {
-        let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
-        match columns.iter().enumerate().map(size).sum() {
-            bytes @ ..=SLOW_READER_BYTES => Ok(bytes as u64),
-            bytes @ ..=MAX_ROW_BYTES => {
-                self.row.get_or_insert_with(|| budget.lease()).resize(bytes).map(|()| bytes as u64)
-            }
-            _ => {
-                let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);
-                Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
-            }
+        let bytes = weir_worker::encoded_bytes(row, columns)?;
+        if bytes > weir_worker::UNLEASED_ROW_BYTES && !self.is_secured {
+            self.row.get_or_insert_with(|| budget.lease()).resize(bytes)?;
         }
+        Ok(bytes as u64)
     }
 }
 

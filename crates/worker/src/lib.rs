@@ -34,7 +34,7 @@ mod writes;
 pub use interrupt::Interrupt;
 pub use memory::{Admission, AdmissionQueue};
 pub use migration::{Load, MigrationFacts};
-pub use outcome::{CopyOut, Outcome, Rows, Tag};
+pub use outcome::{CopyOut, Outcome, Rows, Tag, UNLEASED_ROW_BYTES, encoded_bytes};
 pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus, pace};
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};

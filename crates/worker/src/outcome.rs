@@ -3,7 +3,38 @@
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use weir_plan::{CopyFormat, OutputColumn};
-use weir_types::{Budget, Lease, PackedRow, PackedRows, Result, Row, Value};
+use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlState, Value};
+
+/// A row that takes no more than this to send needs no lease.
+pub const UNLEASED_ROW_BYTES: usize = 1 << 20;
+/// The most that is sent as one row.
+const MAX_ROW_BYTES: usize = 128 << 20;
+
+/// About what it takes to encode a row, which can be far more than it does to hold: its columns may share
+/// one value, or be padded. Fails if the row is too wide to send.
+#[inline]
+pub fn encoded_bytes(row: &[Value], columns: &[OutputColumn]) -> Result<usize> {
+    let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
+    match columns.iter().enumerate().map(size).sum() {
+        bytes @ ..=MAX_ROW_BYTES => Ok(bytes),
+        _ => {
+            let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);
+            Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+        }
+    }
+}
+
+/// The error for a statement that has had some effect, and then failed with `error`. It must not be one
+/// that tells the client that there was none.
+pub(crate) fn after_effect(mut error: Error) -> Error {
+    let denies_effect =
+        [SqlState::CANNOT_CONNECT_NOW, SqlState::SERIALIZATION_FAILURE, SqlState::SNAPSHOT_TOO_OLD];
+    if denies_effect.contains(&error.code) {
+        error.code = SqlState::STATEMENT_COMPLETION_UNKNOWN;
+        error.hint = Some("Part of the statement has taken effect.".to_owned());
+    }
+    error
+}
 
 /// The result of a statement that has succeeded so far.
 pub enum Outcome {
@@ -20,6 +51,32 @@ pub enum Outcome {
 impl Outcome {
     pub(crate) fn done(verb: &'static str) -> Outcome {
         Outcome::Done(Tag { verb, count: None })
+    }
+}
+
+/// The outcome of a write that commits before it is answered. It holds all that its reply will take, so
+/// that nothing can fail between the two.
+pub(crate) struct Secured(Outcome);
+
+impl Secured {
+    /// Fails if there is no room in `budget` to send the rows of `outcome`, which have these `columns`.
+    pub fn new(mut outcome: Outcome, columns: &[OutputColumn], budget: &Budget) -> Result<Secured> {
+        if let Outcome::Rows(rows) = &mut outcome {
+            let (AtHand::Listed(listed, _), None) = (&rows.at_hand, &rows.rest) else {
+                unreachable!("a write's rows are all at hand")
+            };
+            let mut widest = 0;
+            for row in listed {
+                widest = widest.max(encoded_bytes(row, columns)?);
+            }
+            let lease = budget.charge(if widest > UNLEASED_ROW_BYTES { widest } else { 0 })?;
+            rows.holdings.get_or_insert_default().reply = Some(lease);
+        }
+        Ok(Secured(outcome))
+    }
+
+    pub fn into_outcome(self) -> Outcome {
+        self.0
     }
 }
 
@@ -71,6 +128,8 @@ struct Holdings {
     plan_bytes: usize,
     /// For that and the rows at hand, once it has been left open.
     lease: Option<Lease>,
+    /// For encoding its widest row, if it is [`Secured`].
+    reply: Option<Lease>,
 }
 
 fn weight(rows: &[Row]) -> usize {
@@ -104,7 +163,8 @@ impl Rows {
     /// full, since the cache may let go of it at any time.
     pub(crate) fn charge(&mut self, budget: &Budget, more: usize) -> Result<()> {
         let holdings = self.holdings.get_or_insert_default();
-        if holdings.lease.is_none() {
+        // The portal of a write that has committed lasts only until the Sync, which has arrived.
+        if holdings.lease.is_none() && holdings.reply.is_none() {
             let rows = match &self.at_hand {
                 AtHand::Listed(..) if self.rest.is_some() => 0,
                 AtHand::Listed(rows, _) => weight(rows),
@@ -113,6 +173,11 @@ impl Rows {
             holdings.lease = Some(budget.charge(more + holdings.plan_bytes + rows)?);
         }
         Ok(())
+    }
+
+    /// Whether it holds the memory to encode any of its rows already.
+    pub fn is_secured(&self) -> bool {
+        self.holdings.as_ref().is_some_and(|held| held.reply.is_some())
     }
 
     /// The bytes of a whole answer that nothing else is sure to hold or count.

@@ -27,7 +27,7 @@ use crate::grant::MemoryGrant;
 use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::migration::{Committing, Readiness};
-use crate::outcome::Outcome;
+use crate::outcome::Secured;
 use crate::session::Input;
 use crate::statement::Binding;
 use crate::workspace::{Purpose, Workspace};
@@ -73,7 +73,7 @@ pub(crate) struct Job {
 /// How a job ended.
 pub(crate) enum Verdict {
     /// For good. The result reflects the log up to `at`.
-    Settled { at: Position, result: Result<Outcome> },
+    Settled { at: Position, result: Result<Secured> },
     /// With no effect, because the catalog has changed. It must be bound again.
     Outdated,
     /// With no effect, because it breaks a constraint that this migration is adding. It must be run
@@ -319,6 +319,8 @@ impl Worker {
             let (before, drawn) = (workspace.transaction.savepoint(), job.last_values.save());
             workspace.transaction.draw_for(&job.last_values);
             let result = job.guard.run(workspace.write(&job.binding, &job.input, self.now())).await;
+            let columns = job.binding.statement.columns().unwrap_or_default();
+            let result = result.and_then(|it| Secured::new(it, columns, job.grant.budget()));
             match &result {
                 Err(error) if is_transient(error) => return Err(error.clone()),
                 // It may fit once it is the first, and has a transaction and a turn of its own.

@@ -10,7 +10,7 @@ use weir_sql::Statement;
 use weir_types::{Position, Result, SqlState};
 
 use super::{Input, Session};
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, Secured};
 use crate::statement::{Binding, Prepared};
 use crate::writes::{Job, Recency, Verdict};
 
@@ -139,7 +139,7 @@ impl Session {
     fn conclude(&mut self, verdict: Verdict) -> Option<Result<Outcome>> {
         let Verdict::Settled { at, result } = verdict else { return None };
         self.floor = self.floor.max(at);
-        Some(result)
+        Some(result.map(Secured::into_outcome))
     }
 }
 
