@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use weir_cluster::{Command, Submission};
+use weir_cluster::{ClusterState, Command, Submission};
 use weir_log::Refusal;
-use weir_types::{HashMap, Position, Result, SequenceId, SqlState};
+use weir_types::{Error, HashMap, Position, Result, SequenceId, SqlState};
 
 use crate::Worker;
 
@@ -41,6 +41,7 @@ impl Worker {
         let mut block = block.lock().await;
         // A worker that is cut off may not have heard of a `setval` that has returned.
         let head = self.announced().await?;
+        check_known(sequence, &head.state)?;
         if block.restarts < head.state.restarts(sequence) {
             block.unused = 0..0;
         }
@@ -61,7 +62,9 @@ impl Worker {
         submission.commands.push(Command::Restart { sequence, next });
         let position = self.submit(submission).await?;
         stream.everywhere(position).await;
-        self.reach(position).await.map(drop)
+        // It has taken effect, so nothing may fail now. A draw waits for the news by itself.
+        self.catch_up(position).await;
+        Ok(())
     }
 
     fn block(&self, sequence: SequenceId) -> Arc<tokio::sync::Mutex<Block>> {
@@ -79,6 +82,7 @@ impl Worker {
             block.reserved.replace(Instant::now()).is_some_and(|at| at.elapsed() < BLOCK_LIFE);
         block.size = if busy { block.size * 2 } else { block.size / 2 }.clamp(1, MAX_BLOCK);
         let head = self.reach(block.position).await?;
+        check_known(sequence, &head.state)?;
         let from = head.state.drawn(sequence);
         block.restarts = head.state.restarts(sequence);
         let to = from + block.size.max(at_least);
@@ -90,8 +94,19 @@ impl Worker {
             Err(Refusal::Rejected(error)) if error.code == SqlState::SERIALIZATION_FAILURE => {
                 block.position = head.position.next();
             }
+            // At worst some values are reserved and never drawn.
+            Err(Refusal::Unknown) => return Err(Refusal::Unavailable.into()),
             Err(refusal) => return Err(refusal.into()),
         }
         Ok(())
     }
+}
+
+/// Fails if the sequence was dropped so long ago that nobody knows which values it has given.
+fn check_known(sequence: SequenceId, state: &ClusterState) -> Result<()> {
+    if state.knows_draws_of(sequence) {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::UNDEFINED_TABLE, "the sequence does not exist")
+        .with_detail("It was dropped while this transaction was open."))
 }

@@ -366,8 +366,9 @@ impl Worker {
             .await
     }
 
+    /// Takes a submission to the log. It is in doubt after a loss of contact, unless it could have no effect.
     pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
-        let changes_nothing = submission.changes.is_empty();
+        let changes_nothing = submission.only_validates();
         let sent = Instant::now();
         let verdict = self.stream().submit(submission).await;
         self.traffic().commits.record(sent.elapsed());

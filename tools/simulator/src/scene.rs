@@ -1,5 +1,7 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
+mod commits;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -33,6 +35,16 @@ pub enum Scene {
     SlowScan,
     /// A worker that cannot have heard of a `setval` draws nothing from its old block.
     SetvalWhileCutOff,
+    /// A `setval` through a worker that lags sees every row that was acknowledged before it.
+    SetvalWhileBehind,
+    /// Each kind of write commits, and its gateway is cut off before it hears so. None is said to have had no effect.
+    CutOffAtCommit,
+    /// Nor is a migration that timed out on a gateway which could not have it undone.
+    TimeoutWhileCutOff,
+    /// A migration is not taken for complete because many others have failed since it did.
+    FailureAmongMany,
+    /// The check of a new constraint misses no row, though an index is dropped meanwhile.
+    CheckWhileAnIndexGoes,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
     /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
@@ -62,6 +74,11 @@ impl Scene {
             Scene::LongTransaction => long_transaction(world),
             Scene::SlowScan => slow_scan(world),
             Scene::SetvalWhileCutOff => setval_while_cut_off(world),
+            Scene::SetvalWhileBehind => commits::setval_while_behind(world),
+            Scene::CutOffAtCommit => commits::cut_off_at_commit(world),
+            Scene::TimeoutWhileCutOff => commits::timeout_while_cut_off(world),
+            Scene::FailureAmongMany => commits::failure_among_many(world),
+            Scene::CheckWhileAnIndexGoes => commits::check_while_an_index_goes(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),

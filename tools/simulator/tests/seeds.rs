@@ -54,6 +54,19 @@ fn every_scene_passes() {
 }
 
 #[test]
+fn what_a_client_is_told_of_its_commit_is_true() {
+    for scene in [
+        "cut-off-at-commit",
+        "timeout-while-cut-off",
+        "failure-among-many",
+        "setval-while-behind",
+        "check-while-an-index-goes",
+    ] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let entries = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<_> = entries.filter_map(|line| line.split_whitespace().next()).collect();

@@ -1,6 +1,7 @@
 //! What one connection can observe of a real cluster: the protocol, transactions and their promises.
 
 mod client;
+mod commits;
 mod crowding;
 mod guarantees;
 mod harm;

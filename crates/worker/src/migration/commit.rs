@@ -19,7 +19,7 @@ use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
 use super::draft::published;
 use super::footprint::Footprint;
 use super::phases::Phases;
-use super::{Draft, Migrations, concurrent_change, cut_off};
+use super::{Draft, Migrations, concurrent_change, cut_off, in_doubt};
 use crate::interrupt::Guard;
 
 /// How often a change may lose the race for the catalog before it gives up.
@@ -228,16 +228,27 @@ impl Migrations {
         declared: Position,
         guard: &Guard,
     ) -> Result<Position> {
-        self.reach(declared).await?;
+        self.await_outcome(id, declared, guard).await.unwrap_or_else(|| Err(in_doubt()))
+    }
+
+    /// The same, or `None` if the log has not said how it ended. The cluster sees a declared migration
+    /// through by itself, so no failure here says anything about it, and none can be passed on.
+    async fn await_outcome(
+        &self,
+        id: MigrationId,
+        declared: Position,
+        guard: &Guard,
+    ) -> Option<Result<Position>> {
+        self.reach(declared).await.ok()?;
         let step = match guard.run(self.end_of(id)).await {
             // If the publication wins the race with this, the statement has succeeded after all.
             Err(stop) if stop.code == SqlState::QUERY_CANCELED => {
-                self.abort(id, stop).await?;
-                self.end_of(id).await?
+                self.abort(id, stop).await.ok()?;
+                self.end_of(id).await.ok()?
             }
-            step => step?,
+            step => step.ok()?,
         };
-        step.state.abort_reason(id).cloned().map_or(Ok(step.position), Err)
+        Some(step.state.outcome(id)?.map(|()| step.position).map_err(Error::clone))
     }
 
     /// Waits for what has been committed at `position` to be readable everywhere. Without its wait

@@ -36,7 +36,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use weir_cluster::{Command, MigrationId, Submission};
+use weir_cluster::{Command, MigrationId, Submission, abridged};
 use weir_log::{Refusal, Step, Stream};
 use weir_net::Endpoint;
 use weir_store::Shards;
@@ -53,6 +53,7 @@ pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
+use crate::outcome::after_effect;
 use crate::pins::Pins;
 
 /// Even an idle log moves many times a second, so a worker that hears nothing for this long is cut
@@ -122,12 +123,19 @@ impl Migrations {
     pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
         let this = self.clone();
         self.detached(async move {
-            let request = this.cancel_for(request).await?;
+            let (request, doomed) = this.doomed_by(request).await?;
             let stage = |draft: &mut Draft, step: &Step| {
                 request.authorize(&step.state.catalog)?;
                 draft.stage(&request.ddl, step.entry.time)
             };
-            this.run_alone(stage, &guard).await
+            let mut has_cancelled = false;
+            let change = async {
+                for id in doomed {
+                    has_cancelled |= this.abort(id, canceled("a DROP")).await?;
+                }
+                this.run_alone(stage, &guard).await
+            };
+            change.await.map_err(|error| if has_cancelled { after_effect(error) } else { error })
         })
         .await
     }
@@ -144,16 +152,13 @@ impl Migrations {
     }
 
     /// A `DROP` of something that a migration is still making cancels that migration, rather than
-    /// wait for it. Returns the statement that then remains to be run.
-    async fn cancel_for(&self, request: Request) -> Result<Request> {
-        let Some(ddl) = request.ddl.drop_if_exists() else { return Ok(request) };
+    /// wait for it. Returns the statement that then remains to be run, and those migrations.
+    async fn doomed_by(&self, request: Request) -> Result<(Request, Vec<MigrationId>)> {
+        let Some(ddl) = request.ddl.drop_if_exists() else { return Ok((request, Vec::new())) };
         let step = self.latest().await?;
         request.authorize(&step.state.catalog)?;
         let doomed = Draft::new(&step).cancelled_by(&request.ddl);
-        for &id in &doomed {
-            self.abort(id, canceled("a DROP")).await?;
-        }
-        Ok(if doomed.is_empty() { request } else { Request { ddl, ..request } })
+        Ok((if doomed.is_empty() { request } else { Request { ddl, ..request } }, doomed))
     }
 
     /// Undoes a running migration, whoever began it.
@@ -162,12 +167,14 @@ impl Migrations {
             let message = format!("migration {} is not running", id.0);
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        self.latest().await.map(drop)
+        // It is undone, whether or not this worker gets to see that.
+        let _ = self.latest().await;
+        Ok(())
     }
 
     /// Says whether it was this that ended the migration.
     async fn abort(&self, id: MigrationId, reason: Error) -> Result<bool> {
-        match self.submit(Command::Abort(id, reason)).await {
+        match self.submit(Command::Abort(id, abridged(&reason))).await {
             Err(error) if error.code == SqlState::SERIALIZATION_FAILURE => Ok(false),
             outcome => outcome.map(|()| true),
         }
@@ -191,10 +198,7 @@ impl Migrations {
     }
 
     async fn reach(&self, position: Position) -> Result<Arc<Step>> {
-        timeout(STREAM_PATIENCE, self.0.stream.wait_for(position)).await.map_err(|_| {
-            let message = "lost contact with the log: the schema change may yet take effect";
-            Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
-        })
+        timeout(STREAM_PATIENCE, self.0.stream.wait_for(position)).await.map_err(|_| in_doubt())
     }
 
     async fn latest(&self) -> Result<Arc<Step>> {
@@ -221,9 +225,14 @@ impl Migrations {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let stopping = |_| Error::new(SqlState::ADMIN_SHUTDOWN, "the worker is stopping");
-        self.spawn(work).await.map_err(stopping)?
+        // If the worker stops meanwhile, there is no telling how far it had come.
+        self.spawn(work).await.map_err(|_| in_doubt())?
     }
+}
+
+fn in_doubt() -> Error {
+    let message = "lost contact with the log: the schema change may or may not take effect";
+    Error::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
 }
 
 fn cut_off() -> Error {

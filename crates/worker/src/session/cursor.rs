@@ -39,16 +39,18 @@ impl Session {
             .ok_or_else(|| no_such_cursor(name))
     }
 
-    /// Runs a query that is part of `statement`, and has the same parameters.
+    /// Runs a query that is part of `statement`, and has the same parameters. One that is `locking` is as
+    /// fresh as a write.
     pub(super) async fn run_part(
         &mut self,
         query: &Parsed,
         statement: &Prepared,
         params: &[Value],
+        locking: bool,
     ) -> Result<(Vec<OutputColumn>, Rows)> {
         let query = self.bind(&Source::new(query.clone(), statement.params().to_vec())).await?;
         let columns = query.columns().expect("it is a query").to_vec();
-        let rows = self.query(&query, params, false, Company::Alone).await?;
+        let rows = self.query(&query, params, locking, Company::Alone).await?;
         let plan_bytes = query.binding.lock().bytes;
         Ok((columns, rows.planned_with(plan_bytes)))
     }
@@ -79,7 +81,7 @@ impl Session {
             let message = format!("a transaction can have at most {MAX_CURSORS} cursors open");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let (columns, mut rows) = self.run_part(query, statement, params).await?;
+        let (columns, mut rows) = self.run_part(query, statement, params, false).await?;
         // Its plan has the parameters written in.
         let params: usize = params.iter().map(Value::heap_size).sum();
         self.keep_open(&mut rows, params)?;

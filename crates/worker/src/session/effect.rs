@@ -11,7 +11,7 @@ use weir_sql::{Effect, Environment, Parsed};
 use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
 use super::Session;
-use crate::outcome::{Outcome, Rows};
+use crate::outcome::{Outcome, Rows, after_effect};
 use crate::statement::Prepared;
 
 /// A year, which is as good as for ever and fits any clock.
@@ -25,32 +25,46 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Outcome> {
-        let (columns, mut calls) = self.run_part(arguments, statement, params).await?;
-        let (mut lease, mut results) = (self.lease(), Vec::<Row>::new());
-        while let Some(call) = self.next_row(&mut calls, columns.len()).await? {
-            let flag = call.get(2).is_none_or(Value::is_true);
-            let result = match (effect, &call[0], call.get(1).unwrap_or(&Value::Null)) {
-                (Effect::Sleep, &Value::Float(seconds), _) => {
-                    let pause = Duration::try_from_secs_f64(seconds.clamp(0.0, MAX_SLEEP_S));
-                    self.guard.run(sleep(pause.unwrap_or_default()).map(Ok)).await?;
-                    Value::text("")
-                }
-                (Effect::SetConfig, Value::Text(name), value) => {
-                    let name = name.to_ascii_lowercase();
-                    self.set(&name, value.as_str(), flag)?;
-                    self.visible_settings().setting(&name).into()
-                }
-                (Effect::SetValue, &Value::Int(oid), &Value::Int(value))
-                    if !call.contains(&Value::Null) =>
-                {
-                    self.set_value(SequenceId(oid as u32), value, flag).await?;
-                    value.into()
-                }
-                _ => Value::Null,
-            };
-            lease.hold(std::slice::from_ref(results.push_mut([result].into())))?;
+        let is_write = matches!(effect, Effect::SetValue);
+        let (columns, mut rows) = self.run_part(arguments, statement, params, is_write).await?;
+        // All are computed and have their memory first, so that neither can fail after a call has taken effect.
+        let (mut lease, mut calls) = (self.lease(), Vec::<Row>::new());
+        while let Some(call) = self.next_row(&mut rows, columns.len()).await? {
+            lease.hold(std::slice::from_ref(calls.push_mut(call)))?;
         }
-        Ok(Outcome::Rows(Rows::selected(results)))
+        if is_write {
+            self.confirm_freshness().await?;
+        }
+        // Each call's result takes its place.
+        for (nth, call) in calls.iter_mut().enumerate() {
+            let result = self.call(effect, call).await;
+            let has_written = is_write && nth > 0;
+            *call = [result.map_err(|it| if has_written { after_effect(it) } else { it })?].into();
+        }
+        Ok(Outcome::Rows(Rows::selected(calls)))
+    }
+
+    async fn call(&mut self, effect: Effect, call: &Row) -> Result<Value> {
+        let flag = call.get(2).is_none_or(Value::is_true);
+        Ok(match (effect, &call[0], call.get(1).unwrap_or(&Value::Null)) {
+            (Effect::Sleep, &Value::Float(seconds), _) => {
+                let pause = Duration::try_from_secs_f64(seconds.clamp(0.0, MAX_SLEEP_S));
+                self.guard.run(sleep(pause.unwrap_or_default()).map(Ok)).await?;
+                Value::text("")
+            }
+            (Effect::SetConfig, Value::Text(name), value) => {
+                let name = name.to_ascii_lowercase();
+                self.set(&name, value.as_str(), flag)?;
+                self.visible_settings().setting(&name).into()
+            }
+            (Effect::SetValue, &Value::Int(oid), &Value::Int(value))
+                if !call.contains(&Value::Null) =>
+            {
+                self.set_value(SequenceId(oid as u32), value, flag).await?;
+                value.into()
+            }
+            _ => Value::Null,
+        })
     }
 
     /// As in PostgreSQL, no rollback undoes it.

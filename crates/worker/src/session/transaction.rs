@@ -73,6 +73,8 @@ struct Data {
     load: Option<Box<Load>>,
     /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
     seen_later: Vec<TableId>,
+    /// Whether it began as a pipeline of reads, and so on a snapshot that may lack acknowledged writes.
+    may_be_stale: bool,
 }
 
 struct Savepoint {
@@ -110,6 +112,7 @@ impl Data {
             writes: 0,
             load: None,
             seen_later: Vec::new(),
+            may_be_stale: false,
         }
     }
 
@@ -248,7 +251,24 @@ impl Session {
     /// Opens an implicit transaction that began at `now`, and has made some reads already.
     pub(super) fn resume(&mut self, workspace: Workspace, view_reads: ViewReads, now: i64) {
         let open = self.open_implicit();
-        (open.data, open.began) = (Some(Data { view_reads, ..Data::new(workspace) }), now);
+        let data = Data { view_reads, may_be_stale: true, ..Data::new(workspace) };
+        (open.data, open.began) = (Some(data), now);
+    }
+
+    /// Fails if the transaction has read rows that were out of date when it began. Its commit would find
+    /// that out too, which is too late for a write that takes effect at once.
+    pub(super) async fn confirm_freshness(&mut self) -> Result<()> {
+        let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
+        if !data.is_some_and(|data| data.may_be_stale) {
+            return Ok(());
+        }
+        let (guard, now) = (self.guard.clone(), self.now());
+        guard.run(self.data().account_for_view_reads(now)).await.map_err(expired)?;
+        let validation = self.data().workspace.validation();
+        match Box::pin(self.worker.submit(validation)).await {
+            Ok(_) => Ok(()),
+            Err(refusal) => Err(self.refused(refusal).await),
+        }
     }
 
     /// Takes the transaction's snapshot, if it has none yet.

@@ -1,0 +1,189 @@
+//! What a client is told of a write or a migration is what became of it.
+
+use std::io::Cursor;
+
+use anyhow::{Context, Result, ensure};
+use futures::SinkExt;
+use tokio::task::JoinHandle;
+use weir_cluster::{Command, Entry};
+
+use super::{execute, links_of};
+use crate::convergence::await_health;
+use crate::network::Name;
+use crate::node::Node;
+use crate::sql;
+use crate::world::World;
+
+/// The worker that the client is connected to. It is not the one that drives migrations, as a rule.
+const GATEWAY: Name = Name::Worker(3);
+
+/// Starts `steps` on one connection to the gateway. A `COPY` gets one row, and a step that begins
+/// with `rival:` is run through another worker.
+fn start(world: &mut World, steps: &[&str]) -> JoinHandle<Result<()>> {
+    let (network, steps) =
+        (world.network.clone(), Vec::from_iter(steps.iter().map(|&s| s.to_owned())));
+    world.outside.spawn(async move {
+        let client = sql::connect(&network, GATEWAY).await?;
+        for step in steps {
+            if let Some(text) = step.strip_prefix("rival:") {
+                sql::execute(network.clone(), Name::Worker(0), text.to_owned()).await?;
+            } else if step.starts_with("COPY") {
+                let mut rows = Box::pin(client.copy_in(&step).await?);
+                rows.send(Cursor::new(b"7\t7\n")).await?;
+                rows.as_mut().finish().await?;
+            } else {
+                client.batch_execute(&step).await?;
+            }
+        }
+        Ok(())
+    })
+}
+
+/// The SQLSTATE that `task` ends with, or `ok`.
+fn code_of(world: &mut World, task: JoinHandle<Result<()>>) -> Result<String> {
+    let Err(error) = world.join("the statement ends", task)? else { return Ok("ok".to_owned()) };
+    let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+    Ok(code.with_context(|| format!("{error:?}"))?.code().to_owned())
+}
+
+/// Runs until some worker has been sent a new entry that is `awaited`.
+fn await_entry(world: &mut World, mut awaited: impl FnMut(&Entry) -> bool) -> Result<()> {
+    let foremost = |world: &World| {
+        let streams = world.nodes.values().filter_map(Node::worker).map(|it| it.stream().clone());
+        streams.max_by_key(|stream| stream.head().position).expect("there are workers")
+    };
+    let mut seen = foremost(world).head().position;
+    world.until(1, |world| {
+        while let Some(step) = foremost(world).at(seen.next()) {
+            seen = step.position;
+            if awaited(&step.entry) {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the entry has not come")
+    })
+}
+
+fn while_cut_off<T>(world: &mut World, work: impl FnOnce(&mut World) -> Result<T>) -> Result<T> {
+    let links = links_of(world, GATEWAY);
+    links.iter().for_each(|&link| world.network.cut(link));
+    let outcome = work(world);
+    links.iter().for_each(|&link| world.network.mend(link));
+    outcome
+}
+
+pub fn cut_off_at_commit(world: &mut World) -> Result<String> {
+    /// Whether an entry is one by which a client's statement takes effect.
+    fn takes_effect(entry: &Entry) -> bool {
+        let is_visible = |command: &Command| match command {
+            // The one edit of a transaction's first DDL only takes ids.
+            Command::Declare { edits, migration: None, .. } => edits.len() > 1,
+            Command::Restart { .. } | Command::Publish(_) | Command::Set(_) => true,
+            _ => false,
+        };
+        !entry.changes.is_empty() || entry.commands.iter().any(is_visible)
+    }
+    // It changes nothing at its snapshot, and is redone on the rival's row.
+    let blind =
+        ["BEGIN", "UPDATE busy SET n = 0 WHERE id = 1", "rival:UPDATE busy SET n = 1 WHERE id = 1"];
+    let writes: [&[&str]; 10] = [
+        &["INSERT INTO quiet VALUES (1, 1)"],
+        &["INSERT INTO quiet VALUES (2, 2); DELETE FROM quiet WHERE id = 1"],
+        &[blind[0], blind[1], blind[2], "COMMIT"],
+        &["SELECT setval('numbers', 1000)"],
+        &["SET weir.copy = 'staged'", "COPY quiet FROM STDIN"],
+        &["TRUNCATE quiet"],
+        &["CREATE TABLE another (id int PRIMARY KEY)"],
+        &["CREATE INDEX ON quiet (n)"],
+        &["BEGIN", "INSERT INTO quiet VALUES (3, 3)", "CREATE INDEX ON quiet (n, id)", "COMMIT"],
+        &["ALTER SYSTEM SET weir.max_backfill_rate = 1000000"],
+    ];
+    let mut codes = Vec::new();
+    for steps in writes {
+        // The others then hear of the commit well before the gateway does.
+        world.network.congest(GATEWAY, 60);
+        let task = start(world, steps);
+        let mut rivals = 0..steps.iter().filter(|step| step.starts_with("rival:")).count();
+        await_entry(world, |entry| takes_effect(entry) && rivals.next().is_none())?;
+        codes.push(while_cut_off(world, |world| code_of(world, task))?);
+        world.network.congest(GATEWAY, 0);
+        await_health(world)?;
+    }
+    let is_true = |code: &String| code == "ok" || code == "40003";
+    ensure!(codes.iter().all(is_true), "all took effect, and were answered {codes:?}");
+    ensure!(codes.iter().any(|code| code == "40003"), "every verdict came in time");
+    Ok(format!("they were answered {codes:?}"))
+}
+
+/// Starts a migration that waits for its backfill until the rate is reset.
+fn start_stalled(world: &mut World, steps: &[&str]) -> Result<JoinHandle<Result<()>>> {
+    execute(world, 0, "ALTER SYSTEM SET weir.max_backfill_rate = 1")?;
+    let task = start(world, steps);
+    await_entry(world, |entry| matches!(entry.commands[..], [Command::Declare { .. }]))?;
+    world.run_for(500);
+    Ok(task)
+}
+
+pub fn timeout_while_cut_off(world: &mut World) -> Result<String> {
+    let steps = ["SET statement_timeout = '4s'", "CREATE INDEX late ON busy (n)"];
+    let task = start_stalled(world, &steps)?;
+    let code = while_cut_off(world, |world| code_of(world, task))?;
+    ensure!(code == "40003", "it could not be undone, and was answered {code}");
+    Ok("its outcome was unknown".to_owned())
+}
+
+pub fn failure_among_many(world: &mut World) -> Result<String> {
+    execute(world, 0, "INSERT INTO quiet VALUES (1, 1), (2, 1)")?;
+    execute(world, 0, "CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other VALUES (1)")?;
+    execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(3, 200) g")?;
+    let task = start_stalled(world, &["ALTER TABLE quiet ADD UNIQUE (n)"])?;
+    while_cut_off(world, |world| {
+        execute(world, 0, "ALTER SYSTEM RESET weir.max_backfill_rate")?;
+        world.until(100, |world| {
+            execute(world, 0, "SELECT 1 / (count(*) = 0)::int FROM weir_migrations")
+        })?;
+        for _ in 0..40 {
+            ensure!(execute(world, 0, "ALTER TABLE other ADD CHECK (id < 0)").is_err());
+        }
+        Ok(())
+    })?;
+    let code = code_of(world, task)?;
+    ensure!(code == "23505" || code == "40003", "it failed, and was answered {code}");
+    Ok(format!("it was answered {code}"))
+}
+
+pub fn setval_while_behind(world: &mut World) -> Result<String> {
+    let task = while_cut_off(world, |world| {
+        execute(world, 0, "INSERT INTO quiet VALUES (500, 0)")?;
+        let task = start(world, &["SELECT setval('numbers', coalesce(max(id), 1)) FROM quiet"]);
+        world.run_for(200);
+        Ok(task)
+    })?;
+    let code = code_of(world, task)?;
+    if code != "57P03" {
+        execute(world, 0, "SELECT 1 / (nextval('numbers') > 500)::int")
+            .context("it missed a row")?;
+    }
+    Ok(format!("it was answered {code}"))
+}
+
+pub fn check_while_an_index_goes(world: &mut World) -> Result<String> {
+    let check = "ALTER TABLE quiet ADD CONSTRAINT positive CHECK (n > 0)";
+    execute(world, 0, "INSERT INTO quiet SELECT g, g FROM generate_series(1, 200) g")?;
+    let began = world.now();
+    execute(world, 0, check)?;
+    let takes = world.now() - began;
+    execute(world, 0, "ALTER TABLE quiet DROP CONSTRAINT positive")?;
+    // Each offender is in other shards of the two indexes, and each drop comes at another point.
+    for n in 1..=24 {
+        execute(world, 0, "CREATE INDEX by_n ON quiet (n)")?;
+        execute(world, 0, &format!("INSERT INTO quiet VALUES (-{n}, -7 * {n})"))?;
+        let task = start(world, &[check]);
+        world.run_for(takes * (n % 4 + 1) / 8);
+        execute(world, 0, "DROP INDEX by_n")?;
+        let code = code_of(world, task)?;
+        ensure!(code == "23514", "the check of a table with a bad row was answered {code}");
+        execute(world, 0, &format!("DELETE FROM quiet WHERE id = -{n}"))?;
+    }
+    Ok(format!("a check takes {takes} ms, and each found its row"))
+}
