@@ -1,5 +1,6 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
+mod commits;
 mod stored;
 mod transactions;
 mod windows;

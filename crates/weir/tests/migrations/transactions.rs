@@ -12,13 +12,13 @@ use crate::{assert_index_is_exact, cluster, code, connect, load, number, stalled
 const RESUME: &str = "ALTER SYSTEM RESET weir.max_backfill_rate";
 
 /// The outcome of each statement in turn, joined by spaces.
-fn codes(client: &mut Client, statements: &str) -> String {
+pub fn codes(client: &mut Client, statements: &str) -> String {
     let codes = statements.split(';').map(|sql| code(client.batch_execute(sql)));
     Vec::from_iter(codes).join(" ")
 }
 
 /// The rows of a query, as `a,b c,d`.
-fn rows(client: &mut Client, sql: &str) -> Result<String> {
+pub fn rows(client: &mut Client, sql: &str) -> Result<String> {
     let row = |row: Vec<Option<String>>| {
         Vec::from_iter(row.into_iter().map(|value| value.unwrap_or("null".into()))).join(",")
     };
@@ -789,7 +789,7 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
         ("DROP b", "ok", "1,2"),
         ("DROP a", "42703", ""),
         ("ADD CHECK (a > 2)", "23514", ""),
-        ("RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "ok", ""),
+        ("RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, a int, b int)", "ok", "1,2,null"),
     ];
     for (mode, begin, end) in [("auto", "", ""), ("auto", "BEGIN", "COMMIT"), ("staged", "", "")] {
         loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
@@ -805,7 +805,7 @@ fn a_copy_that_is_receiving_rows_is_carried_over_a_migration() -> Result<()> {
             loader.batch_execute(end)?;
             assert_eq!(rows(&mut client, "SELECT * FROM t")?, expected, "{mode} {begin} {change}");
         }
-        assert_eq!(rows(&mut client, "SELECT * FROM old")?, "1,2,null");
+        assert_eq!(rows(&mut client, "SELECT * FROM old")?, "");
         client.batch_execute("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n serial)")?;
         let mut copy = loader.copy_in("COPY t (id) FROM STDIN")?;
         client.batch_execute("ALTER TABLE t DROP n")?;

@@ -9,8 +9,9 @@
 //!   published. So a migration that is aborted has failed no write, and one that is published has let
 //!   none through.
 //!
-//! There are two exceptions:
+//! There are three exceptions:
 //!
+//! - A table or a column that it wrote is being [replaced](Destination::Replaced), so its values would be lost.
 //! - A migration changed something that the transaction relied on, and its own transaction read a row
 //!   that this one writes. Neither can come first: see [`weir_cluster::Rivals`].
 //! - The transaction changes the schema too. It could not count as earlier than the migration, which
@@ -20,10 +21,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{Command, MigrationId, Rival, Submission};
+use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Constraint, ObjectId, Premise, Premises, is_redefined};
+use weir_plan::{
+    Amendment, Catalog, Constraint, Destination, ObjectId, Premise, Premises, Read, is_redefined,
+};
 use weir_types::{Position, Result};
 
 use super::commit::MAX_ATTEMPTS;
@@ -190,14 +193,9 @@ impl Committing {
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
         if !Arc::ptr_eq(&self.known, &state.catalog) {
-            let transaction = self.transaction();
-            transaction.check_dropped_columns(&self.known)?;
-            let premises = Premises { version: self.known.version(), used: transaction.premises() };
-            if !self.changes_schema
-                && transaction.has_writes()
-                && state.rivals.forbid(&premises, |rows| transaction.changes(rows))
-            {
-                return Err(concurrent_change());
+            self.transaction().check_dropped_columns(&self.known)?;
+            if !self.changes_schema && self.transaction().has_writes() {
+                reads.extend(self.check_premises(&state)?);
             }
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
@@ -219,6 +217,7 @@ impl Committing {
             }
         }
         let mut submission = self.workspace.submission();
+        let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
         // The leader would redo an update without regard to a constraint that is not published.
@@ -241,7 +240,29 @@ impl Committing {
             worker.migrations().charge_for(&mut consequences, changes.len(), self.workspace.step());
             self.consequences = Some(super::build::attach(&mut submission, consequences));
         }
+        // The leader drops every read of a row that it redoes, and an amendment answers only for those of
+        // its own statements. A row that a recheck or the upkeep of a stored table went by must not change.
+        let read_since = &submission.reads[read_by_statements..];
+        submission.amendments.retain(|amendment| !is_read(amendment, read_since, &state.catalog));
         Ok(Readiness::Ready(submission))
+    }
+
+    /// Fails if the writes cannot follow the migrations that led to `state`. Otherwise gives what must
+    /// stay as it is for that to remain so, if the log would not see to that by itself.
+    fn check_premises(&self, state: &ClusterState) -> Result<Option<Read>> {
+        let (transaction, known) = (self.transaction(), &self.known);
+        let premises = Premises { version: known.version(), used: transaction.premises() };
+        if state.rivals.forbid(&premises, |rows| transaction.changes(rows)) {
+            return Err(concurrent_change());
+        }
+        let written = transaction.tables_written().filter_map(|table| known.table(table));
+        let of = |table: &Arc<_>| Destination::of(table, &premises.used, known, &state.catalog);
+        match written.map(of).max() {
+            Some(Destination::Replaced) => Err(concurrent_change()),
+            // A new table is no change to those that were written.
+            Some(Destination::Renamed) => Ok(Some(Read::CATALOG)),
+            Some(Destination::Unchanged) | None => Ok(None),
+        }
     }
 
     async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {
@@ -257,4 +278,12 @@ fn may_break(amendment: &Amendment, constraint: &Constraint) -> bool {
     let mut assignments = amendment.revisions.iter().flat_map(|r| r.assignments.iter().flatten());
     amendment.table == constraint.table()
         && assignments.any(|(column, _)| constraint.columns().contains(column))
+}
+
+/// Whether one of `reads` names the row of `amendment`.
+fn is_read(amendment: &Amendment, reads: &[Read], catalog: &Catalog) -> bool {
+    let primary = catalog.table(amendment.table).map(|table| table.primary);
+    reads.iter().any(|read| {
+        matches!(read, Read::Key(index, key) if Some(*index) == primary && *key == amendment.key)
+    })
 }

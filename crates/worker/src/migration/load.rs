@@ -13,7 +13,7 @@ use weir_cluster::{Absorption, Command, Loaded, Migration, Submission};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, Premise, Premises, Read, Table};
+use weir_plan::{Catalog, CopyIn, Destination, Premise, Premises, Read, Table};
 use weir_sql::ddl::OldRows;
 use weir_store::{Breach, Rule, Shipment};
 use weir_types::{Error, Position, Result, Row, SqlState, TableId};
@@ -44,6 +44,8 @@ pub struct Load {
     copy: CopyIn,
     /// What `copy` relies on, and by the commit what the rest of its transaction does.
     premises: Premises,
+    /// The catalog that its statement was first bound to.
+    known: Arc<Catalog>,
     shipment: Shipment,
     _flights: Lease,
     now: i64,
@@ -133,7 +135,7 @@ impl Load {
     pub(crate) async fn begin(
         worker: &Worker,
         (guard, grant): (Guard, MemoryGrant),
-        (copy, premises): (&CopyIn, Premises),
+        (copy, premises, known): (&CopyIn, Premises, Arc<Catalog>),
         mut observed: Observed,
         now: i64,
     ) -> Result<Load> {
@@ -148,6 +150,7 @@ impl Load {
             worker: worker.clone(),
             copy: copy.clone(),
             premises,
+            known,
             reported: (Instant::now(), 0),
             guard,
             grant,
@@ -285,7 +288,15 @@ impl Load {
             self.observed.advance(&self.worker, at.position).await?;
             // The renewal is refused unless the catalog is still the one at the draft's origin.
             self.premises.used.extend(Premise::of_later_columns(&self.copy.bound, draft.base()));
-            if draft.origin().state.rivals.forbid(&self.premises, |rows| rows.table == tables[0]) {
+            let destination =
+                Destination::of(&self.copy.bound, &self.premises.used, &self.known, draft.base());
+            if destination == Destination::Replaced
+                || draft
+                    .origin()
+                    .state
+                    .rivals
+                    .forbid(&self.premises, |rows| rows.table == tables[0])
+            {
                 return Err(concurrent_change());
             }
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, CopyIn, OutputColumn, loses_a_constraint};
+use weir_plan::{Catalog, Column, CopyIn, Destination, OutputColumn, loses_a_constraint};
 use weir_sql::Statement;
 use weir_sql::ddl::widens;
 use weir_types::{Error, Result, SqlState};
 
 use super::{Input, Session};
-use crate::migration::Load;
+use crate::migration::{Load, concurrent_change};
 use crate::outcome::{Outcome, Tag};
 use crate::statement::{Binding, Prepared, Source};
 
@@ -69,8 +69,7 @@ impl Copying {
         let (old, new) = (older.plan(), self.plan());
         let fits =
             |(a, b): (&OutputColumn, &OutputColumn)| a.name == b.name && widens(&a.ty, &b.ty);
-        (old.table, old.fields.len()) == (new.table, new.fields.len())
-            && old.fields.iter().zip(&new.fields).all(fits)
+        old.fields.len() == new.fields.len() && old.fields.iter().zip(&new.fields).all(fits)
     }
 }
 
@@ -99,11 +98,18 @@ impl Session {
         let rivals = self.worker.stream().head().state.rivals.clone();
         let is_second = catalog.version() > premises.version
             && rivals.forbid(&premises, |rows| rows.table == copy.table);
-        let is_second = is_second || begun.is_stranded(&catalog);
+        let destination = Destination::of(&copy.bound, &premises.used, &begun.0.catalog, &catalog);
+        let is_second =
+            is_second || destination == Destination::Replaced || begun.is_stranded(&catalog);
         // If a column that it fills is gone, there may be another of that name.
         if is_second || begun.lost_column(&catalog).is_some() {
             match self.bind_copy(&begun.1, &catalog).await {
-                Ok(anew) if anew.can_replace(begun) => return Ok(anew),
+                Ok(anew)
+                    if anew.can_replace(begun)
+                        && (is_second || anew.plan().table == copy.table) =>
+                {
+                    return Ok(anew);
+                }
                 Ok(_) if is_second => {
                     let message = "the table's columns changed while the rows were being sent";
                     return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message));
@@ -159,14 +165,24 @@ impl Session {
         let observed = self.observed().await?;
         self.check_still_allowed(&copying.0)?;
         let bounds = (self.guard.clone(), self.grant.clone());
-        let premises = copying.0.premises_under(&copying.0.catalog);
-        let mut load =
-            Load::begin(&self.worker, bounds, (copying.plan(), premises), observed, self.now())
-                .await?;
+        let mut copying = copying.clone();
+        if !has_snapshot {
+            // Its table may have been replaced, and a load is declared for one table.
+            let anew = self.carry_copy(&copying, self.catalog()).await?;
+            if anew.plan().table != copying.plan().table {
+                copying = anew;
+            }
+        }
+        let known = copying.0.catalog.clone();
+        let statement = (copying.plan(), copying.0.premises_under(&known), known);
+        let mut load = Load::begin(&self.worker, bounds, statement, observed, self.now()).await?;
         // It may have waited for a migration. From here on, changes to the table wait for it.
         let catalog = self.worker.stream().head().state.catalog.clone();
         if !has_snapshot {
-            let anew = self.carry_copy(copying, catalog.clone()).await?;
+            let anew = self.carry_copy(&copying, catalog.clone()).await?;
+            if anew.plan().table != copying.plan().table {
+                return Err(concurrent_change());
+            }
             load.rebind(anew.plan(), anew.0.premises_under(&catalog));
         } else if let Some(column) = copying.lost_column(&catalog)
             && copying.is_stranded(&catalog)

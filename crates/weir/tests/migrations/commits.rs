@@ -1,0 +1,156 @@
+//! What a commit relied on stays checked, and what its client is told is true.
+
+use std::io::Write;
+
+use anyhow::Result;
+
+use crate::transactions::{codes, rows};
+use crate::{cluster, code, connect};
+
+const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new;
+    CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)";
+const NEW_TABLE: &str = "ALTER TABLE orders RENAME TO old;
+    CREATE TABLE orders (id int PRIMARY KEY, total bigint); INSERT INTO orders SELECT * FROM old";
+const NEW_COLUMN: &str = "ALTER TABLE orders RENAME total TO old;
+    ALTER TABLE orders ADD total bigint; UPDATE orders SET total = old";
+
+#[test]
+fn no_write_commits_into_a_table_or_a_column_that_is_being_replaced() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let insert = "INSERT INTO orders (id, total) VALUES (2, 20)";
+    let (update, delete) = ("UPDATE orders SET total = 11", "DELETE FROM orders WHERE id = 7");
+    let elsewhere = "ALTER TABLE orders RENAME TO old; CREATE TABLE new (id int PRIMARY KEY)";
+    for (write, steps, expected) in [
+        (insert, NEW_TABLE, "40001"),
+        (insert, elsewhere, "40001"),
+        (insert, NEW_COLUMN, "40001"),
+        ("INSERT INTO orders VALUES (2, 20)", NEW_COLUMN, "40001"),
+        (update, "ALTER TABLE orders RENAME total TO old; ALTER TABLE orders ADD new int", "40001"),
+        // Nothing can have been copied without it.
+        (insert, "ALTER TABLE orders RENAME TO old", "ok"),
+        (insert, "ALTER TABLE orders RENAME total TO old", "ok"),
+        (insert, "CREATE TABLE new (id int PRIMARY KEY); ALTER TABLE orders ADD new int", "ok"),
+        ("INSERT INTO orders (id) VALUES (2)", NEW_COLUMN, "ok"),
+        (delete, NEW_TABLE, "ok"),
+    ] {
+        admin.batch_execute(ORDERS)?;
+        writer.batch_execute(&format!("BEGIN; {write}"))?;
+        steps.split(';').try_for_each(|step| admin.batch_execute(step))?;
+        assert_eq!(codes(&mut writer, "COMMIT"), expected, "{write}, then {steps}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_fills_the_table_or_the_column_that_has_replaced_its_own() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut loader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (mode, steps) in
+        ["auto", "staged"].into_iter().flat_map(|m| [(m, NEW_TABLE), (m, NEW_COLUMN)])
+    {
+        for (begin, outcome, expected) in [
+            ("", "ok ok", "1,10 2,20"),
+            ("BEGIN; SELECT FROM orders WHERE id = 7", "ok 40001", "1,10"),
+        ] {
+            admin.batch_execute(ORDERS)?;
+            loader.batch_execute(&format!("SET weir.copy = '{mode}'"))?;
+            loader.batch_execute(begin)?;
+            let mut copy = loader.copy_in("COPY orders (id, total) FROM STDIN")?;
+            steps.split(';').try_for_each(|step| admin.batch_execute(step))?;
+            writeln!(copy, "2\t20")?;
+            let copied = code(copy.finish());
+            let case = format!("{mode}: {begin}, then {steps}");
+            assert_eq!(format!("{copied} {}", codes(&mut loader, "COMMIT")), outcome, "{case}");
+            assert_eq!(
+                rows(&mut admin, "SELECT id, total FROM orders ORDER BY id")?,
+                expected,
+                "{case}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_update_is_not_redone_on_a_row_that_the_upkeep_of_a_ranking_has_read() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut one, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    one.batch_execute(
+        "CREATE TABLE tickets (id int PRIMARY KEY, assignee int, edits int);
+         CREATE TABLE work (id int PRIMARY KEY, ticket int, person int, hours int);
+         INSERT INTO tickets VALUES (1, 10, 0); INSERT INTO work VALUES (1, 1, 20, 1)",
+    )?;
+    one.batch_execute(
+        "CREATE MATERIALIZED VIEW busiest AS SELECT t.id, coalesce(w.hours, 0) AS hours FROM tickets t
+         LEFT JOIN (SELECT ticket, person, sum(hours) AS hours FROM work GROUP BY ticket, person) w
+         ON w.ticket = t.id AND w.person = t.assignee ORDER BY hours DESC, t.id LIMIT 10",
+    )?;
+    one.batch_execute(
+        "BEGIN; INSERT INTO work VALUES (2, 1, 20, 100);
+         UPDATE tickets SET edits = edits + 1 WHERE id = 1",
+    )?;
+    other.batch_execute("UPDATE tickets SET assignee = 20 WHERE id = 1")?;
+    let expected = if codes(&mut one, "COMMIT") == "ok" { "1,101" } else { "1,1" };
+    assert_eq!(rows(&mut other, "SELECT * FROM busiest")?, expected);
+    Ok(())
+}
+
+#[test]
+fn a_dropped_sequence_never_starts_over() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let come_and_go = |admin: &mut postgres::Client| {
+        let each =
+            |sql: &str| String::from_iter((0..260).map(|n| sql.replace('#', &n.to_string())));
+        admin.batch_execute(&each("CREATE SEQUENCE s#; SELECT nextval('s#');"))?;
+        admin.batch_execute(&each("DROP SEQUENCE s#;"))
+    };
+    admin.batch_execute(
+        "CREATE SEQUENCE numbers; CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT nextval('numbers'))",
+    )?;
+    admin.batch_execute("INSERT INTO t VALUES (1)")?;
+    come_and_go(&mut admin)?;
+    writer.batch_execute("BEGIN; SELECT FROM t")?;
+    admin.batch_execute("DROP SEQUENCE numbers CASCADE")?;
+    assert_eq!(rows(&mut writer, "INSERT INTO t VALUES (2) RETURNING n > 1")?, "t");
+    come_and_go(&mut admin)?;
+    assert_eq!(codes(&mut writer, "INSERT INTO t VALUES (3)"), "42P01");
+    Ok(())
+}
+
+#[test]
+fn two_changes_cannot_leave_a_foreign_key_without_an_index_or_a_whole_row_without_a_column()
+-> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let (view, add) = ("CREATE VIEW v AS SELECT to_jsonb(p) FROM p", "ALTER TABLE p ADD x int");
+    let key = "ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p";
+    for (before, open, change) in
+        [(key, "ALTER TABLE c DROP a", "DROP INDEX by_b"), ("", view, add), ("", add, view)]
+    {
+        second.batch_execute(
+            "DROP TABLE IF EXISTS p, c CASCADE; CREATE TABLE p (id int PRIMARY KEY);
+             CREATE TABLE c (id int PRIMARY KEY, p int, a int, b int);
+             CREATE INDEX by_a ON c (p, a); CREATE INDEX by_b ON c (p, b)",
+        )?;
+        second.batch_execute(before)?;
+        first.batch_execute(&format!("BEGIN; {open}"))?;
+        second.batch_execute(change)?;
+        assert_eq!(codes(&mut first, "COMMIT"), "40001", "{open}, then {change}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_failed_migration_keeps_no_whole_value() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, code text)")?;
+    client.batch_execute("INSERT INTO t VALUES (1, repeat('é', 100000))")?;
+    let error = client.batch_execute("ALTER TABLE t ADD CHECK (code::int > 0)").unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.code().code(), "22P02");
+    assert!(error.message().len() < 1100, "the cluster keeps {} bytes", error.message().len());
+    Ok(())
+}
