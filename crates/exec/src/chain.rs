@@ -1,6 +1,6 @@
 //! Several writes, and perhaps a query, that are one statement.
 //!
-//! All read the tables as they were before the first. A row that one has changed is passed over by
+//! All read the tables as they were before the first. A row that one has written is passed over by
 //! the rest, and foreign keys act and are checked once all are done. Unless that succeeds, all are undone.
 
 use std::ops::{Deref, DerefMut};
@@ -23,20 +23,18 @@ pub struct Chain<'a> {
 impl Transaction {
     /// Begins a chain.
     pub fn chain(&mut self) -> Chain<'_> {
-        self.before_chain = Some(self.scope.clone());
+        self.before_chain = Some((self.scope.clone(), self.savepoint()));
         Chain { start: Some(self.savepoint()), transaction: self }
     }
 
     /// What a statement takes its rows from.
     pub(crate) fn source(&self) -> &Scope {
-        self.before_chain.as_ref().unwrap_or(&self.scope)
+        self.before_chain.as_ref().map_or(&self.scope, |(scope, _)| scope)
     }
 
-    /// Whether an earlier write of the chain has changed a row.
+    /// Whether an earlier write of the chain has written a row, if only to leave it as it was.
     pub(crate) fn is_spent(&self, id: &RowId) -> bool {
-        let [then, now] =
-            [self.source(), &self.scope].map(|scope| scope.overlay.get(id).map(|v| &v.after));
-        then != now
+        self.before_chain.as_ref().is_some_and(|(_, start)| self.has_written_since(start, id))
     }
 }
 

@@ -169,6 +169,8 @@ pub struct Planned {
     /// The memory of the constants among its parameters, and of those that were written into its plan.
     _constants: Lease,
     _folded: Option<Lease>,
+    /// That of the rows which were computed for it beforehand.
+    _shared: Option<Lease>,
     scope: Scope,
     /// How many of its columns are visible.
     width: usize,
@@ -231,6 +233,7 @@ impl Scope {
             now: context.now,
             _constants,
             _folded: None,
+            _shared: None,
             scope: self.clone(),
             width,
         })
@@ -238,6 +241,10 @@ impl Scope {
 }
 
 impl Planned {
+    pub(crate) fn holding(self, shared: Lease) -> Planned {
+        Planned { _shared: Some(shared), ..self }
+    }
+
     pub(crate) fn with_width(self, width: usize) -> Arc<Planned> {
         Arc::new(Planned { width, ..self })
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use weir_expr::Context;
 use weir_plan::{Amendment, Catalog, Premise, Query, Read, RowsRead};
-use weir_types::{Change, Lease, Result, Row, SequenceId, TableId};
+use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
 use crate::overlay::{RowId, Version};
@@ -30,6 +30,11 @@ pub struct Written {
     pub rows: Vec<Row>,
 }
 
+/// The first `width` columns of `rows`, each as an array: the parameters by which a later plan reads them.
+pub fn arrays_of(rows: &[Row], width: usize) -> impl Iterator<Item = Value> {
+    (0..width).map(|column| Vec::from_iter(rows.iter().map(|row| row[column].clone())).into())
+}
+
 /// A point to roll back to. Releasing one is forgetting it.
 #[derive(Clone, Debug)]
 pub struct Savepoint {
@@ -45,8 +50,8 @@ pub struct Transaction {
     undo: Vec<(RowId, Option<Version>)>,
     /// Absent if its only statement ends it, so that nothing waits beyond that.
     pub(crate) modes: Option<Modes>,
-    /// During a [chain](crate::Chain), what its statements read.
-    pub(crate) before_chain: Option<Scope>,
+    /// During a [chain](crate::Chain), what its statements read, and where it began.
+    pub(crate) before_chain: Option<(Scope, Savepoint)>,
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
     pub(crate) lease: Lease,
@@ -106,6 +111,25 @@ impl Transaction {
             return Ok(planned.with_width(width));
         }
         Ok(scope.plan(&query.plan, &query.order, context).await?.with_width(width))
+    }
+
+    /// Computes each of the `shared` queries, and plans `query` with their columns as further parameters.
+    pub async fn plan_after(
+        &self,
+        shared: &[Query],
+        query: &Query,
+        context: &Context<'_>,
+    ) -> Result<Arc<Planned>> {
+        let (scope, mut params) = (self.source(), context.params.to_vec());
+        let mut lease = scope.shared.budget.lease();
+        for first in shared {
+            let planned = self.plan(first, None, &Context::new(&params, context.now)).await?;
+            let rows = planned.evaluate().collect(&mut lease).await?;
+            params.extend(arrays_of(&rows, first.columns.len()));
+        }
+        let context = Context::new(&params, context.now);
+        let planned = scope.plan(&query.plan, &query.order, &context).await?;
+        Ok(planned.holding(lease).with_width(query.columns.len()))
     }
 
     /// Makes later statements see `catalog`: the snapshot's, with the transaction's own changes.
@@ -171,6 +195,13 @@ impl Transaction {
             }
             Arc::make_mut(overlay).set(catalog, id, version);
         }
+    }
+
+    /// Whether the row with this primary key has been written since `savepoint`.
+    pub(crate) fn has_written_since(&self, savepoint: &Savepoint, id: &RowId) -> bool {
+        // Writes are counted afresh after a move, so an older version may have any number.
+        let is_own = |nth: usize| self.undo.get(nth).is_some_and(|(written, _)| written == id);
+        self.scope.overlay.get(id).is_some_and(|v| v.nth >= savepoint.writes && is_own(v.nth))
     }
 
     /// Whether any row has been written.

@@ -196,9 +196,17 @@ impl Expr {
         })
     }
 
-    /// Whether it is true for this row, as `WHERE` asks.
+    /// Whether it is true for this row, as `WHERE` asks. To that a NULL is as good as false, so a conjunct that is
+    /// NULL outweighs one that fails.
     pub fn holds(&self, row: &[Value], context: &Context) -> Result<bool> {
-        Ok(self.eval(row, context)?.is_true())
+        match (self.eval(row, context), self) {
+            (Err(error), Self::And(all)) if !self.is_volatile() => fuel::for_row(|| {
+                fuel::spend(ERROR_FUEL)?;
+                let is_null = |test: &Expr| test.eval(row, context) == Ok(Value::Null);
+                if all.iter().any(is_null) { Ok(false) } else { Err(error) }
+            }),
+            (value, _) => Ok(value?.is_true()),
+        }
     }
 
     /// The value, without a copy if it is already somewhere.

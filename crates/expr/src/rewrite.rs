@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use weir_types::{Value, fuel};
 
 use crate::eval::NODE_FUEL;
+use crate::function::Slot;
 use crate::{Comparison, Context, Expr};
 
 /// The fuel for folding one node of a plan, besides a multiple of its operands' size.
@@ -192,6 +193,30 @@ impl Expr {
         self.contains(&|expr| match expr {
             Self::Call(function, _) => function.is_volatile(),
             _ => matches!(expr, Self::NextValue(_)),
+        })
+    }
+
+    /// Whether it draws from a sequence.
+    pub fn draws(&self) -> bool {
+        self.contains(&|expr| matches!(expr, Self::NextValue(_)))
+    }
+
+    /// Whether it is or holds a `currval` or a `lastval`, whose value depends on the draws before it.
+    pub fn reads_last_draw(&self) -> bool {
+        self.contains(&|expr| {
+            matches!(expr, Self::Call(function, _) if matches!(function.name(), "current value" | "lastval"))
+        })
+    }
+
+    /// Whether it may differ for rows whose values are equal, as `date + period` does for `1 mon` and `30 days`.
+    pub fn tells_equals_apart(&self) -> bool {
+        self.contains(&|expr| match expr {
+            Self::Cast(cast, operand) => cast.from.has_spellings() && !operand.is_constant(),
+            Self::Call(function, args) => args.iter().enumerate().any(|(at, arg)| {
+                let slot = function.signature().param(at);
+                !arg.is_constant() && !matches!(slot, Slot::Exactly(ty) if !ty.has_spellings())
+            }),
+            _ => false,
         })
     }
 

@@ -19,6 +19,7 @@ mod role;
 mod shared_map;
 mod stored;
 mod table_function;
+mod unique;
 mod write;
 
 pub use amendment::{Amendment, Revision};
@@ -43,6 +44,7 @@ pub use stored::{
     StoredJoin, Upkeep, Window, WindowTime,
 };
 pub use table_function::{TableFunction, TableFunctionKind};
+pub use unique::is_unique;
 pub use write::{
     ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,
     Update,

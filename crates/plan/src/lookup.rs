@@ -250,7 +250,7 @@ pub fn filter_project(
 ) -> Result<Option<Row>> {
     let context = Context::default();
     if let Some(filter) = filter
-        && !filter.eval(row, &context)?.is_true()
+        && !filter.holds(row, &context)?
     {
         return Ok(None);
     }

@@ -16,11 +16,11 @@ use crate::{OutputColumn, Plan, Sequence, Table};
 pub struct Insert {
     /// The table to add to.
     pub table: TableId,
-    /// The rows to add, with defaults applied.
+    /// The rows to add, with defaults applied, each followed by whatever else `RETURNING` needs.
     pub source: Plan,
     /// What to do instead of failing on a duplicate key.
     pub on_conflict: Option<OnConflict>,
-    /// What to return, computed from each row as written.
+    /// What to return, computed from each row as written and what followed it.
     pub returning: Option<Returning>,
 }
 

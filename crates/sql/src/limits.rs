@@ -25,15 +25,13 @@ pub(crate) const SMALL_EXPR_NODES: usize = 128;
 /// How much more a statement may copy.
 pub(crate) struct Budget {
     nodes: usize,
-    /// Whether a top-k has been repeated, so that its copies must be made to break ties alike.
-    repeats_top_k: bool,
     /// The plain views that call a volatile function, which a plan does not show until they are inlined.
     volatile_views: BTreeSet<ViewId>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { nodes: MAX_COPIED_NODES, repeats_top_k: false, volatile_views: BTreeSet::new() }
+        Budget { nodes: MAX_COPIED_NODES, volatile_views: BTreeSet::new() }
     }
 }
 
@@ -57,7 +55,6 @@ impl Budget {
         if self.is_volatile(plan) {
             return Err(volatile_twice());
         }
-        self.repeats_top_k |= plan.operators().any(|plan| matches!(plan, Plan::TopK { .. }));
         self.copy(plan)
     }
 
@@ -74,10 +71,6 @@ impl Budget {
             Plan::View { id, .. } => self.volatile_views.contains(id),
             _ => operator.exprs().into_iter().any(Expr::is_volatile),
         })
-    }
-
-    pub fn repeats_top_k(&self) -> bool {
-        self.repeats_top_k
     }
 
     /// A copy of `plan`, whose volatile expressions will be evaluated afresh.
@@ -115,6 +108,6 @@ pub(crate) fn too_complex() -> Error {
         .with_hint("Use fewer joins, subqueries or layers of views.")
 }
 
-fn volatile_twice() -> Error {
+pub(crate) fn volatile_twice() -> Error {
     Error::unsupported("a volatile function whose result is needed in two places")
 }

@@ -35,6 +35,8 @@ pub enum Statement {
     Query {
         /// The rows to return.
         query: Query,
+        /// The subqueries to compute first, once each. Their columns become parameters, as in a chain.
+        shared: Vec<Query>,
         /// Whether it says `FOR UPDATE` or the like, and so must see every acknowledged write.
         locking: bool,
     },
@@ -47,7 +49,7 @@ pub enum Statement {
     /// The writes of a `WITH` clause, and the query or write that it belongs to. Each column
     /// that one returns becomes a further parameter for those after it: an array of its values.
     Chain {
-        /// The writes, and perhaps a query, in the order in which they run.
+        /// The writes and the queries, in the order in which they run.
         steps: Vec<Statement>,
         /// Which of them is the main statement, whose outcome the client is told.
         main: usize,
@@ -62,6 +64,8 @@ pub enum Statement {
     CopyOut {
         /// The rows to send.
         query: Query,
+        /// As for a query.
+        shared: Vec<Query>,
         /// How to write them.
         format: CopyFormat,
     },
@@ -197,6 +201,14 @@ impl Statement {
                 steps.iter_mut().flat_map(Statement::plans_mut).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// The subqueries that are computed before a query.
+    pub fn shared(&self) -> &[Query] {
+        match self {
+            Statement::Query { shared, .. } | Statement::CopyOut { shared, .. } => shared,
+            _ => &[],
         }
     }
 

@@ -95,3 +95,16 @@ impl Level {
         plan.children_mut().into_iter().for_each(|input| self.replace_in_plan(input, f));
     }
 }
+
+/// The innermost of the enclosing queries that `plan` takes a value from.
+pub(crate) fn innermost_level(plan: &Plan) -> Option<usize> {
+    let mut innermost = None;
+    for expr in plan.operators().flat_map(Plan::exprs) {
+        expr.visit(&mut |node| {
+            if let Some(Symbol::Outer { level, .. }) = Symbol::of(node) {
+                innermost = innermost.max(Some(level));
+            }
+        });
+    }
+    innermost
+}

@@ -15,7 +15,7 @@ use weir_views::ViewQuery;
 use crate::Worker;
 use crate::migration::Draft;
 use crate::outcome::{Rows, Tag};
-use crate::statement::plan_of;
+use crate::statement::{plan_of, query_of};
 
 /// The size of a stored table is estimated from the first pages of shards, once those have had so many rows.
 const SAMPLED_ROWS: usize = 4096;
@@ -77,15 +77,17 @@ async fn describe(
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let (heading, order) = match statement {
         Statement::Query { query, .. } | Statement::CopyOut { query, .. } => {
-            let cached = aside::if_long(|| ViewQuery::of(query, catalog)).await.and_then(|read| {
-                let (view, reader) = catalog.reader(read.reader)?;
-                let kept = match &read.program {
-                    program if program.calls_now() => "computed each time",
-                    program if program.reads_clock() => "cached until the time moves",
-                    _ => "cached until its rows change",
-                };
-                Some(format!("Read {}, {kept}", title(view, reader)))
-            });
+            let cached = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog))
+                .await
+                .and_then(|read| {
+                    let (view, reader) = catalog.reader(read.reader)?;
+                    let kept = match &read.program {
+                        program if program.calls_now() => "computed each time",
+                        program if program.reads_clock() => "cached until the time moves",
+                        _ => "cached until its rows change",
+                    };
+                    Some(format!("Read {}, {kept}", title(view, reader)))
+                });
             (cached.unwrap_or_else(|| "Compute once, from a snapshot".to_owned()), &query.order[..])
         }
         Statement::Insert(_) => ("Insert the rows of".to_owned(), &[][..]),

@@ -24,6 +24,7 @@ pub(crate) fn of_statement(statement: &Statement, catalog: &Catalog) -> usize {
     };
     let mut bytes = COLUMN_BYTES * statement.columns().map_or(0, <[_]>::len);
     let mut unseen = Vec::from_iter(steps.iter().filter_map(plan_of));
+    unseen.extend(statement.shared().iter().map(|query| &query.plan));
     for _ in 0..MAX_OPERATORS {
         let Some(plan) = unseen.pop() else { break };
         unseen.extend(plan.children());

@@ -159,9 +159,12 @@ impl Binding {
     }
 }
 
-fn query_of(statement: &Statement) -> Option<&Query> {
+/// The query of a statement that is no more than that, and so may have its answers cached.
+pub(crate) fn query_of(statement: &Statement) -> Option<&Query> {
     match statement {
-        Statement::Query { query, .. } | Statement::CopyOut { query, .. } => Some(query),
+        Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. } => {
+            shared.is_empty().then_some(query)
+        }
         _ => None,
     }
 }

@@ -14,7 +14,7 @@ use weir_plan::{Catalog, Lookup, Prefix, Premise, Range, Read, Table, Target};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId, Value};
+use weir_types::{Error, Position, Result, Row, SequenceId, SqlState, TableId};
 
 use crate::Worker;
 use crate::grant::MemoryGrant;
@@ -86,16 +86,17 @@ impl Workspace {
         binding: &Binding,
         context: &Context<'_>,
     ) -> Result<RowStream> {
-        let (Statement::Query { query, .. } | Statement::CopyOut { query, .. }) =
+        let (Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. }) =
             &binding.statement
         else {
             unreachable!("{:?} is not a query", binding.statement)
         };
         self.transaction.rely_on(binding.premises.iter().copied());
-        let planned = self
-            .transaction
-            .plan(query, binding.view_read.as_ref().map(|read| &read.program), context)
-            .await?;
+        let program = binding.view_read.as_ref().map(|read| &read.program);
+        let planned = match shared.is_empty() {
+            true => self.transaction.plan(query, program, context).await?,
+            false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
+        };
         Ok(self.snapshot.grant.stream(move || planned.clone().run()))
     }
 
@@ -247,9 +248,7 @@ async fn run_chain(
             Statement::Query { query, .. } => chain.collect(query, context).await?,
             write => run_write(&mut chain, write, context).await?,
         };
-        let values =
-            |column: usize| Vec::from_iter(written.rows.iter().map(|row| row[column].clone()));
-        params.extend((0..step.columns().map_or(0, <[_]>::len)).map(|c| Value::from(values(c))));
+        params.extend(weir_exec::arrays_of(&written.rows, step.columns().map_or(0, <[_]>::len)));
         if number == main {
             outcome = written;
         }

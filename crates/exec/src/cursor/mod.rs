@@ -85,6 +85,8 @@ pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
         Step::Project { input, exprs } if exprs.iter().any(draws) => Box::new(Drawing {
             input: Some(open(input, params)),
             exprs,
+            // Rows that are gathered are computed before this step has drawn for the earlier ones.
+            batch_rows: if step.all().any(reads_last_draw) { 1 } else { BATCH_ROWS },
             params: own(),
             rows: Default::default(),
             is_stocked: false,
@@ -114,8 +116,17 @@ pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
 }
 
 fn draws(expr: &Expr) -> bool {
-    !matches!(expr, Expr::Column(_) | Expr::Literal(_))
-        && expr.contains(&|node| matches!(node, Expr::NextValue(_)))
+    !matches!(expr, Expr::Column(_) | Expr::Literal(_)) && expr.draws()
+}
+
+fn reads_last_draw(step: &Step) -> bool {
+    match step {
+        Step::Values(rows) => rows.iter().flatten().any(Expr::reads_last_draw),
+        Step::Project { exprs, .. } | Step::Filter { tests: exprs, .. } => {
+            exprs.iter().any(Expr::reads_last_draw)
+        }
+        _ => false,
+    }
 }
 
 /// Has `input` give `row` again, which has proved too costly to [compute](Run::compute) in this slice.
@@ -239,6 +250,7 @@ struct Drawing<'a> {
     input: Option<BoxCursor<'a>>,
     exprs: &'a [Expr],
     params: Row,
+    batch_rows: usize,
     rows: std::collections::VecDeque<Row>,
     /// Whether the rows are being given out, rather than gathered.
     is_stocked: bool,
@@ -251,7 +263,7 @@ impl Cursor for Drawing<'_> {
             (self.is_stocked, self.lease) = (false, Some(run.lease()));
         }
         while !self.is_stocked
-            && self.rows.len() < BATCH_ROWS
+            && self.rows.len() < self.batch_rows
             && let Some(input) = &mut self.input
         {
             match input.next_row(run, out)? {

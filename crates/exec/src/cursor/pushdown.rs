@@ -205,7 +205,9 @@ pub(crate) fn in_turn(tests: Vec<Expr>) -> Option<Expr> {
     if tests.len() <= 1 || Expr::keep_leakproof(&mut plain).is_empty() {
         return (!tests.is_empty()).then(|| Expr::and(tests));
     }
-    let branches = tests.into_iter().map(|test| (!test.is_true(), Expr::FALSE)).collect();
+    // As in a test of its own, a conjunct that is NULL outweighs one that fails.
+    let holds = |test: Expr| Expr::and(test.into_conjuncts().into_iter().map(Expr::is_true));
+    let branches = tests.into_iter().map(|test| (!holds(test), Expr::FALSE)).collect();
     // The store narrows its range by the conjuncts that it can see.
     plain.push(Expr::Case { branches, otherwise: Box::new(Expr::TRUE) });
     Some(Expr::and(plain))

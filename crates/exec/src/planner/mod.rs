@@ -203,6 +203,11 @@ impl<'a> Planner<'a> {
                     }
                     _ => LIST_ROWS,
                 };
+                // What the function yields for one row comes in the order of its numbers, which never tie.
+                let number = SortKey::ascending(width + function.width() - 1);
+                if planned.is_single && function.ordinality && want.order.first() == Some(&number) {
+                    planned.ordered = want.order.len();
+                }
                 planned.rows *= each;
                 (planned.cost, planned.is_single) = (planned.cost + planned.rows, false);
                 let function = function.clone();

@@ -43,8 +43,9 @@ impl Planner<'_> {
         }
     }
 
-    /// Makes each limit keep the same rows however it is planned: ties are broken by a column that tells
-    /// the rows apart, or else by all. A statement's `outermost` limit may keep any.
+    /// Makes each limit keep the same rows however it is planned. The binder has said which, in an order that
+    /// is cut short here where it leaves no more ties. Where that cannot be seen, a column that tells the rows
+    /// apart is added, or else all are. A statement's `outermost` limit may keep any.
     fn settle_ties(&self, plan: &mut Plan, outermost: bool) {
         // An offset skips a fixed number of rows, even where the limit after it keeps ties.
         if let Plan::TopK { input, top } = plan
@@ -64,7 +65,13 @@ impl Planner<'_> {
             decided.extend(top.order.iter().map(|key| key.column));
             let decides =
                 |more: &[usize]| is_unique(input, &[&decided, more].concat(), &self.catalog);
-            if !decides(&[]) {
+            if decides(&[]) {
+                let is_enough = |keys: &usize| {
+                    is_unique(input, &decided[..top.partition.len() + keys], &self.catalog)
+                };
+                let lengths = Vec::from_iter(1..top.order.len());
+                top.order.truncate(1 + lengths.partition_point(|keys| !is_enough(keys)));
+            } else {
                 let rest = (0..input.width()).filter(|column| !decided.contains(column));
                 let breakers = rest
                     .clone()

@@ -41,7 +41,12 @@ impl Transaction {
     pub async fn insert(&mut self, insert: &Insert, context: &Context<'_>) -> Result<Written> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(insert.table)?;
-        let rows = writer.read_source(&insert.source).await?;
+        let mut rows = writer.read_source(&insert.source).await?;
+        let (width, mut extras) = (table.columns.len(), Vec::new());
+        if insert.source.width() > width {
+            extras = rows.clone();
+            rows.iter_mut().for_each(|row| *row = row[..width].into());
+        }
         let scope = &writer.transaction.scope;
         let candidate = match &rows[..] {
             [only] => Candidate::cheap(|| Candidate::upsert(scope, &table, insert, only, context)),
@@ -50,14 +55,21 @@ impl Transaction {
         let proposed: Vec<Edit> =
             rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
         let edits = match &insert.on_conflict {
-            Some(on_conflict) => writer.upsert(&table, proposed, on_conflict).await?,
+            Some(on_conflict) => {
+                let (edits, places) = writer.upsert(&table, proposed, on_conflict).await?;
+                extras = places.into_iter().filter_map(|at| extras.get(at).cloned()).collect();
+                edits
+            }
             None => writer.add(&table, proposed).await?,
         };
         writer.settle(&table, &edits).await?;
         if let Some(candidate) = candidate.filter(|_| edits.iter().all(|edit| edit.old.is_some())) {
             candidate.conclude(&writer.transaction.scope, &table, !edits.is_empty());
         }
-        let rows = edits.into_iter().filter_map(|edit| edit.new).collect();
+        let mut rows = Vec::from_iter(edits.into_iter().filter_map(|edit| edit.new));
+        for (row, source) in rows.iter_mut().zip(extras) {
+            *row = row.iter().chain(&source[width..]).cloned().collect();
+        }
         writer.conclude(rows, insert.returning.as_ref()).await
     }
 
@@ -212,17 +224,17 @@ impl Writer<'_> {
         Ok(self.keep(Written { count, rows }))
     }
 
-    /// Stores the rows in order, each seeing those before it, and returns what was done.
+    /// Stores the rows in order, each seeing those before it, and returns what was done and for which of them.
     async fn upsert(
         &mut self,
         table: &Table,
         proposed: Vec<Edit>,
         on_conflict: &OnConflict,
-    ) -> Result<Vec<Edit>> {
+    ) -> Result<(Vec<Edit>, Vec<usize>)> {
         self.fetch_for(table, &proposed).await?;
         let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
         let arbiters = on_conflict.arbiters.iter().filter_map(|&id| catalog.index(id));
-        let (mut done, mut affected) = (Vec::new(), HashSet::default());
+        let (mut done, mut places, mut affected) = (Vec::new(), Vec::new(), HashSet::default());
         for (at, edit) in proposed.into_iter().enumerate() {
             let row = edit.new.as_ref().expect("an insert has a row");
             let shared = self.transaction.scope.shared.clone();
@@ -237,7 +249,11 @@ impl Writer<'_> {
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
                 (Some(_), ConflictAction::Nothing) => continue,
-                (Some(old), _) if affected.contains(&old.key(&primary.columns)) => {
+                (Some(old), _)
+                    if let key = old.key(&primary.columns)
+                        && (affected.contains(&key)
+                            || self.transaction.is_spent(&(table.id, key))) =>
+                {
                     return Err(violation::affected_twice());
                 }
                 (Some(old), ConflictAction::Update { row: exprs, filter }) => {
@@ -256,8 +272,9 @@ impl Writer<'_> {
             };
             affected.extend(edit.new.as_ref().map(|row| row.key(&primary.columns)));
             done.extend(self.store(table, vec![edit]).await?);
+            places.push(at);
             pace(at).await;
         }
-        Ok(done)
+        Ok((done, places))
     }
 }

@@ -10,7 +10,7 @@ use weir_plan::ObjectId;
 use weir_plan::TableFunctionKind;
 use weir_types::{Error, Result, SequenceId, Type, Value};
 
-use super::deferred::Kind;
+use super::deferred::{Deferred, Kind};
 use super::introspect::{internal, search};
 use super::scope::WholeRow;
 use super::select::require_groupable;
@@ -19,7 +19,7 @@ use super::spread::Spread;
 use super::window::is_window_function;
 use super::{Binder, Environment};
 use crate::ast::{self, bail, cast, refuse};
-use crate::symbol::Symbol;
+use crate::symbol::{Symbol, innermost_level};
 
 /// Set-returning functions whose rows the resolver can compute as an array.
 const ARRAY_BACKED: [&str; 6] = [
@@ -132,8 +132,14 @@ impl Binder<'_> {
             self.require_per_group(arg, "aggregate function calls")?;
         }
         let outer = |node: &Expr| matches!(Symbol::of(node), Some(Symbol::Outer { .. }));
-        let outer_only = args.iter().all(|arg| arg.columns().is_empty())
-            && args.iter().any(|arg| arg.contains(&outer));
+        // What its subqueries take counts too.
+        let parts = args.iter().flat_map(|arg| self.deferred_in(arg, |_| true));
+        let parts = Vec::from_iter(parts.map(|part| &self.deferred[part]));
+        let taken = || args.iter().chain(parts.iter().flat_map(|part| &part.args));
+        let is_above = |level: Option<usize>| level.is_some_and(|level| level < self.level().0);
+        let reaches_out = |part: &&Deferred| matches!(&part.kind, Kind::Subquery(query) if is_above(innermost_level(&query.plan)));
+        let outer_only = taken().all(|arg| arg.columns().is_empty())
+            && (taken().any(|arg| arg.contains(&outer)) || parts.iter().any(reaches_out));
         refuse(outer_only, "an aggregate over the columns of an outer query")?;
         Ok((self.defer(Kind::Aggregate(aggregate), args)?, ty))
     }

@@ -1,40 +1,83 @@
-//! Queries and writes, with the writes of their `WITH` clause.
+//! Queries and writes, with their *steps*: the writes of their `WITH` clause, and [shared](super::share) subqueries.
 //!
-//! To the statements after it, what a write returns is parameters: one array for each column. So a
+//! To the steps after it, what one returns is parameters: one array for each column. So a
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
-use std::collections::BTreeSet;
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{Plan, TableFunction, TableFunctionKind};
-use weir_types::{Error, Result};
+use weir_types::{Error, HashSet, Result};
 
 use super::Binder;
 use super::expr::MAX_PARAMS;
 use super::order::Order;
-use super::query::Rows;
+use super::query::{Rows, Ties};
 use crate::{Statement, ast};
+
+pub(super) struct Step {
+    statement: Statement,
+    /// The earlier steps that it names, in the order in which it reads them. They run before it, even if its
+    /// optimized plan takes nothing from them: a count of deleted rows may be there only to wait for the delete.
+    reads: Vec<usize>,
+}
+
+impl Step {
+    fn width(&self) -> usize {
+        self.statement.columns().map_or(0, <[_]>::len)
+    }
+}
 
 impl Binder<'_> {
     pub(super) fn chain(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
         self.is_outermost = true;
         let main = self.step(node, later_rows)?;
-        if self.writes.is_empty() {
-            return Ok(main);
+        Ok(self.with_steps(main))
+    }
+
+    /// The whole statement that `main` is the last part of.
+    pub(super) fn with_steps(&mut self, main: Statement) -> Statement {
+        if self.steps.is_empty() {
+            return main;
         }
-        self.writes.push(main);
-        Ok(schedule(std::mem::take(&mut self.writes), self.resolver.params.len()))
+        self.steps.push(Step { statement: main, reads: std::mem::take(&mut self.steps_read) });
+        let (mut steps, main) =
+            schedule(std::mem::take(&mut self.steps), self.resolver.params.len());
+        if steps.iter().any(is_write) {
+            return Statement::Chain { steps, main };
+        }
+        let mut main = steps.remove(main);
+        if let Statement::Query { shared, .. } | Statement::CopyOut { shared, .. } = &mut main {
+            shared.extend(steps.into_iter().map(|step| match step {
+                Statement::Query { query, .. } => query,
+                other => unreachable!("{other:?} is neither a write nor a subquery"),
+            }));
+        }
+        main
+    }
+
+    /// Runs `bind`, and gives the steps that it names instead of adding them to those that are read.
+    pub(super) fn reading<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Vec<usize>)> {
+        let earlier = std::mem::take(&mut self.steps_read);
+        let bound = bind(self);
+        let (mut read, mut seen) =
+            (std::mem::replace(&mut self.steps_read, earlier), HashSet::default());
+        read.retain(|&step| seen.insert(step));
+        Ok((bound?, read))
     }
 
     fn step(&mut self, node: &NodeEnum, later_rows: &[Arc<str>]) -> Result<Statement> {
         Ok(match node {
             NodeEnum::SelectStmt(select) => {
-                let rows = self.query(select)?;
+                let rows = self.query_with(select, Ties::Open)?;
                 let rows = self.with_names_for_oids(rows)?;
-                Statement::Query { query: self.finish(rows)?, locking: self.locking }
+                let query = self.finish(rows)?;
+                Statement::Query { query, shared: Vec::new(), locking: self.locking }
             }
             NodeEnum::InsertStmt(insert) => {
                 let bind = |binder: &mut Self| binder.insert(insert, later_rows);
@@ -52,10 +95,14 @@ impl Binder<'_> {
 
     /// Adds a write to the statement, and gives the rows of its `RETURNING`.
     pub(super) fn write_in_with(&mut self, node: &Node) -> Result<Option<Rows>> {
-        let write = self.step(ast::node(node)?, &[])?;
-        let earlier: usize =
-            self.writes.iter().filter_map(Statement::columns).map(<[_]>::len).sum();
-        let rows = write.columns().map(|columns| {
+        let (write, reads) = self.reading(|binder| binder.step(ast::node(node)?, &[]))?;
+        Ok(self.add_step(write, reads))
+    }
+
+    /// Adds a step and takes it as read. Gives its rows, if it has any.
+    pub(super) fn add_step(&mut self, statement: Statement, reads: Vec<usize>) -> Option<Rows> {
+        let earlier: usize = self.steps.iter().map(Step::width).sum();
+        let rows = statement.columns().map(|columns| {
             let args = (MAX_PARAMS + earlier..).take(columns.len()).map(Expr::Param).collect();
             let function =
                 TableFunction { kind: TableFunctionKind::Unnest, args, ordinality: true };
@@ -63,45 +110,49 @@ impl Binder<'_> {
             let outputs = columns.iter().map(|column| (&*column.name, column.ty.clone()));
             Rows { order: Order::position(columns.len()), ..Rows::new(plan, outputs) }
         });
-        self.writes.push(write);
-        Ok(rows)
+        self.steps_read.push(self.steps.len());
+        self.steps.push(Step { statement, reads });
+        rows
     }
 }
 
+fn is_write(step: &Statement) -> bool {
+    !matches!(step, Statement::Query { .. } | Statement::CopyOut { .. })
+}
+
 /// Puts `steps`, of which the main statement is the last, in the order in which PostgreSQL runs
-/// them: the writes that it reads, then itself, then the rest from last to first. The parameters for
-/// what they return are numbered to match, from `first_param`.
-fn schedule(mut steps: Vec<Statement>, first_param: usize) -> Statement {
-    let widths = steps.iter().map(|step| step.columns().map_or(0, <[_]>::len));
-    // The step that returns each parameter.
-    let sources: Vec<usize> = widths.enumerate().flat_map(|(step, n)| repeat_n(step, n)).collect();
-    let mut order = Vec::new();
-    let mut main = 0;
-    for step in (0..steps.len()).rev() {
-        // A step reads only earlier ones, which must run before it.
-        let (mut needed, mut waiting) = (BTreeSet::new(), vec![step]);
-        while let Some(next) = waiting.pop() {
-            if !order.contains(&next) && needed.insert(next) {
-                visit_returned(&mut steps[next], &mut |p| waiting.push(sources[*p - MAX_PARAMS]));
-            }
-        }
-        order.extend(needed);
-        if step + 1 == steps.len() {
-            main = order.len() - 1;
+/// them: those that it reads, then itself, then the other writes from last to first. The parameters for
+/// what they return are numbered to match, from `first_param`. Also gives the main statement's place.
+fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
+    fn visit(step: usize, steps: &[Step], rank: &mut [Option<usize>], next: &mut usize) {
+        if rank[step].is_none() {
+            steps[step].reads.iter().for_each(|&earlier| visit(earlier, steps, rank, next));
+            rank[step] = Some(*next);
+            *next += 1;
         }
     }
-    let mut rank = vec![0; steps.len()];
-    order.iter().enumerate().for_each(|(at, &step)| rank[step] = at);
-    let mut params: Vec<usize> = (0..sources.len()).collect();
-    params.sort_by_key(|&param| rank[sources[param]]);
-    let mut numbers = vec![0; params.len()];
-    params.iter().enumerate().for_each(|(at, &param)| numbers[param] = first_param + at);
-    for step in &mut steps {
-        visit_returned(step, &mut |param| *param = numbers[*param - MAX_PARAMS]);
+    let (mut rank, mut next, main) = (vec![None; steps.len()], 0, steps.len() - 1);
+    for step in (0..=main).rev().filter(|&step| step == main || is_write(&steps[step].statement)) {
+        visit(step, &steps, &mut rank, &mut next);
     }
-    let mut ranked: Vec<(usize, Statement)> = rank.into_iter().zip(steps).collect();
+    // The rank of the step that returns each parameter.
+    let sources = steps.iter().zip(&rank).flat_map(|(step, &rank)| repeat_n(rank, step.width()));
+    let mut params = Vec::from_iter(sources.zip(0..));
+    let mut numbers = vec![None; params.len()];
+    params.retain(|(rank, _)| rank.is_some());
+    params.sort_unstable();
+    params.iter().zip(first_param..).for_each(|(&(_, param), new)| numbers[param] = Some(new));
+
+    let main = rank[main].expect("it was visited first");
+    let ranked = rank.into_iter().zip(steps).filter_map(|(at, step)| Some((at?, step.statement)));
+    let mut ranked = Vec::from_iter(ranked);
     ranked.sort_by_key(|(rank, _)| *rank);
-    Statement::Chain { steps: ranked.into_iter().map(|(_, step)| step).collect(), main }
+    for (_, step) in &mut ranked {
+        visit_returned(step, &mut |param| {
+            *param = numbers[*param - MAX_PARAMS].expect("a step that is named is run");
+        });
+    }
+    (ranked.into_iter().map(|(_, step)| step).collect(), main)
 }
 
 /// Visits the number of each parameter in `step` that stands for a returned column.

@@ -55,7 +55,10 @@ pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Sta
         }
         NodeEnum::UnlistenStmt(_) => Statement::Nothing("UNLISTEN"),
         NodeEnum::PrepareStmt(prepare) => {
-            let params = prepare.argtypes.iter().map(|ty| type_name(cast!(ty, TypeName), catalog));
+            let params = prepare.argtypes.iter().map(|ty| {
+                // A parameter has no length or scale, and so is neither padded nor rounded.
+                Ok(type_name(cast!(ty, TypeName), catalog)?.base())
+            });
             Statement::Prepare {
                 name: prepare.name.clone(),
                 statement: Parsed::new(ast::node(ast::required(&prepare.query)?)?.clone(), text),

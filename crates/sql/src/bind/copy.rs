@@ -44,7 +44,8 @@ impl Binder<'_> {
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
         };
         let (format, rows) = (format(&copy.options)?, self.with_names_for_oids(rows)?);
-        Ok(Statement::CopyOut { query: self.finish(rows)?, format })
+        let query = self.finish(rows)?;
+        Ok(self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format }))
     }
 
     fn copy_in(&mut self, copy: &CopyStmt) -> Result<CopyIn> {

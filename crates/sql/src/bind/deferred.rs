@@ -38,6 +38,8 @@ pub(super) enum Kind {
     },
     SetFunction(TableFunctionKind),
     Subquery(Subquery),
+    /// One value of the row that its argument, a subquery, gives.
+    Field(usize),
 }
 
 impl Kind {
@@ -60,6 +62,8 @@ pub(super) struct Stage {
     pub order: Order,
     /// The plan as it was before the first subquery was joined to it.
     pub base: Option<Plan>,
+    /// Whether equal rows have been given numbers, which `order` ends with.
+    pub is_numbered: bool,
     realized: HashMap<usize, Expr>,
 }
 
@@ -69,7 +73,7 @@ impl Stage {
     }
 
     pub fn ordered(plan: Plan, order: Order) -> Stage {
-        Stage { plan, order, base: None, realized: HashMap::default() }
+        Stage { plan, order, base: None, is_numbered: false, realized: HashMap::default() }
     }
 
     /// Follows each row by what a function yields for it, in order. Returns the first new column.
@@ -95,12 +99,16 @@ impl Stage {
 }
 
 impl Binder<'_> {
-    /// A symbol for `kind` applied to `args`. The same computation gets the same symbol.
+    /// A symbol for `kind` applied to `args`. The same computation gets the same symbol, unless it is volatile.
     pub(super) fn defer(&mut self, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
-        let volatile =
-            matches!(&kind, Kind::Subquery(query) if self.budget.is_volatile(&query.plan));
+        let is_its_own = match &kind {
+            Kind::Subquery(query) if self.budget.is_volatile(&query.plan) => true,
+            // Like windows are sorted once.
+            Kind::Window { .. } => false,
+            _ => !self.repeats_targets && args.iter().any(Expr::is_volatile),
+        };
         let deferred = Deferred { args, kind };
-        if !volatile && let Some(index) = self.deferred.iter().position(|old| *old == deferred) {
+        if !is_its_own && let Some(index) = self.deferred.iter().rposition(|old| *old == deferred) {
             return Ok(Symbol::Deferred(index).expr());
         }
         if self.deferred.len() == MAX_DEFERRED {
@@ -220,6 +228,13 @@ impl Binder<'_> {
             return Ok(value.clone());
         }
         let Deferred { mut args, kind } = self.deferred[index].clone();
+        if let Kind::Field(column) = kind {
+            self.realize_if(stage, &mut args[0], conditions)?;
+            let Expr::Array(row) = &args[0] else {
+                unreachable!("a row is realized as its values")
+            };
+            return Ok(row[column].clone());
+        }
         let Kind::Subquery(mut subquery) = kind else {
             let value = self.compute(stage, kind, args)?;
             stage.realized.insert(index, value.clone());
@@ -229,7 +244,10 @@ impl Binder<'_> {
         args.iter_mut().try_for_each(|arg| self.realize_if(stage, arg, conditions))?;
         let unguarded = args.clone();
         self.guard(stage, &mut subquery, &mut args, conditions)?;
-        let holds_everywhere = conditions.is_empty() || !is_nested && args == unguarded;
+        // A volatile one has no guard, and would give another value if it were joined again.
+        let holds_everywhere = conditions.is_empty()
+            || !is_nested && args == unguarded
+            || self.budget.is_volatile(&subquery.plan);
         let columns = stage.columns(args);
         let value = self.subquery_value(stage, subquery, &columns)?;
         if holds_everywhere {
@@ -268,7 +286,7 @@ impl Binder<'_> {
             Kind::Aggregate(_) => {
                 bail!(GROUPING_ERROR, "aggregate functions are not allowed here")
             }
-            Kind::Subquery(_) => unreachable!("a subquery is guarded first"),
+            Kind::Subquery(_) | Kind::Field(_) => unreachable!("a subquery is guarded first"),
             Kind::SetFunction(kind) => stage.expand(kind, args).map(Expr::Column),
             Kind::Window { partition, function } => {
                 let columns = stage.columns(args);

@@ -251,10 +251,9 @@ impl<'a> Binder<'a> {
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
         let (width, order) = if view.materialized {
-            // A view's rows end with what it only sorts by. A definition outlives those columns.
-            let Query { plan, order, columns } = &view.query;
-            let width = if self.environment.is_some() { plan.width() } else { columns.len() };
-            (width, Order::new(order.iter().copied(), Origin::ViewClause).within(width))
+            // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
+            let Query { plan, order, .. } = &view.query;
+            (plan.width(), Order::new(order.iter().copied(), Origin::ViewClause))
         } else {
             self.load_plain_view(view)?;
             let (query, order) = &self.plain_views[&view.id];

@@ -5,7 +5,7 @@
 //! is grouped by: then grouping by the column too changes nothing, and makes it available.
 
 use weir_expr::{Aggregate, Expr};
-use weir_types::Result;
+use weir_types::{HashMap, Result};
 
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
@@ -15,10 +15,13 @@ use crate::limits::size;
 use crate::symbol::as_deferred;
 
 /// What the row for a group holds.
+#[derive(Default)]
 struct Grouping {
     keys: Vec<Expr>,
     /// The deferred parts that are aggregates.
     aggregates: Vec<usize>,
+    /// What each other deferred part has become. A volatile one must not become two.
+    regrouped: HashMap<usize, Expr>,
 }
 
 impl Binder<'_> {
@@ -29,7 +32,7 @@ impl Binder<'_> {
         keys: Vec<Expr>,
         exprs: &mut [Expr],
     ) -> Result<Stage> {
-        let mut grouping = Grouping { keys: Vec::new(), aggregates: Vec::new() };
+        let mut grouping = Grouping::default();
         keys.into_iter().for_each(|key| add(&mut grouping.keys, key));
         let folding = grouping
             .keys
@@ -41,7 +44,7 @@ impl Binder<'_> {
             exprs.iter_mut().for_each(|expr| unfold(expr, key, &negated, &grouping.keys));
         }
         exprs.iter().try_for_each(|expr| self.collect(expr, &mut grouping))?;
-        exprs.iter_mut().try_for_each(|expr| self.regroup(expr, &grouping))?;
+        exprs.iter_mut().try_for_each(|expr| self.regroup(expr, &mut grouping))?;
 
         // Keys and sort keys must be columns. They are all computed by one projection.
         let key_count = grouping.keys.len();
@@ -107,16 +110,19 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn regroup(&mut self, expr: &mut Expr, grouping: &Grouping) -> Result<()> {
+    fn regroup(&mut self, expr: &mut Expr, grouping: &mut Grouping) -> Result<()> {
         if let Some(column) = grouping.keys.iter().position(|key| key == expr) {
             *expr = Expr::Column(column);
         } else if let Some(index) = as_deferred(expr) {
             if let Some(position) = grouping.aggregates.iter().position(|&other| other == index) {
                 *expr = Expr::Column(grouping.keys.len() + position);
+            } else if let Some(known) = grouping.regrouped.get(&index) {
+                *expr = known.clone();
             } else {
                 let Deferred { mut args, kind } = self.deferred[index].clone();
                 args.iter_mut().try_for_each(|arg| self.regroup(arg, grouping))?;
                 *expr = self.defer(kind, args)?;
+                grouping.regrouped.insert(index, expr.clone());
             }
         } else {
             expr.children_mut().try_for_each(|child| self.regroup(child, grouping))?;

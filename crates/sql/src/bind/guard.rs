@@ -6,7 +6,7 @@
 //! correlated, and decorrelation computes it only where an outer row and an inner row have met.
 
 use weir_expr::{AggregateFunction, Comparison, Expr};
-use weir_plan::Plan;
+use weir_plan::{Plan, Top};
 use weir_types::Result;
 
 use super::Binder;
@@ -27,15 +27,18 @@ impl Binder<'_> {
     /// are what it takes from the rows of `stage`, and may gain one.
     pub(super) fn guard(
         &mut self,
-        stage: &Stage,
+        stage: &mut Stage,
         subquery: &mut Subquery,
         args: &mut Vec<Expr>,
         conditions: &[Expr],
     ) -> Result<()> {
         let (plan, level) = (&mut subquery.plan, subquery.level);
         if level.is_in_plan(plan) && self.budget.is_volatile(plan) {
+            if !stage.is_numbered && self.number_equal_rows(&mut stage.plan, &mut stage.order) {
+                (stage.is_numbered, stage.base) = (true, None);
+            }
             let keys = stage.order.all();
-            for_each_row(plan, (args.len()..).take(keys.len()).map(|index| level.value(index)));
+            self.for_each_row(plan, (args.len()..).take(keys.len()).map(|at| level.value(at)))?;
             args.extend(keys.iter().map(|key| Expr::Column(key.column)));
         }
         if conditions.is_empty() {
@@ -76,22 +79,34 @@ impl Binder<'_> {
             && !self.budget.is_volatile(outer)
             && !self.budget.is_volatile(inner)
     }
-}
 
-/// Has the volatile functions of a correlated `plan` called anew for each outer row, by making them
-/// depend on the values that `identify` it. Otherwise rows that ask the same would share one answer.
-pub(super) fn for_each_row(plan: &mut Plan, identify: impl Iterator<Item = Expr>) {
-    let always = Expr::and(identify.map(|value| value.clone().not_distinct(value)));
-    let mut waiting = vec![plan];
-    while let Some(plan) = waiting.pop() {
-        for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
-            expr.visit_mut(&mut |node| {
-                if node.is_volatile() && !node.children().any(Expr::is_volatile) {
-                    *node = Expr::when(always.clone(), node.clone(), Expr::NULL);
-                }
-            });
+    /// Has the volatile functions of a correlated `plan` called anew for each outer row, by making them
+    /// depend on the values that `identify` it. Otherwise rows that ask the same would share one answer.
+    pub(super) fn for_each_row(
+        &mut self,
+        plan: &mut Plan,
+        identify: impl Iterator<Item = Expr>,
+    ) -> Result<()> {
+        let always = Expr::and(identify.map(|value| value.clone().not_distinct(value)));
+        let mut waiting = vec![&mut *plan];
+        while let Some(plan) = waiting.pop() {
+            if let Plan::View { id, .. } = *plan
+                && self.budget.is_volatile(plan)
+            {
+                // No test is carried beneath a top-k, so the rows that the view hides stay hidden.
+                let all = Top { offset: Some(Expr::literal(0_i64)), ..Top::default() };
+                *plan = self.budget.copy(&self.plain_views[&id].0.plan)?.top_k(all);
+            }
+            for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
+                expr.visit_mut(&mut |node| {
+                    if node.is_volatile() && !node.children().any(Expr::is_volatile) {
+                        *node = Expr::when(always.clone(), node.clone(), Expr::NULL);
+                    }
+                });
+            }
+            waiting.extend(plan.children_mut());
         }
-        waiting.extend(plan.children_mut());
+        crate::limits::check(plan)
     }
 }
 

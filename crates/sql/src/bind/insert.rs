@@ -13,7 +13,9 @@ use weir_plan::{
 use weir_types::{Error, IndexId, Result, SqlState};
 
 use super::scope::{Relation, Scope};
+use super::update::read_draws_with;
 use super::{Binder, Text};
+use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
 
 /// The columns that an `INSERT` gives values for.
@@ -78,7 +80,7 @@ impl Binder<'_> {
             listed: !names.is_empty(),
             overriding: insert.r#override(),
         };
-        let source = match insert.select_stmt.as_deref() {
+        let mut source = match insert.select_stmt.as_deref() {
             None => {
                 self.take_defaults(table, |_| false);
                 Plan::Constant { rows: vec![self.defaults(table)?], width: table.columns.len() }
@@ -98,7 +100,16 @@ impl Binder<'_> {
         let on_conflict = insert.on_conflict_clause.as_deref();
         let on_conflict = on_conflict.map(|clause| self.on_conflict(table, &scope, clause));
         let on_conflict = on_conflict.transpose()?;
-        let returning = self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
+        let mut returning =
+            self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
+        let is_one_row = matches!(&source, Plan::Constant { rows, .. } if rows.len() == 1);
+        if let Some(returning) = returning.as_mut().filter(|_| !is_one_row)
+            && source.operators().flat_map(Plan::exprs).any(Expr::draws)
+        {
+            let mut row = columns(0..table.columns.len());
+            read_draws_with(&mut row, returning);
+            source = if row.len() > source.width() { source.project(row) } else { source };
+        }
         Ok(Insert { table: table.id, source, on_conflict, returning })
     }
 
@@ -143,7 +154,22 @@ impl Binder<'_> {
                 rows.push(self.given_row(destination, list, length)?);
             }
         }
-        match self.constant(rows, destination.table.columns.len())? {
+        let width = destination.table.columns.len();
+        let is_sensitive = |row: &Vec<Expr>| {
+            row.iter().any(Expr::reads_last_draw) || row.iter().filter(|e| e.draws()).count() > 1
+        };
+        if rows.len() > 1 && rows.iter().any(is_sensitive) {
+            // Of several rows, PostgreSQL computes what is given as it is written, and then the other defaults.
+            let given = &destination.columns[..length];
+            let rest = (0..width).filter(|column| !given.contains(column));
+            let columns = Vec::from_iter(given.iter().copied().chain(rest));
+            let reordered = |row: &Vec<Expr>| columns.iter().map(|&c| row[c].clone()).collect();
+            let plan = self.constant(rows.iter().map(reordered).collect(), width)?;
+            let mut places = Vec::from_iter(0..width);
+            places.sort_by_key(|&place| columns[place]);
+            return self.optimize(plan.select(places));
+        }
+        match self.constant(rows, width)? {
             plan @ Plan::Constant { .. } => Ok(plan),
             plan => self.optimize(plan),
         }

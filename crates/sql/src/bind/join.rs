@@ -9,7 +9,6 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
-use super::guard::for_each_row;
 use super::order::Order;
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
@@ -27,19 +26,31 @@ struct Shared {
     ty: Type,
 }
 
+/// What a pair of rows must pass, and the order that tells the pairs apart. Both are over `left ++ right`.
+#[derive(Clone)]
+struct Condition<'o> {
+    test: Expr,
+    order: &'o Order,
+}
+
 impl Binder<'_> {
-    pub(super) fn cross_join(&mut self, left: Source, item: &Node, base: usize) -> Result<Source> {
-        let right = self.right_side(&left, item, base)?;
+    pub(super) fn cross_join(
+        &mut self,
+        mut left: Source,
+        item: &Node,
+        base: usize,
+    ) -> Result<Source> {
+        let right = self.right_side(&mut left, item, base)?;
         let order = self.order_of_join(JoinType::JoinInner, &left, &right);
         let spellings = self.spellings(left.scope.types())?;
-        let plan =
-            self.join_plans(JoinType::JoinInner, left.plan, right.plan, Expr::TRUE, &spellings)?;
+        let on = Condition { test: Expr::TRUE, order: &order };
+        let plan = self.join_plans(JoinType::JoinInner, left.plan, right.plan, on, &spellings)?;
         Ok(Source { plan, scope: left.scope.merged(right.scope)?, order })
     }
 
     pub(super) fn join(&mut self, join: &JoinExpr, base: usize) -> Result<Source> {
         let mut left = self.item(ast::required(&join.larg)?, base)?;
-        let mut right = self.right_side(&left, ast::required(&join.rarg)?, base)?;
+        let mut right = self.right_side(&mut left, ast::required(&join.rarg)?, base)?;
         let order = self.order_of_join(join.jointype(), &left, &right);
         let spellings =
             self.spellings(left.scope.types().into_iter().chain(right.scope.types()))?;
@@ -77,7 +88,8 @@ impl Binder<'_> {
             None => Expr::and(shared.iter().map(|both| both.equality.clone())),
         };
         self.require_per_row(&condition, "JOIN conditions")?;
-        let plan = self.join_plans(join.jointype(), left.plan, right.plan, condition, &spellings);
+        let on = Condition { test: condition, order: &order };
+        let plan = self.join_plans(join.jointype(), left.plan, right.plan, on, &spellings);
         let plan = plan.map_err(|error| match (join.jointype(), error.code) {
             // Each reads both of its sides twice, so a chain of them doubles at every step.
             (JoinType::JoinFull, SqlState::STATEMENT_TOO_COMPLEX) => {
@@ -90,6 +102,12 @@ impl Binder<'_> {
         let values = shared.iter().map(|both| match join.jointype() {
             JoinType::JoinFull => Expr::Coalesce(vec![both.left.clone(), both.right.clone()]),
             JoinType::JoinRight => both.right.clone(),
+            // Equal values may be spelled differently, and PostgreSQL takes the one that needs no cast.
+            JoinType::JoinInner
+                if both.left.as_column().is_none() && both.right.as_column().is_some() =>
+            {
+                both.right.clone()
+            }
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
@@ -115,16 +133,18 @@ impl Binder<'_> {
     }
 
     /// The item to the right of `left`, with its names numbered for `left ++ right`.
-    fn right_side(&mut self, left: &Source, item: &Node, base: usize) -> Result<Source> {
+    fn right_side(&mut self, left: &mut Source, item: &Node, base: usize) -> Result<Source> {
         let scope = Scope { hidden: true, ..left.scope.clone() };
-        let mut right = self.within(scope, |binder| binder.item(item, base))?;
+        let bind = |binder: &mut Self| binder.within(scope, |binder| binder.item(item, base));
+        let mut right = self.for_outer_rows(bind, |right| &right.plan)?;
         let level = Level(self.scopes.len());
         if level.is_in_plan(&right.plan) {
             self.guard_inner_rows(&left.plan, level, &mut right.plan);
-            for_each_row(
-                &mut right.plan,
-                left.order.all().iter().map(|key| level.value(key.column)),
-            );
+            if self.budget.is_volatile(&right.plan) {
+                self.number_equal_rows(&mut left.plan, &mut left.order);
+                let keys = left.order.all();
+                self.for_each_row(&mut right.plan, keys.iter().map(|k| level.value(k.column)))?;
+            }
         }
         let width = left.plan.width();
         let order = right.order.map_columns(|column| width + column);
@@ -137,23 +157,23 @@ impl Binder<'_> {
         kind: JoinType,
         left: Plan,
         right: Plan,
-        on: Expr,
+        on: Condition,
         spellings: &[Spelling],
     ) -> Result<Plan> {
         // The level that `left` had while `right` was bound.
         let level = Level(self.scopes.len());
-        let (lateral, subqueries) = (level.is_in_plan(&right), self.has(&on, |_| true));
+        let (lateral, subqueries) = (level.is_in_plan(&right), self.has(&on.test, |_| true));
         let plan = match kind {
             JoinType::JoinInner | JoinType::JoinLeft if !lateral && !subqueries => {
                 let kind =
                     if kind == JoinType::JoinLeft { JoinKind::Left } else { JoinKind::Inner };
-                left.join(kind, right, Vec::new(), conjunction([on]))
+                left.join(kind, right, Vec::new(), conjunction([on.test]))
             }
             JoinType::JoinInner => {
                 let width = left.width() + right.width();
-                let mut stage =
-                    Stage::new(self.lateral(JoinKind::Inner, level, left, right, spellings)?);
-                self.restrict(&mut stage, on)?;
+                let pairs = self.lateral(JoinKind::Inner, level, left, right, spellings)?;
+                let mut stage = Stage::ordered(pairs, on.order.clone());
+                self.restrict(&mut stage, on.test)?;
                 truncate(stage.plan, width)
             }
             JoinType::JoinLeft => {
@@ -177,7 +197,7 @@ impl Binder<'_> {
                 "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
             ),
             _ if subqueries => self.keep_both(level, left, right, on, spellings)?,
-            _ => self.keep_right(kind == JoinType::JoinFull, left, right, on)?,
+            _ => self.keep_right(kind == JoinType::JoinFull, left, right, on.test)?,
         };
         limits::check(&plan)?;
         Ok(plan)
@@ -204,7 +224,7 @@ impl Binder<'_> {
         kept_width: usize,
         padded: Plan,
         kept_at: usize,
-        on: Expr,
+        Condition { test: on, order }: Condition,
     ) -> Result<Plan> {
         let width = padded.width();
         let mut row = Vec::from_iter(columns(0..width));
@@ -212,7 +232,7 @@ impl Binder<'_> {
         if !self.has(&on, |_| true) {
             return Ok(filter(padded, [on.substitute(&row)]));
         }
-        let mut stage = Stage::new(padded.project(row));
+        let mut stage = Stage::ordered(padded.project(row), order.clone());
         self.restrict(&mut stage, on)?;
         Ok(stage.plan.select((0..kept_at).chain(kept_at + kept_width..kept_width + width)))
     }
@@ -223,7 +243,7 @@ impl Binder<'_> {
         level: Level,
         left: Plan,
         right: Plan,
-        on: Expr,
+        on: Condition,
         spellings: &[Spelling],
     ) -> Result<Plan> {
         let (left_width, right_width) = (left.width(), right.width());

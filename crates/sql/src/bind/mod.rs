@@ -21,6 +21,7 @@ mod query;
 mod scope;
 mod select;
 mod session;
+mod share;
 mod spread;
 mod subquery;
 mod types;
@@ -38,6 +39,7 @@ use weir_plan::{Catalog, Column, Names, ObjectId, Premise, Privilege, Query, Rol
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, ViewId};
 
+use self::chain::Step;
 pub use self::control::Arguments;
 use self::deferred::Deferred;
 pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
@@ -47,6 +49,7 @@ use self::order::Order;
 use self::query::Cte;
 use self::scope::Scope;
 pub use self::session::unknown_setting;
+use self::share::Sharing;
 pub(crate) use self::types::{time_precision, type_name};
 use crate::ast::bail;
 use crate::ddl::Ddl;
@@ -92,13 +95,20 @@ pub fn bind(
     params: &[Type],
     environment: &dyn Environment,
 ) -> Result<Bound> {
-    let mut binder = Binder::new(catalog, Some(environment));
-    (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
-    let statement = match parsed.node.as_deref() {
-        // Folding its constants cannot pause, so all of them share the fuel of one row.
-        Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),
-        None => Ok(Statement::Empty),
+    let attempt = |sharing| {
+        let mut binder = Binder { sharing, ..Binder::new(catalog, Some(environment)) };
+        (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
+        let statement = match parsed.node.as_deref() {
+            // Folding its constants cannot pause, so all of them share the fuel of one row.
+            Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),
+            None => Ok(Statement::Empty),
+        };
+        (binder, statement)
     };
+    let (mut binder, mut statement) = attempt(Sharing::default());
+    if statement.as_ref().is_err_and(|error| binder.sharing.would_mend(error)) {
+        (binder, statement) = attempt(Sharing::on());
+    }
     let statement = statement.or_else(|error| {
         Needs::only(binder.needed_first.take()).check(environment.role(), catalog)?;
         Err(error)
@@ -129,9 +139,14 @@ struct Binder<'a> {
     windows: Vec<WindowDef>,
     /// Whether the next `WITH` clause is the statement's own, and so may write.
     is_outermost: bool,
-    /// The writes that it has.
-    writes: Vec<Statement>,
+    /// The writes that it has, and the subqueries that are computed on their own.
+    steps: Vec<Step>,
+    /// Those that the query being bound has named, in the order in which it would come to read them.
+    steps_read: Vec<usize>,
+    sharing: Sharing,
     deferred: Vec<Deferred>,
+    /// Whether a volatile part that is written like an earlier one is that one, as in `ORDER BY`.
+    repeats_targets: bool,
     headings: Headings,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
@@ -163,8 +178,11 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             windows: Vec::new(),
             is_outermost: false,
-            writes: Vec::new(),
+            steps: Vec::new(),
+            steps_read: Vec::new(),
+            sharing: Sharing::default(),
             deferred: Vec::new(),
+            repeats_targets: false,
             headings: Headings::default(),
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),

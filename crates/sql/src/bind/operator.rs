@@ -124,7 +124,17 @@ impl Binder<'_> {
             let (value, list) = (self.expr(value)?, self.exprs(list)?);
             // Without a common type, the value is repeated for each item.
             self.budget.charge((limits::size(&value.0) - 1) * (list.len() - 1))?;
-            return self.resolver.in_list(value, list);
+            // An item that names a column is compared on its own, and has no say in the type of the others.
+            let is_mixed =
+                list.iter().any(|(item, ty)| !item.is_constant() && ty.base() != value.1.base());
+            if !is_mixed || value.0.is_volatile() {
+                return self.resolver.in_list(value, list);
+            }
+            let (constants, own): (Vec<Typed>, _) =
+                list.into_iter().partition(|(item, _)| item.columns().is_empty());
+            let lists = [constants].into_iter().chain(own.into_iter().map(|item| vec![item]));
+            let tests = lists.map(|list| self.resolver.in_list(value.clone(), list));
+            return Ok(Expr::or(tests.collect::<Result<Vec<_>>>()?));
         }
         let row = self.row_or_value(value)?;
         let mut tests = Vec::new();

@@ -6,31 +6,43 @@
 //! an element's position, a branch's number. Aggregates, windows, limits and the client's result
 //! sort by them. They are ordinary columns, so a view stays a function of its tables, and the
 //! optimizer prunes them wherever nothing asked.
+//!
+//! They also say which rows a top-k keeps. That is decided here, from the rows that it chooses among. So it is
+//! the same for every copy of a subquery and in every statement, whichever columns those go on to read.
 
 use weir_expr::{Aggregate, Expr, SortKey};
 pub(super) use weir_plan::KeyOrigin as Origin;
-use weir_plan::{JoinKind, Plan, Top};
-use weir_types::Result;
+use weir_plan::{Catalog, JoinKind, Numbering, Plan, Top, is_unique};
+use weir_types::{HashSet, Result};
 
 use super::Binder;
+use crate::optimize::{has_at_most_one_row, with_join_keys};
 
 /// Keys that leave no tie between rows that differ.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Order(Vec<(SortKey, Origin)>);
+pub(super) struct Order {
+    keys: Vec<(SortKey, Origin)>,
+    /// The columns of some keys that are known not to be needed for that, as a user's id beside that of a post.
+    spare: HashSet<usize>,
+}
 
 impl Order {
+    fn of(keys: impl IntoIterator<Item = (SortKey, Origin)>) -> Order {
+        Order { keys: keys.into_iter().collect(), spare: HashSet::default() }
+    }
+
     pub fn new(keys: impl IntoIterator<Item = SortKey>, origin: Origin) -> Order {
-        Order::default().then(Order(keys.into_iter().map(|key| (key, origin)).collect()))
+        Order::default().then(Order::of(keys.into_iter().map(|key| (key, origin))))
     }
 
     /// The order that a plain view has stored.
     pub fn of_view(keys: &[SortKey], origins: &[Origin]) -> Order {
         assert_eq!(keys.len(), origins.len(), "each key has an origin");
-        Order(keys.iter().copied().zip(origins.iter().copied()).collect())
+        Order::of(keys.iter().copied().zip(origins.iter().copied()))
     }
 
     pub fn origins(&self) -> Vec<Origin> {
-        self.0.iter().map(|(_, origin)| *origin).collect()
+        self.keys.iter().map(|(_, origin)| *origin).collect()
     }
 
     pub fn position(column: usize) -> Order {
@@ -43,14 +55,15 @@ impl Order {
 
     /// This order, with its ties broken by `next`.
     pub fn then(mut self, next: Order) -> Order {
-        let mut seen: weir_types::HashSet<usize> = self.0.iter().map(|(k, _)| k.column).collect();
-        self.0.extend(next.0.into_iter().filter(|(key, _)| seen.insert(key.column)));
+        let mut seen: HashSet<usize> = self.keys.iter().map(|(k, _)| k.column).collect();
+        self.keys.extend(next.keys.into_iter().filter(|(key, _)| seen.insert(key.column)));
+        self.spare.extend(next.spare);
         self
     }
 
     /// The order of these rows once an `ORDER BY` has sorted them by `keys`.
     pub fn sorted_by(mut self, keys: &[SortKey]) -> Order {
-        for (_, origin) in self.0.iter_mut().filter(|_| !keys.is_empty()) {
+        for (_, origin) in self.keys.iter_mut().filter(|_| !keys.is_empty()) {
             *origin = match *origin {
                 Origin::Clause => Origin::EarlierClause,
                 // Were it to break ties, a page in the view's reverse order could not be read backward.
@@ -64,15 +77,20 @@ impl Order {
     /// The order of a join that takes each of these rows in turn, and finds its partners in `inner`.
     /// Unless the join is lateral, PostgreSQL may as well take them the other way about.
     pub fn joined(self, mut inner: Order, is_lateral: bool) -> Order {
-        if !is_lateral && self.0.last().is_some_and(|(_, origin)| *origin == Origin::Arbitrary) {
-            inner.0.iter_mut().for_each(|(_, origin)| *origin = Origin::Arbitrary);
+        if !is_lateral && self.keys.last().is_some_and(|(_, origin)| *origin == Origin::Arbitrary) {
+            inner.keys.iter_mut().for_each(|(_, origin)| *origin = Origin::Arbitrary);
         }
         self.then(inner)
     }
 
     /// The same order over renumbered columns.
     pub fn map_columns(mut self, mut f: impl FnMut(usize) -> usize) -> Order {
-        self.0.iter_mut().for_each(|(key, _)| key.column = f(key.column));
+        let spare = std::mem::take(&mut self.spare);
+        for (key, _) in &mut self.keys {
+            let old = key.column;
+            key.column = f(old);
+            self.spare.extend(spare.contains(&old).then_some(key.column));
+        }
         Order::default().then(self)
     }
 
@@ -105,6 +123,19 @@ impl Order {
         self.up_to_last(|origin| origin != Origin::Arbitrary)
     }
 
+    /// Those, and as many more as it takes to leave no tie.
+    pub fn decisive(&self) -> Vec<SortKey> {
+        let mut keys = self.expected();
+        let rest = self.keys[keys.len()..].iter().map(|(key, _)| *key);
+        keys.extend(rest.filter(|key| !self.spare.contains(&key.column)));
+        keys
+    }
+
+    /// The same order, whose ties are to be broken by every key.
+    pub fn in_full(self) -> Order {
+        Order::of(self.keys)
+    }
+
     /// The keys that some `ORDER BY` asked for.
     pub fn written(&self) -> Vec<SortKey> {
         self.up_to_last(|origin| !matches!(origin, Origin::Position | Origin::Arbitrary))
@@ -116,13 +147,9 @@ impl Order {
     }
 
     fn up_to_last(&self, test: impl Fn(Origin) -> bool) -> Vec<SortKey> {
-        let count = self.0.iter().rposition(|(_, origin)| test(*origin)).map_or(0, |last| last + 1);
-        self.0[..count].iter().map(|(key, _)| *key).collect()
-    }
-
-    /// The leading keys that are among the first `width` columns.
-    pub fn within(self, width: usize) -> Order {
-        Order(self.0.into_iter().take_while(|(key, _)| key.column < width).collect())
+        let count =
+            self.keys.iter().rposition(|(_, origin)| test(*origin)).map_or(0, |last| last + 1);
+        self.keys[..count].iter().map(|(key, _)| *key).collect()
     }
 }
 
@@ -149,22 +176,27 @@ impl Branches {
     pub fn push(&mut self, plan: Plan, mut exprs: Vec<Expr>, order: Order) {
         let first = exprs.len();
         exprs.push(Expr::literal(self.inputs.len() as i64));
-        for (key, origin) in order.0 {
+        for (key, origin) in order.keys {
             // The next column that sorts as this key does, or else a new one.
+            let is_spare = order.spare.contains(&key.column);
             let wanted = |column| (SortKey { column, ..key }, origin);
-            let fits = |at: usize| self.order.0.get(at - first).is_none_or(|k| *k == wanted(at));
+            let fits = |at: usize| {
+                let is_alike = |k| k == &wanted(at) && self.order.spare.contains(&at) == is_spare;
+                self.order.keys.get(at - first).is_none_or(is_alike)
+            };
             while !fits(exprs.len()) {
                 exprs.push(Expr::NULL);
             }
-            if exprs.len() == first + self.order.0.len() {
-                self.order.0.push(wanted(exprs.len()));
+            if exprs.len() == first + self.order.keys.len() {
+                self.order.keys.push(wanted(exprs.len()));
+                self.order.spare.extend(is_spare.then_some(exprs.len()));
             }
             exprs.push(Expr::Column(key.column));
         }
         self.inputs.push(plan.project(exprs));
         for input in &mut self.inputs {
             let Plan::Project { exprs, .. } = input else { unreachable!("a branch is projected") };
-            exprs.resize(first + self.order.0.len(), Expr::NULL);
+            exprs.resize(first + self.order.keys.len(), Expr::NULL);
         }
     }
 
@@ -174,6 +206,49 @@ impl Branches {
 }
 
 impl Binder<'_> {
+    /// Finds the keys of `order` that the rows of `plan` can be told apart without. An index can then give the
+    /// order of a top-k, though its rows are joined to others or are those of a view.
+    pub(super) fn find_spare_keys(&mut self, plan: &Plan, order: &mut Order) -> Result<()> {
+        let columns = order.keys.iter().map(|(key, _)| key.column);
+        let mut needed = Vec::from_iter(columns.filter(|column| !order.spare.contains(column)));
+        if needed.len() < 2 {
+            return Ok(());
+        }
+        self.budget.charge(plan.operators().count() * needed.len() / 16)?;
+        let plan = with_join_keys(plan);
+        if !is_unique(&plan, &needed, self.catalog) {
+            return Ok(());
+        }
+        for at in (0..needed.len()).rev() {
+            let column = needed.remove(at);
+            match is_unique(&plan, &needed, self.catalog) {
+                true => _ = order.spare.insert(column),
+                false => needed.insert(at, column),
+            }
+        }
+        Ok(())
+    }
+
+    /// Numbers the rows of `plan` that tie in `order`, if any might, and says whether it did. Only a
+    /// materialized view has rows that no key tells apart.
+    pub(super) fn number_equal_rows(&self, plan: &mut Plan, order: &mut Order) -> bool {
+        let partition = Vec::from_iter(order.all().iter().map(|key| key.column));
+        let may_tie = plan.operators().any(|plan| self.reads_materialized_view(plan))
+            && !is_unique(&with_join_keys(plan), &partition, self.catalog);
+        if may_tie {
+            *order = std::mem::take(order).in_full().then(Order::arbitrary([plan.width()]));
+            let top = Top { partition, numbering: Some(Numbering::RowNumber), ..Top::default() };
+            *plan = std::mem::replace(plan, Plan::unit()).top_k(top);
+        }
+        may_tie
+    }
+
+    fn reads_materialized_view(&self, operator: &Plan) -> bool {
+        let Plan::View { id, .. } = operator else { return false };
+        let is_view = |plan: &Plan| matches!(plan, Plan::View { .. });
+        self.plain_views.get(id).is_none_or(|(query, _)| query.plan.operators().any(is_view))
+    }
+
     /// The keys that the rows of `plan` must be sorted by, to come in `order` when it is run once.
     /// There are none if they stream in that order anyway, as a series too long for memory must.
     pub(super) fn keys_to_sort(&self, plan: &Plan, order: &Order) -> Result<Vec<SortKey>> {
@@ -181,15 +256,17 @@ impl Binder<'_> {
         if expected.is_empty() || !order.written().is_empty() {
             return Ok(expected);
         }
-        let positions = order.0.iter().filter(|(_, origin)| *origin == Origin::Position);
+        let positions = order.keys.iter().filter(|(_, origin)| *origin == Origin::Position);
         let positions: Vec<usize> = positions.map(|(key, _)| key.column).collect();
-        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions);
+        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions, self.catalog);
         Ok(if streams { Vec::new() } else { expected })
     }
 
     /// `plan`, made to yield its rows in `order` when it is run once.
     pub(super) fn in_order(&self, plan: Plan, order: &Order) -> Result<Plan> {
-        let order = self.keys_to_sort(&plan, order)?;
+        // Ties are broken as a limit above will break them, so that it keeps the first rows.
+        let is_sorted = !self.keys_to_sort(&plan, order)?.is_empty();
+        let order = if is_sorted { order.decisive() } else { Vec::new() };
         // The executor sorts for a top-k. The offset keeps the optimizer from dropping this one.
         let top = Top { order, offset: Some(Expr::literal(0_i64)), ..Top::default() };
         Ok(if top.order.is_empty() { plan } else { plan.top_k(top) })
@@ -197,7 +274,8 @@ impl Binder<'_> {
 }
 
 /// Whether the executor yields the rows of `plan` in the order of these columns of positions.
-fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
+fn streams_in_order(plan: &Plan, positions: &[usize], catalog: &Catalog) -> bool {
+    let streams_in_order = |plan, positions: &[usize]| streams_in_order(plan, positions, catalog);
     match plan {
         _ if positions.is_empty() => true,
         Plan::Constant { .. } => true,
@@ -214,11 +292,9 @@ fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
             own.is_some_and(|own| own.iter().all(is_number)) && streams_in_order(input, below)
         }
         Plan::Join { kind, left, right, on, .. } => {
-            // The left side drives, unless the right's keys could be looked up in a table of the left.
-            let is_stored = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
+            // The planner starts an inner join from either side. That does not show if one is a lone row.
             let left_drives = matches!(kind, JoinKind::Left | JoinKind::Anti)
-                || on.is_empty()
-                || !left.operators().any(is_stored);
+                || on.is_empty() && [left, right].iter().any(|s| has_at_most_one_row(s, catalog));
             let (of_left, of_right) = split_at_column(positions, left.width());
             left_drives
                 && streams_in_order(left, of_left)

@@ -57,10 +57,34 @@ pub(super) struct Cte {
     /// Absent for a write with no `RETURNING`.
     rows: Option<Rows>,
     used: bool,
+    /// The steps that a reference to it reads.
+    reads: Vec<usize>,
+    /// If it is volatile, the level from which it is the same for all rows.
+    fixed_from: Option<usize>,
+}
+
+/// Which of the rows that tie in its `ORDER BY` a limit keeps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ties {
+    /// The same ones in every plan and every statement.
+    Broken,
+    /// Any. This is only for the last limit of a `SELECT`, whose rows go to the client and nowhere else.
+    Open,
 }
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, select: &SelectStmt) -> Result<Rows> {
+        self.query_with(select, Ties::Broken)
+    }
+
+    pub(super) fn query_with(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
+        let bind = |binder: &mut Self| binder.reading(|binder| binder.query_body(select, ties));
+        let (rows, read) = self.for_outer_rows(bind, |(rows, _)| &rows.plan)?;
+        self.steps_read.extend(read);
+        Ok(rows)
+    }
+
+    fn query_body(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         refuse(select.into_clause.is_some(), "SELECT INTO")?;
         self.with(&select.with_clause, |binder| {
             let rows = if select.op() != SetOperation::SetopNone {
@@ -86,7 +110,7 @@ impl Binder<'_> {
                 refuse(skips, "SKIP LOCKED")?;
                 binder.locking = true;
             }
-            let rows = binder.limit(rows, select)?;
+            let rows = binder.limit(rows, select, ties)?;
             limits::check(&rows.plan)?;
             Ok(rows)
         })
@@ -148,7 +172,7 @@ impl Binder<'_> {
     /// A whole plan, optimized, and with the plain views that it reads inlined.
     pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
         let definition = |id| Ok(self.plain_views.get(&id).map(|(query, _)| &query.plan));
-        let mut plan = optimize(plan, &self.budget, self.catalog)?;
+        let mut plan = optimize(plan)?;
         // A definition is written by a superuser, from whom nothing is hidden.
         if self.environment.is_some() {
             plan.raise_barriers(self.catalog, &|id| self.plain_views.contains_key(&id));
@@ -184,10 +208,12 @@ impl Binder<'_> {
                     "WITH clause containing a data-modifying statement must be at the top level"
                 );
             }
-            let rows =
-                if writes { self.write_in_with(query)? } else { Some(self.subselect(query)?) };
+            let ((rows, fixed_from), reads) = self.reading(|binder| match writes {
+                true => Ok((binder.write_in_with(query)?, None)),
+                false => binder.once(|binder| binder.subselect(query)).map(|(r, at)| (Some(r), at)),
+            })?;
             let Some(mut rows) = rows else {
-                self.ctes.push(Cte { name, rows: None, used: false });
+                self.ctes.push(Cte { name, rows: None, used: false, reads, fixed_from });
                 continue;
             };
             let (available, specified) = (rows.columns.len(), cte.aliascolnames.len());
@@ -200,7 +226,7 @@ impl Binder<'_> {
             for (column, alias) in rows.columns.iter_mut().zip(ast::names(&cte.aliascolnames)?) {
                 column.name = alias.to_owned();
             }
-            self.ctes.push(Cte { name, rows: Some(rows), used: false });
+            self.ctes.push(Cte { name, rows: Some(rows), used: false, reads, fixed_from });
         }
         let result = bind(self);
         self.ctes.truncate(first);
@@ -214,6 +240,8 @@ impl Binder<'_> {
         };
         let plan = if cte.used { self.budget.repeat(plan)? } else { self.budget.copy(plan)? };
         cte.used = true;
+        self.steps_read.extend(&cte.reads);
+        self.sharing.fix_from(cte.fixed_from);
         Ok(Some(Rows { plan, order: order.clone(), columns: columns.clone() }))
     }
 
@@ -223,8 +251,8 @@ impl Binder<'_> {
             SetOperation::SetopExcept => ("EXCEPT", Some(JoinKind::Anti)),
             _ => ("UNION", None),
         };
-        let left = self.query(ast::required(&select.larg)?)?;
-        let right = self.query(ast::required(&select.rarg)?)?;
+        let mut left = self.query(ast::required(&select.larg)?)?;
+        let mut right = self.query(ast::required(&select.rarg)?)?;
         let width = left.columns.len();
         if right.columns.len() != width {
             bail!(SYNTAX_ERROR, "each {construct} query must have the same number of columns");
@@ -246,8 +274,10 @@ impl Binder<'_> {
             if is_as_it_is && is_bare_union_all(ast::required(&select.larg)?) {
                 branches = Branches::resume(left.plan, left.order);
             } else {
+                self.find_spare_keys(&left.plan, &mut left.order)?;
                 branches.push(left.plan, of_left, left.order);
             }
+            self.find_spare_keys(&right.plan, &mut right.order)?;
             branches.push(right.plan, of_right, right.order);
             let (plan, order) = branches.finish();
             return Ok(Rows { order, ..Rows::new(plan, outputs) });
@@ -260,7 +290,8 @@ impl Binder<'_> {
             // With its copies numbered, a bag is a set.
             Some(kind) if select.all => {
                 let (a, b) = (number_copies(a), number_copies(b));
-                a.join(kind, b, same_prefix(width + 1), None).select(0..width)
+                let plan = a.join(kind, b, same_prefix(width + 1), None);
+                return Ok(Rows { order: Order::arbitrary(0..=width), ..Rows::new(plan, outputs) });
             }
             Some(kind) => distinct(a).join(kind, b, same_prefix(width), None),
         };
@@ -325,16 +356,24 @@ impl Binder<'_> {
         Ok((Rows { plan: rows.plan.project(exprs), order, columns: rows.columns }, is_computed))
     }
 
-    fn limit(&mut self, rows: Rows, select: &SelectStmt) -> Result<Rows> {
+    fn limit(&mut self, rows: Rows, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         let offset = self.row_count(select.limit_offset.as_deref(), "OFFSET")?;
         let limit = self.row_count(select.limit_count.as_deref(), "LIMIT")?;
         if offset.is_none() && limit.is_none() {
             return Ok(rows);
         }
-        let with_ties = select.limit_option() == LimitOption::WithTies;
-        let order = if with_ties { rows.order.latest_clause() } else { rows.order.expected() };
-        let top = Top { order, offset, limit, with_ties, ..Top::default() };
-        Ok(Rows { plan: rows.plan.top_k(top), ..rows })
+        let order = match ties {
+            Ties::Broken => rows.order.decisive(),
+            Ties::Open => rows.order.expected(),
+        };
+        let (mut plan, mut top) = (rows.plan, Top { order, offset, limit, ..Top::default() });
+        if select.limit_option() == LimitOption::WithTies {
+            // An offset skips a fixed number of rows, even where the limit after it keeps ties.
+            let (limit, order) = (top.limit.take(), rows.order.latest_clause());
+            plan = if top.offset.is_some() { plan.top_k(top) } else { plan };
+            top = Top { order, limit, with_ties: true, ..Top::default() };
+        }
+        Ok(Rows { plan: plan.top_k(top), ..rows })
     }
 
     fn row_count(&mut self, node: Option<&Node>, clause: &str) -> Result<Option<Expr>> {

@@ -1,10 +1,12 @@
 //! One `SELECT`, clause by clause in the order that they take effect.
 
+use std::collections::BTreeSet;
+
 use pg_query::protobuf::{SelectStmt, a_const};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Resolver, SortKey, Typed};
 use weir_plan::{Plan, Top};
-use weir_types::{Result, Type};
+use weir_types::{HashMap, Result, Type};
 
 use super::call::sort_key;
 use super::deferred::{Kind, Stage};
@@ -41,6 +43,18 @@ impl Targets {
         Ok(self.values.len() - 1)
     }
 
+    /// A target, made to differ from the earlier ones if it is volatile. Two like calls are not one key.
+    fn set_apart(&mut self, column: usize) -> Typed {
+        let (earlier, [(own, ty), ..]) = self.values.split_at_mut(column) else {
+            unreachable!("it is one of the targets")
+        };
+        if own.is_volatile() && earlier.iter().any(|(other, _)| other == own) {
+            let operands = [own.clone()].into_iter().chain(vec![Expr::NULL; column]);
+            *own = Expr::Coalesce(operands.collect());
+        }
+        (own.clone(), ty.clone())
+    }
+
     fn named(&self, name: &str, clause: &str) -> Result<Option<usize>> {
         let mut named = (0..self.names.len()).filter(|&column| self.names[column] == name);
         let Some(first) = named.next() else { return Ok(None) };
@@ -75,13 +89,17 @@ impl Binder<'_> {
     }
 
     fn clauses(&mut self, select: &SelectStmt, mut stage: Stage) -> Result<Rows> {
-        let mut targets = Targets::new(self.target_list(&select.target_list)?);
+        let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
+        let mut targets = Targets::new(targets);
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
+        self.steps_read.extend(read);
         let having = select.having_clause.as_deref();
         let having = having.map(|node| self.condition(node, "HAVING")).transpose()?;
+        let repeated = std::mem::replace(&mut self.repeats_targets, true);
         let order = self.order_by(&select.sort_clause, &mut targets)?;
         let distinct = self.distinct_clause(&select.distinct_clause, &mut targets, &order)?;
-        let group = self.group_by(&select.group_clause, &targets)?;
+        let group = self.group_by(&select.group_clause, &mut targets)?;
+        self.repeats_targets = repeated;
 
         let grouped = !group.is_empty()
             || having.is_some()
@@ -108,14 +126,24 @@ impl Binder<'_> {
             stage = self.group(stage, group, &mut exprs)?;
             self.restrict(&mut stage, exprs.pop().expect("it was pushed above"))?;
         }
-        let (plan, order) = self.project(stage, exprs, distinct, &order)?;
+        let has_limit = select.limit_count.is_some() || select.limit_offset.is_some();
+        let (plan, order) = self.project(stage, exprs, distinct, &order, has_limit)?;
         Ok(Rows { plan, order, columns })
     }
 
     pub(super) fn where_clause(&mut self, stage: &mut Stage, node: Option<&Node>) -> Result<()> {
         let Some(node) = node else { return Ok(()) };
-        let predicate = self.condition(node, "WHERE")?;
+        let (predicate, read) = self.reading(|binder| binder.condition(node, "WHERE"))?;
         self.require_per_row(&predicate, "WHERE")?;
+        // PostgreSQL tries a condition that takes nothing from the rows before it reads any.
+        let is_tried_first = |test: &&Expr| {
+            let parts = self.deferred_in(test, |_| true);
+            let mut args = parts.iter().flat_map(|&part| &self.deferred[part].args);
+            !parts.is_empty() && test.is_constant() && args.all(Expr::is_constant)
+        };
+        let is_first = !read.is_empty() && predicate.conjuncts().iter().any(is_tried_first);
+        let at = if is_first { 0 } else { self.steps_read.len() };
+        self.steps_read.splice(at..at, read);
         self.restrict(stage, predicate)
     }
 
@@ -145,24 +173,39 @@ impl Binder<'_> {
         &mut self,
         mut stage: Stage,
         exprs: Vec<Expr>,
-        distinct: Distinct,
+        mut distinct: Distinct,
         sorted: &[SortKey],
+        has_limit: bool,
     ) -> Result<(Plan, Order)> {
         // Windows see the rows before a set-returning function multiplies them.
-        let all = Expr::Array(exprs);
+        let mut all = Expr::Array(exprs);
         let windows = self.deferred_in(&all, Kind::is_window);
+        // All the top-ks of one query break their ties alike.
+        let follows_rows =
+            |kind: &Kind| matches!(kind, Kind::Window { function, .. } if function.follows_rows());
+        if self.has(&all, follows_rows) {
+            stage.order = stage.order.in_full();
+        } else if has_limit || !windows.is_empty() || matches!(distinct, Distinct::On(_)) {
+            self.find_spare_keys(&stage.plan, &mut stage.order)?;
+        }
         for &window in &windows {
             self.realize(&mut stage, Symbol::Deferred(window).expr())?;
         }
         if sorted.is_empty() {
             self.leave_in_window_order(&mut stage, &windows)?;
         }
+        if let (Distinct::On(on), Expr::Array(exprs)) = (&distinct, &mut all)
+            && self.drop_duplicates_first(&mut stage, exprs, on, sorted)?
+        {
+            distinct = Distinct::No;
+        }
         self.realize_in_step(&mut stage, &all)?;
         let Expr::Array(mut exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };
-        let draws = |expr: &Expr| expr.contains(&|node| matches!(node, Expr::NextValue(_)));
-        if exprs.iter().any(draws) && !sorted.iter().any(|key| exprs[key.column].is_volatile()) {
+        if exprs.iter().any(Expr::draws)
+            && !sorted.iter().any(|key| exprs[key.column].is_volatile())
+        {
             // PostgreSQL draws from a sequence after it has sorted.
             let columns = stage.columns(sorted.iter().map(|k| exprs[k.column].clone()).collect());
             let keys = sorted.iter().zip(columns).map(|(key, column)| SortKey { column, ..*key });
@@ -173,7 +216,43 @@ impl Binder<'_> {
             Distinct::Rows => Order::arbitrary(0..exprs.len()),
             _ => stage.order.through(&mut exprs),
         };
-        Ok(distinct.apply(stage.plan.project(exprs), given, sorted))
+        let has_new_keys = matches!(distinct, Distinct::Rows);
+        let (plan, mut order) = distinct.apply(stage.plan.project(exprs), given, sorted);
+        if has_new_keys && has_limit {
+            self.find_spare_keys(&plan, &mut order)?;
+        }
+        Ok((plan, order))
+    }
+
+    /// After an `ORDER BY`, a set-returning function is called for the rows that `DISTINCT ON` has kept, unless
+    /// it is one of their keys. If that is so here, keeps those rows and says so.
+    fn drop_duplicates_first(
+        &mut self,
+        stage: &mut Stage,
+        exprs: &mut [Expr],
+        on: &[usize],
+        sorted: &[SortKey],
+    ) -> Result<bool> {
+        let keys = Vec::from_iter(on.iter().copied().chain(sorted.iter().map(|key| key.column)));
+        let yields_rows = |expr: &Expr| self.has(expr, Kind::is_set_function);
+        if sorted.is_empty()
+            || !exprs.iter().any(yields_rows)
+            || keys.iter().any(|&key| yields_rows(&exprs[key]))
+        {
+            return Ok(false);
+        }
+        let mut places = HashMap::default();
+        for key in BTreeSet::from_iter(keys) {
+            let value = self.realize(stage, exprs[key].clone())?;
+            places.insert(key, stage.columns(vec![value])[0]);
+            exprs[key] = Expr::Column(places[&key]);
+        }
+        let placed = |key: &SortKey| SortKey { column: places[&key.column], ..*key };
+        let sorted = Vec::from_iter(sorted.iter().map(placed));
+        let distinct = Distinct::On(on.iter().map(|key| places[key]).collect());
+        let (plan, given) = (std::mem::replace(&mut stage.plan, Plan::unit()), stage.order.clone());
+        (stage.plan, stage.order) = distinct.apply(plan, given, &sorted);
+        Ok(true)
     }
 
     pub(super) fn order_by(
@@ -229,7 +308,7 @@ impl Binder<'_> {
         }
     }
 
-    fn group_by(&mut self, clause: &[Node], targets: &Targets) -> Result<Vec<Expr>> {
+    fn group_by(&mut self, clause: &[Node], targets: &mut Targets) -> Result<Vec<Expr>> {
         let mut group = Vec::new();
         for node in clause {
             if let NodeEnum::RowExpr(row) = ast::node(node)? {
@@ -243,7 +322,7 @@ impl Binder<'_> {
             };
             let listed = if is_input { None } else { listed(node, "GROUP BY", targets)? };
             let value = match listed {
-                Some(column) => targets.values[column].clone(),
+                Some(column) => targets.set_apart(column),
                 None => self.expr(node)?,
             };
             self.require_per_row(&value.0, "GROUP BY")?;
@@ -298,7 +377,7 @@ impl Distinct {
             Distinct::No => (plan, order),
             Distinct::Rows => (distinct(plan), order),
             Distinct::On(partition) => {
-                let mut within = order.expected();
+                let mut within = order.decisive();
                 within.retain(|key| !partition.contains(&key.column));
                 // PostgreSQL sorts by the expressions to find the first row for each.
                 let by_expressions = partition.iter().copied().map(SortKey::ascending);

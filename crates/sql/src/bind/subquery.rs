@@ -12,8 +12,8 @@ use weir_types::{Error, Result, SqlState, Type, Value};
 
 use super::Binder;
 use super::deferred::{Kind, Stage};
-use super::query::Rows;
-use crate::algebra::{filter, truncate};
+use super::query::{Output, Rows};
+use crate::algebra::{columns, filter, truncate};
 use crate::ast::{self, bail, cast};
 use crate::decorrelate::{Correlation, Spelling, is_matched_by_equality};
 use crate::optimize::{has_at_most_one_row, is_never_null};
@@ -32,6 +32,8 @@ pub(super) struct Subquery {
 enum Question {
     /// The only value of the only row.
     Value,
+    /// The values of the only row, which are realized as an array.
+    Row,
     /// Whether there is a row.
     Exists,
     /// The `OR` of this test over all rows.
@@ -45,10 +47,12 @@ impl Binder<'_> {
             SubLinkType::ExprSublink => {
                 let rows = self.single_column(select)?;
                 self.headings.record(link, &rows.columns[0].name);
-                self.scalar(&rows, 0)
+                let value =
+                    self.defer_subquery(rows.plan.select([0]), Question::Value, Vec::new())?;
+                Ok((value, rows.columns[0].ty.clone()))
             }
             SubLinkType::ExistsSublink => {
-                let plan = without_limit(self.subselect(select)?.plan).select([]);
+                let plan = without_limit(self.sublink_rows(select)?.plan).select([]);
                 Ok((self.defer_subquery(plan, Question::Exists, Vec::new())?, Type::Bool))
             }
             SubLinkType::AnySublink => Ok((self.quantified(link, false)?, Type::Bool)),
@@ -60,8 +64,19 @@ impl Binder<'_> {
 
     /// Each value of the one row of a subquery that stands for a row.
     pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Vec<Typed>> {
-        let rows = self.subselect(ast::required(&link.subselect)?)?;
-        (0..rows.columns.len()).map(|column| self.scalar(&rows, column)).collect()
+        let Rows { plan, columns, .. } = self.sublink_rows(ast::required(&link.subselect)?)?;
+        let row = self.defer_subquery(plan.select(0..columns.len()), Question::Row, Vec::new())?;
+        let field = |(at, column): (usize, Output)| {
+            Ok((self.defer(Kind::Field(at), vec![row.clone()])?, column.ty))
+        };
+        columns.into_iter().enumerate().map(field).collect()
+    }
+
+    /// The rows of a subquery in an expression. One that takes no outer value is computed once.
+    fn sublink_rows(&mut self, select: &Node) -> Result<Rows> {
+        let (rows, fixed_from) = self.once(|binder| binder.subselect(select))?;
+        self.sharing.fix_from(fixed_from);
+        Ok(rows)
     }
 
     pub(super) fn subselect(&mut self, select: &Node) -> Result<Rows> {
@@ -70,17 +85,11 @@ impl Binder<'_> {
     }
 
     fn single_column(&mut self, select: &Node) -> Result<Rows> {
-        let rows = self.subselect(select)?;
+        let rows = self.sublink_rows(select)?;
         if rows.columns.len() != 1 {
             bail!(SYNTAX_ERROR, "subquery must return only one column");
         }
         Ok(rows)
-    }
-
-    fn scalar(&mut self, rows: &Rows, column: usize) -> Result<Typed> {
-        let plan = self.budget.copy(&rows.plan)?.select([column]);
-        let value = self.defer_subquery(plan, Question::Value, Vec::new())?;
-        Ok((value, rows.columns[column].ty.clone()))
     }
 
     fn array_subquery(&mut self, select: &Node) -> Result<Typed> {
@@ -95,7 +104,7 @@ impl Binder<'_> {
     /// `operands op ANY (subquery)`, or with `negate`, whether the test fails for any row.
     fn quantified(&mut self, link: &SubLink, negate: bool) -> Result<Expr> {
         // If both are faulty, PostgreSQL tells of the subquery.
-        let rows = self.subselect(ast::required(&link.subselect)?)?;
+        let rows = self.sublink_rows(ast::required(&link.subselect)?)?;
         let mut operands = self.row_or_value(ast::required(&link.testexpr)?)?;
         let width = rows.columns.len();
         if width != operands.len() {
@@ -160,7 +169,7 @@ impl Binder<'_> {
             };
             if let Some(deferred) = as_deferred(symbol).map(|index| self.deferred[index].clone())
                 && let Kind::Subquery(mut subquery) = deferred.kind
-                && subquery.question != Question::Value
+                && matches!(subquery.question, Question::Exists | Question::Any(_))
             {
                 let mut args = self.realize_all(stage, deferred.args)?;
                 self.guard(stage, &mut subquery, &mut args, &[])?;
@@ -211,19 +220,8 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let mut site = Site { stage, level, columns, spellings: &spellings };
         match question {
-            Question::Value if has_at_most_one_row(&plan, self.catalog) => {
-                self.apply(&mut site, JoinKind::Left, plan)?;
-                Ok(Expr::Column(site.stage.plan.width() - 1))
-            }
-            Question::Value => {
-                let only = Aggregate::new(AggregateFunction::Min, vec![Expr::Column(0)]);
-                let [count, only] =
-                    self.totals(&mut site, plan, [Aggregate::count_rows(), only])?;
-                let message = "more than one row returned by a subquery used as an expression";
-                let error = Error::new(SqlState::CARDINALITY_VIOLATION, message);
-                let several = count.compare(Comparison::Gt, Expr::literal(1));
-                Ok(Expr::when(several, Expr::Fail(error), only))
-            }
+            Question::Value => Ok(self.only_row(&mut site, plan)?.remove(0)),
+            Question::Row => self.only_row(&mut site, plan).map(Expr::Array),
             Question::Exists => self.exists(&mut site, plan),
             Question::Any(test) => {
                 let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
@@ -275,15 +273,24 @@ impl Binder<'_> {
         Ok(Expr::Column(site.stage.plan.width() - 1))
     }
 
-    fn totals<const N: usize>(
-        &mut self,
-        site: &mut Site,
-        plan: Plan,
-        aggregates: [Aggregate; N],
-    ) -> Result<[Expr; N]> {
-        self.apply(site, JoinKind::Inner, plan.aggregate(Vec::new(), aggregates.into()))?;
-        let first = site.stage.plan.width() - N;
-        Ok(std::array::from_fn(|index| Expr::Column(first + index)))
+    /// The values of the one row of `plan`: NULLs if it has none, and errors if it has more.
+    fn only_row(&mut self, site: &mut Site, plan: Plan) -> Result<Vec<Expr>> {
+        let width = plan.width();
+        let values =
+            |site: &Site| columns(site.stage.plan.width() - width..site.stage.plan.width());
+        if has_at_most_one_row(&plan, self.catalog) {
+            self.apply(site, JoinKind::Left, plan)?;
+            return Ok(values(site));
+        }
+        let only = |column| Aggregate::new(AggregateFunction::Min, vec![Expr::Column(column)]);
+        let totals = [Aggregate::count_rows()].into_iter().chain((0..width).map(only));
+        self.apply(site, JoinKind::Inner, plan.aggregate(Vec::new(), totals.collect()))?;
+        let count = Expr::Column(site.stage.plan.width() - width - 1);
+        let message = "more than one row returned by a subquery used as an expression";
+        let error = Expr::Fail(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        let several = count.compare(Comparison::Gt, Expr::literal(1));
+        let checked = |only| Expr::when(several.clone(), error.clone(), only);
+        Ok(values(site).into_iter().map(checked).collect())
     }
 
     fn apply(&mut self, site: &mut Site, kind: JoinKind, inner: Plan) -> Result<()> {

@@ -182,11 +182,11 @@ fn source_plan(
     plan: Plan,
     mut row: Vec<Expr>,
     table: &Table,
-    returning: Option<&mut Returning>,
+    mut returning: Option<&mut Returning>,
 ) -> Plan {
     let width = table.columns.len();
     let latest = row.len() - width;
-    for expr in returning.into_iter().flat_map(|returning| &mut returning.exprs) {
+    for expr in returning.iter_mut().flat_map(|returning| &mut returning.exprs) {
         *expr = expr.map_columns(|column| {
             if column < width {
                 return latest + column;
@@ -195,5 +195,23 @@ fn source_plan(
             row.len() - 1
         });
     }
+    if let Some(returning) = returning.filter(|_| row.iter().any(Expr::draws)) {
+        read_draws_with(&mut row, returning);
+    }
     plan.project(row)
+}
+
+/// Moves each `currval` and `lastval` of `returning` to the end of `row`. `RETURNING` is computed once all rows
+/// have been written, and would see only the last one's draws.
+pub(super) fn read_draws_with(row: &mut Vec<Expr>, returning: &mut Returning) {
+    if returning.exprs.iter().any(Expr::draws) {
+        return;
+    }
+    for expr in &mut returning.exprs {
+        expr.visit_mut(&mut |node| {
+            if node.reads_last_draw() && node.children().all(Expr::is_constant) {
+                row.push(std::mem::replace(node, Expr::Column(row.len())));
+            }
+        });
+    }
 }

@@ -30,6 +30,13 @@ pub(super) enum WindowFunction {
     First(Vec<SortKey>),
 }
 
+impl WindowFunction {
+    /// Whether it goes by the order in which rows come, for lack of its own.
+    pub fn follows_rows(&self) -> bool {
+        matches!(self, Self::Numbering(_, order) | Self::Neighbour(_, order) | Self::First(order) if order.is_empty())
+    }
+}
+
 pub(super) fn is_window_function(name: &str) -> bool {
     numbering(name).is_some() || matches!(name, "lag" | "lead" | "first_value")
 }
@@ -217,7 +224,7 @@ impl Binder<'_> {
                 // A rank is about ties, so they are left as they are.
                 _ if is_rank => own,
                 [] => given.all(),
-                _ => given.clone().sorted_by(&own).expected(),
+                _ => given.clone().sorted_by(&own).decisive(),
             };
             Top { partition: partition.clone(), order, ..Top::default() }
         };

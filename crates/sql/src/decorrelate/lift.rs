@@ -62,6 +62,10 @@ fn join(
     }
     let right = lift(level, right)?;
     exprs.extend(right.exprs.iter().map(shift));
+    // Above the join, it would be called for each pair of rows.
+    if exprs.iter().any(Expr::is_volatile) {
+        return None;
+    }
     if kind == JoinKind::Inner {
         predicates.extend(right.predicates.iter().map(shift));
         let plan = plan.join(kind, right.plan, Vec::new(), None);

@@ -66,7 +66,12 @@ pub(crate) fn is_never_null(plan: &Plan, column: usize, catalog: &Catalog) -> bo
 }
 
 pub(crate) fn has_at_most_one_row(plan: &Plan, catalog: &Catalog) -> bool {
-    is_unique(&pushdown::push(plan.clone(), Vec::new(), Movable::All), Vec::new(), catalog)
+    is_unique(&with_join_keys(plan), Vec::new(), catalog)
+}
+
+/// The same rows and columns as a plan fresh from the binder, in a form that shows what its joins match.
+pub(crate) fn with_join_keys(plan: &Plan) -> Plan {
+    pushdown::push(plan.clone(), Vec::new(), Movable::All)
 }
 
 /// Whether at most one row has any given values in the `fixed` columns.

@@ -13,12 +13,11 @@ mod join;
 mod prune;
 mod pushdown;
 mod sources;
-mod ties;
 
 use weir_plan::{Catalog, Plan};
 use weir_types::{Error, Result, SqlState, ViewId};
 
-pub(crate) use self::facts::{has_at_most_one_row, is_never_null};
+pub(crate) use self::facts::{has_at_most_one_row, is_never_null, with_join_keys};
 pub(crate) use self::join::key_condition;
 use self::prune::Ties;
 use self::pushdown::Movable;
@@ -27,11 +26,8 @@ use crate::algebra::truncate;
 use crate::limits::{self, Budget};
 
 /// A plan fresh from the binder, optimized.
-pub(crate) fn optimize(mut plan: Plan, budget: &Budget, catalog: &Catalog) -> Result<Plan> {
+pub(crate) fn optimize(plan: Plan) -> Result<Plan> {
     limits::check(&plan)?;
-    if budget.repeats_top_k() {
-        ties::spell_out(&mut plan, catalog);
-    }
     run(plan, Movable::All, Ties::Open)
 }
 

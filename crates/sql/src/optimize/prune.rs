@@ -10,7 +10,7 @@ use weir_plan::{JoinKey, Plan};
 
 use crate::algebra::{columns, compose, is_trivial};
 
-/// A top-k breaks ties by its whole row, so dropping a column can change which rows it keeps.
+/// A top-k breaks the ties that its order leaves by its whole row, so dropping a column can change its choice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ties {
     /// Nobody has seen the plan's rows, so any choice is right.
@@ -54,6 +54,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
     match plan {
         Plan::Table { .. } | Plan::View { .. } => Pruned { plan, kept: (0..width).collect() },
         Plan::Constant { rows, .. } => {
+            let needed = &rows.iter().fold(needed.clone(), |all, row| with_draws(all, row));
             let rows = rows.into_iter().map(|row| pick(row, needed)).collect();
             let plan = Plan::Constant { rows, width: needed.len() };
             Pruned { plan, kept: needed.iter().copied().collect() }
@@ -64,6 +65,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             Pruned { plan: input.plan.filter(predicate), ..input }
         }
         Plan::Project { input, exprs } => {
+            let needed = &with_draws(needed.clone(), &exprs);
             let exprs = pick(exprs, needed);
             let input = at_least(*input, &exprs.iter().flat_map(Expr::columns).collect(), ties);
             let exprs = exprs.iter().map(|expr| expr.map_columns(|c| input.place(c))).collect();
@@ -76,6 +78,10 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
         Plan::TopK { input, mut top } => {
             let input_width = input.width();
             top.numbering = top.numbering.filter(|_| needed.contains(&input_width));
+            // Which rows are kept makes no difference to how many.
+            if needed.is_empty() && !top.with_ties && !draws(&input) {
+                top.order.clear();
+            }
             let mut read: Columns = match ties {
                 Ties::Open => needed.range(..input_width).copied().collect(),
                 Ties::Settled => (0..input_width).collect(),
@@ -114,7 +120,21 @@ fn join(join: Plan, needed: &Columns, ties: Ties) -> Pruned {
     of_left.extend(residual.iter().flat_map(Expr::columns));
     of_left.extend(on.iter().flat_map(|key| [key.left, width + key.right]));
     let of_right = of_left.split_off(&width).into_iter().map(|column| column - width).collect();
-    let (left, right) = (exactly(*left, &of_left, ties), exactly(*right, &of_right, ties));
+    let (left, right) = match *right {
+        // Numbered rows are joined to themselves for `lag`. The planner must see that they still are.
+        Plan::Project { input, exprs } if matches!(*left, Plan::TopK { .. }) && input == left => {
+            let exprs = pick(exprs, &of_right);
+            let read = exprs.iter().flat_map(Expr::columns).chain(of_left.iter().copied());
+            let rows = at_least(*left, &read.collect(), ties);
+            let taken = |exprs: Vec<Expr>, kept: Columns| {
+                let exprs = exprs.iter().map(|expr| expr.map_columns(|c| rows.place(c))).collect();
+                Pruned { plan: project(rows.plan.clone(), exprs), kept: Vec::from_iter(kept) }
+            };
+            let own = of_left.iter().copied().map(Expr::Column).collect();
+            (taken(own, of_left), taken(exprs, of_right))
+        }
+        right => (exactly(*left, &of_left, ties), exactly(right, &of_right, ties)),
+    };
     let key = |k: &JoinKey| JoinKey { left: left.place(k.left), right: right.place(k.right), ..*k };
     let on = on.iter().map(key).collect();
     let mut kept = left.kept;
@@ -134,7 +154,7 @@ fn aggregate(
 ) -> Pruned {
     let wanted = needed.range(group.len()..).copied();
     let kept: Vec<usize> = (0..group.len()).chain(wanted.clone()).collect();
-    if kept.is_empty() {
+    if kept.is_empty() && !draws(&input) {
         return Pruned { plan: Plan::unit(), kept };
     }
     let aggregates = pick(aggregates, &wanted.map(|column| column - group.len()).collect());
@@ -152,6 +172,16 @@ fn aggregate(
     let group = group.iter().map(|&column| source(column)).collect();
     let aggregates = aggregates.iter().map(|aggregate| aggregate.map_columns(source)).collect();
     Pruned { plan: input.plan.aggregate(group, aggregates), kept }
+}
+
+/// A sequence moves on whether or not anything reads what was drawn.
+fn with_draws(mut needed: Columns, exprs: &[Expr]) -> Columns {
+    needed.extend((0..exprs.len()).filter(|&column| exprs[column].draws()));
+    needed
+}
+
+fn draws(plan: &Plan) -> bool {
+    plan.operators().flat_map(Plan::exprs).any(Expr::draws)
 }
 
 fn pick<T>(items: Vec<T>, wanted: &Columns) -> Vec<T> {
@@ -177,8 +207,17 @@ fn project(plan: Plan, exprs: Vec<Expr>) -> Plan {
     }
 }
 
-/// Two projections as one, unless something would be computed twice.
+/// Two projections as one, unless something would be computed twice, or a sequence used in another order.
 fn merge(above: &[Expr], below: &[Expr]) -> Option<Vec<Expr>> {
+    let uses_sequence = |expr: &Expr| expr.draws() || expr.reads_last_draw();
+    let before = Vec::from_iter((0..below.len()).filter(|&column| uses_sequence(&below[column])));
+    let after = above.iter().filter_map(|expr| match expr.as_column() {
+        Some(column) => before.contains(&column).then_some(Some(column)),
+        None => uses_sequence(expr).then_some(None),
+    });
+    if !after.take(before.len()).eq(before.iter().copied().map(Some)) {
+        return None;
+    }
     let mut uses = vec![0; below.len()];
     for expr in above {
         expr.visit(&mut |node| node.as_column().into_iter().for_each(|column| uses[column] += 1));

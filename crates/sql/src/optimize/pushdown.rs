@@ -62,8 +62,10 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
             (push(*input, below).aggregate(group, aggregates), above)
         }
         Plan::TopK { input, mut top } => {
-            let (below, mut above) =
-                split(predicates, |p| reads_only(p, |c| top.partition.contains(&c)));
+            // Only a test that passes or drops a partition whole leaves the same rows first.
+            let (below, mut above) = split(predicates, |p| {
+                reads_only(p, |c| top.partition.contains(&c)) && !p.tells_equals_apart()
+            });
             above.retain(|predicate| !limit_by_number(&mut top, input.width(), predicate));
             (push(*input, below).top_k(top), above)
         }

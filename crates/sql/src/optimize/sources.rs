@@ -7,7 +7,7 @@ use weir_plan::Plan;
 use weir_types::TableId;
 
 /// A column of a table.
-pub(super) type Source = (TableId, usize);
+type Source = (TableId, usize);
 
 /// The columns of tables that `plan` computes with or returns.
 pub(crate) fn columns_read(plan: &Plan) -> BTreeSet<Source> {

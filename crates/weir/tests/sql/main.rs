@@ -83,6 +83,7 @@ macro_rules! files {
 
 files!(
     aggregates,
+    chains,
     sequence,
     constraints,
     copy,
@@ -95,8 +96,10 @@ files!(
     sets,
     spellings,
     subqueries,
+    ties,
     time,
     transactions,
     types,
+    volatile,
     writes
 );

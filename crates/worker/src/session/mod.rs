@@ -233,7 +233,7 @@ impl Session {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
             }
-            Statement::CopyOut { query, format } => {
+            Statement::CopyOut { query, format, .. } => {
                 let rows = self.query(statement, input.params(), false, company).await?;
                 let (format, columns) = (format.clone(), query.columns.clone());
                 Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))

@@ -302,7 +302,7 @@ fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
 }
 
 fn draws_from_a_sequence(binding: &Binding) -> bool {
-    let operators = plan_of(&binding.statement).into_iter().flat_map(Plan::operators);
-    let mut exprs = operators.flat_map(Plan::exprs);
-    exprs.any(|expr| expr.contains(&|node| matches!(node, Expr::NextValue(_))))
+    let shared = binding.statement.shared().iter().map(|query| &query.plan);
+    let operators = shared.chain(plan_of(&binding.statement)).flat_map(Plan::operators);
+    operators.flat_map(Plan::exprs).any(Expr::draws)
 }

@@ -38,3 +38,10 @@ SELECT * FROM c LEFT JOIN LATERAL (SELECT 10 / y FROM b WHERE k = x ORDER BY 1 L
 SELECT sum((SELECT sum(10 / y) FROM b WHERE k = x)) FILTER (WHERE x < 5) FROM c;
 SELECT t.id, s.* FROM b t, LATERAL (SELECT sum(10 / y) FROM b WHERE k = t.k) s WHERE t.word = '7';
 SELECT (1, 2) IN ((SELECT 1, 2));
+-- In a filter, a condition that is NULL keeps the next from failing, as one that is false does.
+CREATE TABLE events (id int PRIMARY KEY, kind int, data jsonb);
+INSERT INTO events VALUES (1, 1, '{"type": "number", "value": "7"}'), (2, 2, '{"value": "hello"}');
+SELECT id FROM events WHERE data ->> 'type' = 'number' AND (data ->> 'value')::int > 5;
+SELECT id FROM events WHERE kind > 0 AND data ->> 'type' = 'number' AND (data ->> 'value')::int > 5;
+CREATE MATERIALIZED VIEW large AS SELECT id FROM events WHERE data ->> 'type' = 'number' AND (data ->> 'value')::int > 5;
+SELECT * FROM large;

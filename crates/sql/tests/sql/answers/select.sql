@@ -77,3 +77,7 @@ SELECT pg_typeof(sum(id)) FROM users;
 SELECT pg_typeof(unnest(tags)), pg_typeof(NULL) FROM users;
 SELECT (SELECT * FROM (SELECT 1 a) s), (SELECT u.* FROM (SELECT 1 b) u)::text, (VALUES (1)), (SELECT 1 AS c UNION SELECT 1);
 SELECT (1, 2) IN ((1, 2), NULL), (1, 2) IN ((1, 3), NULL), (1, 2) NOT IN (NULL), (1, 2) < NULL;
+-- An item of IN that names a column is compared on its own.
+SELECT x FROM (VALUES (0.1::real, 5.0)) v (x, other) WHERE x IN (0.1, other);
+-- The column of USING is that of the side which needs no cast.
+SELECT id FROM users JOIN (VALUES (1.00)) v (id) USING (id);

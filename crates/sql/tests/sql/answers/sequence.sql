@@ -52,3 +52,6 @@ INSERT INTO numbered (name) SELECT name FROM p ORDER BY name DESC RETURNING *;
 INSERT INTO numbered (name) SELECT t || 'x' FROM unnest(ARRAY['c', 'a', 'b']) t WHERE t NOT IN (SELECT name FROM p) RETURNING *;
 INSERT INTO numbered SELECT 100 + id, 'same', id FROM p ORDER BY name ON CONFLICT DO NOTHING RETURNING *;
 SELECT name, nextval('numbered_id_seq') FROM p ORDER BY name;
+-- An array keeps its order through a join, though the other side is the smaller.
+SELECT x FROM unnest(ARRAY[9, 3, 7, 1, 8, 2, 6, 4, 5]) x JOIN (VALUES (1), (2), (3)) known (id) ON id = x;
+SELECT x FROM unnest(ARRAY[9, 3, 7, 1, 8, 2, 6, 4, 5]) x JOIN (VALUES (1), (2), (3)) known (id) ON id = x LIMIT 2;
