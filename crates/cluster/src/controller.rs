@@ -12,7 +12,9 @@ use weir_types::{Position, ShardId};
 use crate::layout::Layout;
 use crate::report::{Reports, SILENCE};
 use crate::retention::Retention;
-use crate::{Adjustment, ClusterState, Command, Placement, Replica, Report, Status, WorkerId};
+use crate::{
+    Adjustment, ClusterState, Command, Connectivity, Placement, Replica, Report, Status, WorkerId,
+};
 
 /// A worker this far behind the median worker is down, although it reports.
 const STRAGGLING: Duration = Duration::from_secs(3);
@@ -62,6 +64,12 @@ impl Controller {
         self.reports.insert(report, now);
     }
 
+    /// Takes note that the voters have been allowed to drop the log up to `position`, perhaps by an
+    /// earlier leader.
+    pub fn observe_cut(&mut self, position: Position) {
+        self.retention.note_cut(position);
+    }
+
     /// What to append next, if anything. Call it about every 100 ms. Until the command shows in
     /// `state`, which must be committed, it is given again, and the repeat fails [`ClusterState::check`].
     pub fn tick(
@@ -108,7 +116,7 @@ impl Controller {
     pub fn status(&self, state: &ClusterState, committed: Position, now: Duration) -> Status {
         let overdue = self.mark_before(Duration::from_secs(2), now).or(self.marks.front());
         let expected = overdue.map_or(committed, |mark| mark.committed);
-        Status::new(state, &self.reports, committed, expected, now)
+        Status::new(state, &self.reports, committed, expected, self.retention.cut(), now)
     }
 
     fn mark(&mut self, placement: &Placement, committed: Position, now: Duration) {
@@ -148,7 +156,18 @@ impl Controller {
             .map(|(&worker, _)| worker)
             .collect();
         // When most are away the cause is common and will pass; the rest could not hold it all.
-        if lost.len() * 2 > workers.len() { BTreeSet::new() } else { lost }
+        // Members that died before they held anything are no sign of that.
+        let placement = &state.placement;
+        let has_lost_most_replicas = || {
+            let wanted = placement.attained_replication();
+            let left = placement.shards().map(|(_, replicas)| {
+                let left = replicas.iter().filter(|r| r.serving && !lost.contains(&r.worker));
+                left.take(wanted).count()
+            });
+            left.sum::<usize>() * 2 < wanted * usize::from(placement.shard_count())
+        };
+        let is_common = lost.len() * 2 > workers.len() && has_lost_most_replicas();
+        if is_common { BTreeSet::new() } else { lost }
     }
 
     fn membership(
@@ -162,6 +181,14 @@ impl Controller {
         let straggling = median_before(STRAGGLING).unwrap_or_default().min(median);
         let caught_up = median_before(CAUGHT_UP).unwrap_or(median).min(median);
         let is_fit = |report: &Report| report.progress.applied >= caught_up;
+        // A worker that reaches no other can do no job and serve no peer. But if many say that they
+        // are cut off, the network is at fault, and there is nobody better to turn to.
+        let is_cut_off = |report: &Report| report.connectivity == Connectivity::CutOff;
+        let members = placement.workers.values();
+        let reporting = members.filter_map(|member| self.reports.recent(&member.address, now));
+        let few_are_cut_off =
+            reporting.clone().filter(|report| is_cut_off(report)).count() * 2 < reporting.count();
+        let is_away = |report: &Report| report.stopping || (few_are_cut_off && is_cut_off(report));
 
         let mut adjustments = Vec::new();
         let mut known = BTreeSet::new();
@@ -169,7 +196,7 @@ impl Controller {
             let report = self.reports.recent(&member.address, now);
             let applied = report.map(|report| report.progress.applied);
             let silent = self.reports.silence(&member.address, now) >= SILENCE;
-            let away = silent || report.is_some_and(|report| report.stopping);
+            let away = silent || report.is_some_and(is_away);
             if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
             } else if !member.up && !away && report.is_some_and(is_fit) {
@@ -205,16 +232,17 @@ impl Controller {
         let mut durable = 0;
         for replica in &mut replicas {
             let report = self.reports.recent(placement.address(replica.worker), now);
-            let Some(progress) = report.map(|r| &r.progress).filter(|p| p.knows(replica)) else {
-                continue;
-            };
+            let Some(report) = report.filter(|r| r.progress.knows(replica)) else { continue };
+            let progress = &report.progress;
             if replica.serving && !progress.serves(shard, replica) {
                 replica.since = placement.version + 1;
             }
             replica.serving = progress.serves(shard, replica);
             let member = &placement.workers[&replica.worker];
-            let stays = !replica.leaving && member.up && !member.draining;
-            durable += usize::from(stays && progress.has_saved(shard, replica));
+            // The log is not cut past a worker that is up and flushing, so its copy stays good.
+            let stays = !replica.leaving && member.up && !member.draining && report.is_flushing();
+            durable +=
+                usize::from(stays && report.can_stand_in(shard, replica, self.retention.cut()));
         }
         if durable >= placement.replication() {
             replicas.retain(|replica| !replica.leaving);

@@ -135,8 +135,10 @@ pub enum Command {
         /// Applied in order.
         adjustments: Vec<Adjustment>,
     },
-    /// Moves every shard off a worker.
+    /// Moves every shard off a worker. It is refused if the others are too few to keep every replica.
     Drain(Address),
+    /// Likewise, but if the others are too few, each shard is to have fewer replicas.
+    Shrink(Address),
     /// Begins to replace a voter: see [`Roster`](crate::Roster).
     Vacate {
         /// The voter that is to count no more.

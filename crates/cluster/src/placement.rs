@@ -81,6 +81,9 @@ pub struct Placement {
     pub workers: BTreeMap<WorkerId, Member>,
     /// How many workers must be up before the shards are placed.
     pub initial_workers: u32,
+    /// The replication that shards have reached. Only [`shrink`](Self::shrink) lowers it, so no
+    /// drain, and no member's leaving, costs a shard a replica.
+    attained: usize,
     /// Every recent version is kept by somebody, so versions share what has not changed.
     shards: Vec<Arc<[Replica]>>,
     /// The workers that are up.
@@ -107,7 +110,21 @@ impl Placement {
 
     /// How many replicas each shard should have.
     pub fn replication(&self) -> usize {
-        self.workers.values().filter(|member| !member.draining).take(REPLICATION).count().max(1)
+        self.staying().take(REPLICATION).count().max(self.attained).max(1)
+    }
+
+    pub(crate) fn attained_replication(&self) -> usize {
+        self.attained
+    }
+
+    /// How many replicas must hold something for it to outlast any failure that `shard` itself would.
+    pub fn majority(&self, shard: ShardId) -> usize {
+        let serving = self.replicas(shard).iter().filter(|replica| replica.serving);
+        serving.take(REPLICATION).count().max(self.replication()) / 2 + 1
+    }
+
+    fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.workers.values().filter(|member| !member.draining)
     }
 
     /// The member at an address.
@@ -196,11 +213,26 @@ impl Placement {
     }
 
     pub(crate) fn check_drain(&self, address: &Address) -> Result<()> {
+        self.check_shrink(address)?;
+        let others = self.staying().filter(|member| member.address != *address).count();
+        let is_repeated = self.workers[&self.by_address[address]].draining;
+        if others < self.attained && !is_repeated {
+            let message = format!(
+                "without {address}, each shard would have only {others} of its {} replicas",
+                self.attained
+            );
+            return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .with_hint("Start another worker first, or else pass --fewer-replicas."));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_shrink(&self, address: &Address) -> Result<()> {
         if self.worker_at(address).is_none() {
             let message = format!("there is no worker at {address}");
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        if !self.workers.values().any(|member| !member.draining && member.address != *address) {
+        if self.staying().all(|member| member.address == *address) {
             let message = format!("no other worker could take the shards of {address}");
             return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
@@ -211,6 +243,11 @@ impl Placement {
         self.version += 1;
         let worker = self.worker_at(address).expect("the command was checked");
         self.member_mut(worker).draining = true;
+    }
+
+    pub(crate) fn shrink(&mut self, address: &Address) {
+        self.drain(address);
+        self.attained = self.attained.min(self.staying().count());
     }
 
     /// Voids what `workers` have reported of their shards so far.
@@ -238,15 +275,22 @@ impl Placement {
                 }
                 Adjustment::Place(shards) => {
                     self.shards = shards.iter().map(|replicas| replicas[..].into()).collect();
+                    shards.iter().for_each(|replicas| self.attain(replicas));
                 }
                 Adjustment::Assign(shard, replicas) => {
                     self.shards[usize::from(shard.0)] = replicas[..].into();
+                    self.attain(replicas);
                 }
             }
         }
         if !Arc::ptr_eq(&self.tree, &earlier_tree) {
             Arc::make_mut(&mut self.tree).rewire();
         }
+    }
+
+    fn attain(&mut self, replicas: &[Replica]) {
+        let serving = replicas.iter().filter(|replica| replica.serving).count();
+        self.attained = self.attained.max(serving.min(self.replication()));
     }
 
     fn set_up(&mut self, worker: WorkerId, up: bool) {

@@ -31,6 +31,8 @@ pub struct Report {
     pub drained: bool,
     /// Its store is waiting for space.
     pub disk_full: bool,
+    /// A flush of its store has taken far too long, and has not ended.
+    pub disk_stalled: bool,
     /// Whether other workers answer it.
     pub connectivity: Connectivity,
     /// How far its store has come.
@@ -63,6 +65,26 @@ pub struct Progress {
     pub serving: Vec<ShardId>,
     /// Those of them that it also holds in full at `durable`, in order.
     pub saved: Vec<ShardId>,
+    /// Those that it serves without the older rows of an index that reads rely on, in order.
+    pub lacking: Vec<ShardId>,
+    /// Its store is damaged, or has missed entries, and is to be replaced.
+    pub unsound: bool,
+}
+
+impl Report {
+    /// Whether what it has applied will soon be durable.
+    pub(crate) fn is_flushing(&self) -> bool {
+        !self.disk_stalled
+    }
+
+    /// Whether this worker could stand in for every other replica of `shard`, even after a power
+    /// loss. A flush is a copy only while the log, which may have been dropped up to `cut`, still
+    /// reaches back to it.
+    pub(crate) fn can_stand_in(&self, shard: ShardId, replica: &Replica, cut: Position) -> bool {
+        self.progress.has_saved(shard, replica)
+            && self.progress.durable >= cut
+            && self.progress.lacking.binary_search(&shard).is_err()
+    }
 }
 
 impl Progress {

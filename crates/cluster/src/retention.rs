@@ -3,6 +3,7 @@
 //! An entry may go only once a majority of the replicas of every shard hold it durably. On top of
 //! that rule there is slack: entries are kept for the slowest replica too, for as long as its
 //! worker would be waited for, so that a restart replays the log instead of copying its shards.
+//! A replica that is up and flushing is always waited for, since the cluster's health counts on it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +28,8 @@ struct Sample {
     at: Duration,
     on_majority: Position,
     on_all: Position,
+    /// On all the replicas that are up and flushing.
+    on_live: Position,
 }
 
 #[derive(Debug, Default)]
@@ -34,9 +37,20 @@ pub(crate) struct Retention {
     /// Oldest first, and reaching just past the patience.
     samples: VecDeque<Sample>,
     patience: Duration,
+    /// The highest that the limit is known to have been, under any leader.
+    cut: Position,
 }
 
 impl Retention {
+    /// The last position that some voter may have dropped.
+    pub(crate) fn cut(&self) -> Position {
+        self.cut
+    }
+
+    pub(crate) fn note_cut(&mut self, position: Position) {
+        self.cut = self.cut.max(position);
+    }
+
     pub(crate) fn observe(
         &mut self,
         placement: &Placement,
@@ -51,6 +65,7 @@ impl Retention {
         while self.samples.get(1).is_some_and(|second| second.at + self.patience <= now) {
             self.samples.pop_front();
         }
+        self.note_cut(self.limit(placement, reports, now));
     }
 
     /// The last position that may be dropped.
@@ -65,7 +80,8 @@ impl Retention {
         let overdue = before(self.patience).map_or(Position(0), |old| old.on_majority);
         let present = sample(placement, reports, now);
         let since_settled = self.samples.iter().filter(|s| s.at >= settled.at).chain([&present]);
-        since_settled.map(|s| s.on_majority.min(s.on_all.max(overdue))).min().unwrap_or_default()
+        let limits = since_settled.map(|s| s.on_majority.min(s.on_all.max(overdue)));
+        limits.min().unwrap_or_default().min(present.on_live)
     }
 }
 
@@ -84,5 +100,10 @@ fn sample(placement: &Placement, reports: &Reports, at: Duration) -> Sample {
     });
     let (on_majority, on_all) =
         floors.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1))).unwrap_or_default();
-    Sample { at, on_majority, on_all }
+    let up = placement.workers.values().filter(|member| member.up);
+    let live = up
+        .filter_map(|member| reports.recent(&member.address, at))
+        .filter(|report| report.is_flushing() && !report.progress.saved.is_empty());
+    let on_live = live.map(|report| report.progress.durable).min().unwrap_or(Position(u64::MAX));
+    Sample { at, on_majority, on_all, on_live }
 }

@@ -133,6 +133,7 @@ impl ClusterState {
                 expect(*base == self.placement.version, "the placement has changed")
             }
             Command::Drain(address) => self.placement.check_drain(address),
+            Command::Shrink(address) => self.placement.check_shrink(address),
             Command::Vacate { heir, .. } if self.placement.worker_at(heir).is_some() => {
                 Err(Error::new(SqlState::DUPLICATE_OBJECT, format!("{heir} is a worker")))
             }
@@ -234,7 +235,7 @@ impl ClusterState {
             Command::KeepUp(..) | Command::Rival(_) | Command::Abort(..) => EDIT_BYTES,
             Command::Publish(_) => self.outcomes.len() * ITEM_BYTES,
             Command::Reserve { .. } | Command::Restart { .. } => self.drawn.len() * ITEM_BYTES,
-            Command::Adjust { .. } | Command::Drain(_) => {
+            Command::Adjust { .. } | Command::Drain(_) | Command::Shrink(_) => {
                 let shards = usize::from(self.placement.shard_count());
                 (self.placement.workers.len() + shards) * 4 * ITEM_BYTES
             }
@@ -260,6 +261,7 @@ impl ClusterState {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
+            Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {

@@ -8,13 +8,13 @@ use weir_net::Address;
 use weir_types::Position;
 
 use crate::report::Reports;
-use crate::{ClusterState, Connectivity, Placement, WorkerId};
+use crate::{ClusterState, Connectivity, Member, Placement, Report, WorkerId};
 
 /// What `weir status` shows of the workers and shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// Every member is up, caught up, in touch with the others and able to write to its disk, and every
-    /// shard is fully replicated.
+    /// shard is fully replicated: each replica has every index, and could come back from its disk.
     pub healthy: bool,
     /// Why the cluster is not healthy.
     pub problems: Vec<String>,
@@ -47,6 +47,12 @@ pub struct WorkerStatus {
     pub draining: bool,
     /// Whether its store is waiting for space.
     pub disk_full: bool,
+    /// Whether a flush of its store does not end.
+    pub disk_stalled: bool,
+    /// Whether its store is damaged or out of date, and has yet to be replaced.
+    pub unsound: bool,
+    /// How many of its shards still lack the older rows of an index.
+    pub indexing: usize,
     /// Whether it reaches the voters, but no other worker.
     pub cut_off: bool,
     /// A worker that is up and does not answer it, unless one of the two is cut off.
@@ -66,6 +72,9 @@ impl WorkerStatus {
     fn faults(&self) -> impl Iterator<Item = String> {
         let faults = [
             self.disk_full.then(|| "has a full disk".to_owned()),
+            (self.disk_stalled && !self.disk_full).then(|| "has a stalled disk".to_owned()),
+            self.unsound.then(|| "has a damaged or outdated store".to_owned()),
+            (self.indexing > 0).then(|| format!("lacks an index of {} shards", self.indexing)),
             self.cut_off.then(|| "is cut off from the other workers".to_owned()),
             self.cannot_reach.as_ref().map(|peer| format!("cannot reach worker {peer}")),
         ];
@@ -80,12 +89,13 @@ impl Status {
         self.problems.push(problem.into());
     }
 
-    /// A worker that has not applied `expected` is behind.
+    /// A worker that has not applied `expected` is behind. The log may be gone up to `cut`.
     pub(crate) fn new(
         state: &ClusterState,
         reports: &Reports,
         position: Position,
         expected: Position,
+        cut: Position,
         now: Duration,
     ) -> Self {
         let placement = &*state.placement;
@@ -110,7 +120,7 @@ impl Status {
         status.problems.extend(status.workers.iter().flat_map(WorkerStatus::faults));
         status.healthy = status.problems.is_empty();
         status.check_workers(placement, reports, expected, now);
-        status.check_shards(placement, reports, now);
+        status.check_shards(placement, reports, cut, now);
         status
     }
 
@@ -123,12 +133,12 @@ impl Status {
     ) {
         for member in placement.workers.values() {
             let address = &member.address;
-            match reports.recent(address, now).map(|r| r.progress.applied) {
+            match reports.recent(address, now).map(|report| (report, report.progress.applied)) {
                 None => {
                     let seconds = reports.silence(address, now).as_secs();
                     self.add_problem(format!("worker {address} has not reported for {seconds} s"));
                 }
-                Some(applied) if !member.up || applied < expected => {
+                Some((report, applied)) if !keeps_up(member, report) || applied < expected => {
                     let behind = self.position.0.saturating_sub(applied.0);
                     self.add_problem(format!(
                         "worker {address} is catching up, {behind} entries behind"
@@ -139,15 +149,22 @@ impl Status {
         }
     }
 
-    fn check_shards(&mut self, placement: &Placement, reports: &Reports, now: Duration) {
+    fn check_shards(
+        &mut self,
+        placement: &Placement,
+        reports: &Reports,
+        cut: Position,
+        now: Duration,
+    ) {
         let wanted = placement.replication();
         let mut by_copies: BTreeMap<usize, usize> = BTreeMap::new();
         for (shard, replicas) in placement.shards() {
             let sound = replicas.iter().filter(|replica| {
-                let report = reports.recent(placement.address(replica.worker), now);
+                let member = &placement.workers[&replica.worker];
                 replica.serving
-                    && placement.is_up(replica.worker)
-                    && report.is_some_and(|report| report.progress.has_saved(shard, replica))
+                    && reports.recent(&member.address, now).is_some_and(|report| {
+                        keeps_up(member, report) && report.can_stand_in(shard, replica, cut)
+                    })
             });
             *by_copies.entry(sound.count()).or_default() += 1;
         }
@@ -159,6 +176,11 @@ impl Status {
     }
 }
 
+/// A worker that is cut off is down for that alone, which is a problem of its own.
+fn keeps_up(member: &Member, report: &Report) -> bool {
+    member.up || report.connectivity == Connectivity::CutOff
+}
+
 fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<WorkerStatus> {
     let mut counts: BTreeMap<(WorkerId, bool), usize> = BTreeMap::new();
     for replica in placement.shards().flat_map(|(_, replicas)| replicas) {
@@ -167,7 +189,8 @@ fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<Worke
     let count = |worker, serving| counts.get(&(worker, serving)).copied().unwrap_or(0);
     let connectivity = |address| reports.recent(address, now).map(|report| &report.connectivity);
     let statuses = placement.workers.iter().map(|(&worker, member)| {
-        let progress = reports.last(&member.address);
+        let (progress, recent) =
+            (reports.last(&member.address), reports.recent(&member.address, now));
         // A peer that is silent or cut off is a problem of its own, and not of those that miss it.
         let cannot_reach = match connectivity(&member.address) {
             Some(Connectivity::Lost(peer))
@@ -182,7 +205,10 @@ fn workers(placement: &Placement, reports: &Reports, now: Duration) -> Vec<Worke
             zone: member.zone.clone(),
             up: member.up,
             draining: member.draining,
-            disk_full: reports.recent(&member.address, now).is_some_and(|report| report.disk_full),
+            disk_full: recent.is_some_and(|report| report.disk_full),
+            disk_stalled: recent.is_some_and(|report| report.disk_stalled),
+            unsound: recent.is_some_and(|report| report.progress.unsound),
+            indexing: recent.map_or(0, |report| report.progress.lacking.len()),
             cut_off: connectivity(&member.address) == Some(&Connectivity::CutOff),
             cannot_reach,
             applied: progress.map_or(Position(0), |progress| progress.applied),

@@ -263,9 +263,24 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
     }
 }
 
-/// Moves every shard off `worker`, and waits, without limit, until it holds none.
+/// Moves every shard off `worker`, and waits, without limit, until it holds none. It is refused
+/// if the other workers are too few to keep every replica.
 pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
-    let begin = || command(endpoint, voters, Command::Drain(worker.clone()));
+    empty(endpoint, voters, worker, Command::Drain).await
+}
+
+/// Like [`drain`], but if the other workers are too few, each shard is left with fewer replicas.
+pub async fn shrink(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
+    empty(endpoint, voters, worker, Command::Shrink).await
+}
+
+async fn empty(
+    endpoint: &Endpoint,
+    voters: &[Address],
+    worker: Address,
+    how: fn(Address) -> Command,
+) -> Result<()> {
+    let begin = || command(endpoint, voters, how(worker.clone()));
     begin().await?;
     loop {
         if let Some(cluster) = status(endpoint, voters).await.cluster {

@@ -93,9 +93,25 @@ fn about_workers(cluster: &Status) -> Vec<String> {
     let having = |condition: fn(&WorkerStatus) -> bool| {
         Vec::from_iter(cluster.workers.iter().filter(|w| condition(w)).map(|w| &w.address))
     };
-    let down = having(|worker| !worker.up && !worker.disk_full);
+    let down = having(|worker| !worker.up && !worker.disk_full && !worker.cut_off);
     let isolated = having(|worker| worker.cut_off || worker.cannot_reach.is_some());
+    let stalled = having(|worker| worker.disk_stalled && !worker.disk_full);
+    let unsound = having(|worker| worker.unsound);
     let mut advice = Vec::new();
+    if !stalled.is_empty() {
+        advice.push(format!(
+            "Check the disk of worker {}, and read its log. If the disk has failed, start the worker \
+             on another, with an empty --dir. Stop no other worker meanwhile.",
+            list(&stalled)
+        ));
+    }
+    if !unsound.is_empty() {
+        advice.push(format!(
+            "Worker {} is replacing its store. Keep every worker running, and delete nothing. If it \
+             lasts, read its log: it needs its peers, and room for a second copy of its store.",
+            list(&unsound)
+        ));
+    }
     if !isolated.is_empty() {
         advice.push(format!(
             "Check the network and the firewalls between worker {} and the other workers: each must \
@@ -113,6 +129,8 @@ fn about_workers(cluster: &Status) -> Vec<String> {
     }
     if cluster.workers.iter().any(|worker| worker.up && worker.copying > 0) {
         advice.push("Shards are being copied. Stop no worker until that is done.".into());
+    } else if cluster.workers.iter().any(|worker| worker.indexing > 0) {
+        advice.push("An index is being filled. Stop no worker until that is done.".into());
     }
     advice
 }

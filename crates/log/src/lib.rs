@@ -19,7 +19,7 @@ mod stream;
 mod voter;
 
 pub use admin::{
-    LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, status,
+    LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
 pub use protocol::{MAX_SUBMISSION_BYTES, Refusal};

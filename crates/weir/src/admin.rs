@@ -184,13 +184,26 @@ pub struct Drain {
     /// The worker, by the address that `weir status` shows.
     #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
     worker: Address,
+    /// Go on even if too few workers are left to keep every replica.
+    #[arg(long)]
+    fewer_replicas: bool,
 }
 
 impl Drain {
     pub async fn run(self) -> Result<()> {
         let client = self.voters.client()?;
-        let drain = weir_log::drain(&client.endpoint, client.voters, self.worker.clone());
-        client.explaining(async { Ok(drain.await?) }).await?;
+        let (endpoint, worker) = (&client.endpoint, self.worker.clone());
+        let drain = async {
+            match self.fewer_replicas {
+                true => weir_log::shrink(endpoint, client.voters, worker).await,
+                false => weir_log::drain(endpoint, client.voters, worker).await,
+            }
+        };
+        let with_hint = |error: weir_types::Error| match &error.hint {
+            Some(hint) => anyhow::anyhow!("{error}. {hint}"),
+            None => error.into(),
+        };
+        client.explaining(async { drain.await.map_err(with_hint) }).await?;
         out!("{} holds no shards, and can be stopped", self.worker)?;
         Ok(())
     }
@@ -218,8 +231,8 @@ impl fmt::Display for Overview<'_> {
         writeln!(f, "\n{:<24} STATE     ZONE          APPLIED  SHARDS  COPYING", "WORKER")?;
         for worker in &cluster.workers {
             let state = match (worker.up, worker.draining) {
-                (false, _) => "down",
                 _ if worker.cut_off => "cut off",
+                (false, _) => "down",
                 (true, true) => "draining",
                 (true, false) => "up",
             };

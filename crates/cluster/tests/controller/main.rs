@@ -1,5 +1,6 @@
 //! The controller and the placement, driven through pretend workers.
 
+mod copies;
 mod properties;
 mod rig;
 
@@ -125,9 +126,11 @@ fn a_drained_worker_is_emptied_and_leaves_when_it_stops() {
 #[test]
 fn the_last_worker_cannot_be_drained() {
     let mut rig = Rig::new(&["a"; 2]);
-    rig.commit(&Command::Drain(address(0)));
-    assert!(rig.state.check(&Command::Drain(address(1))).is_err());
-    assert!(rig.state.check(&Command::Drain(address(7))).is_err());
+    rig.commit(&Command::Shrink(address(0)));
+    for drain in [Command::Drain, Command::Shrink] {
+        assert!(rig.state.check(&drain(address(1))).is_err());
+        assert!(rig.state.check(&drain(address(7))).is_err());
+    }
 }
 
 #[test]
@@ -135,7 +138,7 @@ fn draining_the_only_live_worker_keeps_every_replica() {
     let mut rig = Rig::new(&["a"; 2]);
     rig.worker(1).silent = true;
     rig.run_ms(60_000);
-    rig.commit(&Command::Drain(address(0)));
+    rig.commit(&Command::Shrink(address(0)));
     rig.run_ms(10_000);
     assert_eq!(rig.loads(), [32, 32]);
 }
@@ -222,6 +225,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         stopping: false,
         drained: false,
         disk_full: false,
+        disk_stalled: false,
         connectivity: Default::default(),
         progress,
     };

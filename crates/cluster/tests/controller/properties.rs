@@ -136,6 +136,9 @@ proptest! {
                 Event::Drain(n) if rig.state.check(&Command::Drain(address(n % count))).is_ok() => {
                     rig.commit(&Command::Drain(address(n % count)));
                 }
+                Event::Drain(n) if rig.state.check(&Command::Shrink(address(n % count))).is_ok() => {
+                    rig.commit(&Command::Shrink(address(n % count)));
+                }
                 Event::Drain(_) => {}
                 Event::Elect => rig.elect(),
             }

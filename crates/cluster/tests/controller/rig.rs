@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_cluster::{
-    Adjustment, ClusterState, Command, Controller, Placement, Progress, Report, Status,
+    Adjustment, ClusterState, Command, Connectivity, Controller, Placement, Progress, Report,
+    Status,
 };
 use weir_net::Address;
 use weir_types::{Position, ShardId};
@@ -21,6 +22,11 @@ pub struct Worker {
     pub drained: bool,
     /// It reports, but applies nothing.
     pub stuck: bool,
+    /// It applies, but no flush ends.
+    pub stalled: bool,
+    pub connectivity: Connectivity,
+    /// Each step of this doubles the time between its flushes.
+    pub slowness: u32,
     incarnation: i64,
     /// How many ticks each of its shards still needs.
     copies: BTreeMap<ShardId, u32>,
@@ -145,7 +151,8 @@ impl Rig {
                     stopping: worker.stopping,
                     drained: worker.drained,
                     disk_full: false,
-                    connectivity: Default::default(),
+                    disk_stalled: worker.stalled,
+                    connectivity: worker.connectivity.clone(),
                     progress,
                 },
                 self.now,
@@ -212,7 +219,7 @@ impl Worker {
         progress.serving =
             self.copies.iter().filter(|(_, left)| **left == 0).map(|(s, _)| *s).collect();
         progress.saved.retain(|shard| progress.serving.contains(shard));
-        if committed.0.is_multiple_of(FLUSH_TICKS) {
+        if committed.0.is_multiple_of(FLUSH_TICKS << self.slowness) && !self.stalled {
             (progress.durable, progress.saved) = (committed, progress.serving.clone());
         }
     }

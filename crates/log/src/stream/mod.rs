@@ -125,6 +125,7 @@ impl Stream {
             stopping: false,
             drained: false,
             disk_full: false,
+            disk_stalled: false,
             connectivity: Connectivity::Good,
             progress,
         };
@@ -281,6 +282,11 @@ impl Stream {
     /// Sets whether the leader is told that this worker's store is waiting for space.
     pub fn report_disk_full(&self, is_full: bool) {
         self.0.news.lock().own.disk_full = is_full;
+    }
+
+    /// Sets whether the leader is told that a flush of this worker's store does not end.
+    pub fn report_disk_stalled(&self, is_stalled: bool) {
+        self.0.news.lock().own.disk_stalled = is_stalled;
     }
 
     /// Whether other workers are up, and for some seconds none has answered this one.

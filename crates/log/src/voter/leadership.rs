@@ -128,11 +128,10 @@ impl Leadership {
         let applied = self.member.ledger.applied();
         let is_sure = self.proofs.any_within(IN_TOUCH) && applied.id.leader_id == self.id;
         is_sure.then(|| {
-            self.controller.lock().status(
-                &applied.state,
-                applied.position(),
-                self.elected.elapsed(),
-            )
+            let released = self.member.ledger.released();
+            let mut controller = self.controller.lock();
+            controller.observe_cut(released);
+            controller.status(&applied.state, applied.position(), self.elected.elapsed())
         })
     }
 
@@ -226,8 +225,9 @@ impl Leadership {
     fn tick(&self) -> Option<Submission> {
         let applied = Some(self.member.ledger.applied()).filter(|a| a.id.leader_id == self.id)?;
         let (state, now) = (&applied.state, self.elected.elapsed());
-        let busy = self.mean_busy();
+        let (busy, released) = (self.mean_busy(), self.member.ledger.released());
         let mut controller = self.controller.lock();
+        controller.observe_cut(released);
         let command = controller.tick(state, applied.position(), now);
         let policy = Policy {
             interval: pace::interval(state.placement.up_workers().len() as u32, busy),

@@ -51,6 +51,7 @@ struct Notes {
     /// Candidates for the next base, oldest first.
     checkpoints: VecDeque<(Instant, Checkpoint)>,
     floor: Position,
+    highest_floor: Position,
 }
 
 /// The proposal in `entry`, unless it is Raft's own blank or has slipped to another position.
@@ -78,6 +79,11 @@ impl Ledger {
     /// The last position that has been dropped.
     pub fn truncated(&self) -> Position {
         Position(self.0.storage.contents().purged.map_or(0, |purged| purged.index))
+    }
+
+    /// The last position that any voter may have dropped.
+    pub fn released(&self) -> Position {
+        self.truncated().max(self.0.notes.lock().highest_floor)
     }
 
     /// While this is held, nothing more is applied.
@@ -159,6 +165,7 @@ impl Notes {
             Some(proposal) => self.floor = proposal.floor,
             None => _ = self.blanks.insert(applied.position(), Encoded::of(entry)),
         }
+        self.highest_floor = self.highest_floor.max(self.floor);
         if self.checkpoints.back().is_none_or(|(at, _)| at.elapsed() >= CHECKPOINT_INTERVAL) {
             if self.checkpoints.len() == MAX_CHECKPOINTS {
                 self.checkpoints.remove(MAX_CHECKPOINTS / 2);

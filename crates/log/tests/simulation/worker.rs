@@ -78,6 +78,7 @@ impl Worker {
             placement: placement.version,
             serving,
             saved,
+            ..Progress::default()
         });
     }
 

@@ -106,6 +106,7 @@ impl Writer {
             placement: self.state.placement.version,
             serving: self.serving().collect(),
             saved: self.holdings.saved().filter(|_| sound).collect(),
+            ..Progress::default()
         }
     }
 

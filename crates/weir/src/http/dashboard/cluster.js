@@ -9,7 +9,7 @@ const history = new History();
 let before = { at: 0, workers: new Map() };
 
 const state = (worker) =>
-  !worker.up ? "down" : worker.cut_off ? "isolated" : worker.draining ? "draining" : worker.copying ? "copying" : worker.fresh === false ? "stale" : "up";
+  worker.cut_off ? "isolated" : !worker.up ? "down" : worker.draining ? "draining" : worker.copying ? "copying" : worker.fresh === false ? "stale" : "up";
 const number = (title, field, show = count) => ({ title, value: (row) => row[field], show, numeric: true });
 const address = { title: "Address", value: (node) => node.address };
 const exact = (n) => n.toLocaleString("en");
