@@ -5,6 +5,7 @@
 //! before it arrived, and can still be given one that has since moved away.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -171,8 +172,10 @@ impl History {
     pub fn forget(&self) {
         let mut versions = self.versions.write();
         let old = versions.recent.len().saturating_sub(1);
-        versions.recent.drain(..old);
-        versions.kept.clear();
+        let forgotten = (Vec::from_iter(versions.recent.drain(..old)), take(&mut versions.kept));
+        // The last snapshot of a store that has been replaced closes it, and deletes its files.
+        drop(versions);
+        drop(forgotten);
     }
 
     pub fn len(&self) -> usize {

@@ -6,25 +6,39 @@
 //!
 //! What is copied must be flushed and compacted, on a disk that clients' reads, and perhaps a
 //! voter's fsyncs, are waiting for. So while there are clients, copies yield as backfills do.
+//!
+//! No copy is destroyed before its replacement exists. A damaged store may have the only readable copy
+//! of its other rows, so it goes on following the stream and answering while it is *rewritten*: a
+//! successor is filled beside it, from itself where it can be read and from peers where it cannot.
+//! That ends as long as each row can be read on some replica, even if all of them are damaged.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
+use weir_cluster::Progress;
 use weir_net::Address;
-use weir_types::ShardId;
+use weir_types::{IndexId, ShardId};
 
-use crate::Backfills;
+use crate::engine::EngineError;
 use crate::holdings::Holding;
 use crate::messages::{CopyPage, Inventory};
+use crate::read::RawPage;
+use crate::server::{BACKGROUND, Server};
 use crate::store::Replica;
-use crate::writer::Writer;
+use crate::writer::{Condition, Writer};
+use crate::{Backfills, keys};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The wait after a replacement of the store has failed, or has got stuck.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How often a page is asked for again before a peer is taken not to have it.
+const READ_RETRIES: u32 = 5;
 
 /// Enough to overlap one shard's round trips with another's writes.
 const CONCURRENT_COPIES: usize = 2;
@@ -35,7 +49,8 @@ const FULL_RATE: f32 = 64e6;
 const LEAST_RATE: f32 = 8e6;
 
 /// Runs for the life of the node.
-pub async fn run(replica: Arc<Replica>, backfills: Backfills) {
+pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
+    let mut rewrite = None;
     loop {
         let copying: Vec<ShardId> = {
             let writer = replica.writer.lock().await;
@@ -46,57 +61,224 @@ pub async fn run(replica: Arc<Replica>, backfills: Backfills) {
         stream::iter(copying)
             .for_each_concurrent(CONCURRENT_COPIES, |shard| copy(&replica, shard, &backfills))
             .await;
+        if let Some(error) = server.take_corruption().or_else(|| replica.engine.take_damage()) {
+            replica.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
+        }
+        match replace_unsound_store(&replica, &mut rewrite, &backfills).await {
+            Ok(false) => {}
+            Ok(true) => {
+                // Whatever was found meanwhile was in the old store.
+                server.take_corruption();
+                replica.rebuilds.inc();
+            }
+            Err(error) => {
+                tracing::error!(%error, "could not replace the store; trying again");
+                let engine = replica.engine.clone();
+                replica.host.blocking(move || engine.abandon_successor()).await;
+                sleep(RETRY_AFTER).await;
+            }
+        }
         sleep(CHECK_INTERVAL).await;
     }
 }
 
 /// Copies until the shard is whole or no longer wanted, or until no peer gives the next page.
 async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
-    for peer in peers(replica, shard) {
-        loop {
+    let peers = peers(replica, shard);
+    // How many peers in a row have given nothing. Each may be damaged in another place. An index that
+    // one lacks is done without, and filled later, only when none of them has given it.
+    let mut failures = 0;
+    for peer in peers.iter().cycle() {
+        while failures < 2 * peers.len() {
             let began = Instant::now();
             let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
-            let reply =
-                replica.endpoint.call(&peer, CopyPage { at, shard, from }, CALL_TIMEOUT).await;
-            let page = reply.ok().and_then(Result::ok);
-            let size = page.as_ref().map(|page| {
-                let bytes = page.rows.iter().map(|(key, row)| key.len() + row.len());
-                (page.rows.len() as u64, bytes.sum::<usize>())
-            });
+            let mut page = ask(replica, peer, CopyPage { at, shard, from: from.clone() }).await;
+            if failures < peers.len() {
+                page = page.and_then(|page| before_lack(replica, page, shard, &from));
+            }
+            let size = page.as_ref().map(|page| (page.rows.len() as u64, page.bytes()));
             replica.write(move |writer| writer.finish_page(shard, page)).await;
             let Some((rows, bytes)) = size else { break };
+            failures = 0;
             replica.rows_copied.inc_by(rows);
-            let has_spare = replica.stream.head().state.placement.live_replicas(shard).count() > 1;
-            if has_spare && backfills.share() < 1.0 {
-                let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE);
-                let due = Duration::from_secs_f32((bytes * CONCURRENT_COPIES) as f32 / rate);
-                sleep_until(began + due).await;
+            if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
+                yield_to_clients(backfills, began, bytes * CONCURRENT_COPIES).await;
             }
+        }
+        failures += 1;
+        if failures >= 2 * peers.len() {
+            return;
         }
     }
 }
 
-/// Empties a disk that is stale or damaged, once every shard on it is safe on a peer. Until then
-/// it may be the last copy of something, and is left alone. Tells whether it was emptied.
-pub async fn replace_unsound_disk(replica: &Replica) -> bool {
-    let writer = replica.writer.lock().await;
-    let Some(since) = writer.unsound_since() else { return false };
-    let mut at_risk: BTreeSet<ShardId> = writer.holdings().whole().collect();
-    drop(writer);
-    let peers: BTreeSet<Address> =
-        at_risk.iter().flat_map(|&shard| peers(replica, shard)).collect();
-    let ask = |peer| replica.endpoint.call(peer, Inventory, CALL_TIMEOUT);
-    // An unsound store says that it has saved nothing, so two of them cannot each rely on the
-    // other. One that is far behind does not count, since the log may have left it behind too.
-    for progress in join_all(peers.iter().map(ask)).await.into_iter().flatten() {
-        at_risk.retain(|shard| progress.applied < since || !progress.saved.contains(shard));
+/// What a page has before the first index that it lacks and reads rely on, if that is anything.
+fn before_lack(replica: &Replica, page: RawPage, shard: ShardId, from: &[u8]) -> Option<RawPage> {
+    let head = replica.stream.head();
+    let lacked = page.lacking.iter().find(|&&index| !head.state.is_backfilling(index));
+    let Some(start) = lacked.map(|&index| keys::shard_prefix(index, shard)) else {
+        return Some(page);
+    };
+    (from < &start[..]).then(|| page.until(shard, &start))
+}
+
+async fn ask(replica: &Replica, peer: &Address, request: CopyPage) -> Option<RawPage> {
+    replica.endpoint.call(peer, request, CALL_TIMEOUT).await.ok()?.ok()
+}
+
+async fn yield_to_clients(backfills: &Backfills, began: Instant, bytes: usize) {
+    if backfills.share() < 1.0 {
+        let rate = (FULL_RATE * backfills.share()).max(LEAST_RATE);
+        sleep_until(began + Duration::from_secs_f32(bytes as f32 / rate)).await;
     }
-    if !at_risk.is_empty() {
-        return false;
+}
+
+/// What a rewrite has yet to do: shards of indexes, each with the key that it has reached.
+type Rewrite = Vec<((IndexId, ShardId), Bytes)>;
+
+/// Does what can be done now towards replacing a store that is damaged or stale, and tells whether it
+/// has been replaced. After an error there is no `rewrite`.
+async fn replace_unsound_store(
+    replica: &Replica,
+    rewrite: &mut Option<Rewrite>,
+    backfills: &Backfills,
+) -> Result<bool, EngineError> {
+    let condition = replica.writer.lock().await.condition();
+    if condition == Condition::Damaged && rewrite.is_none() {
+        let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
+        let parts = replica.write(Writer::begin_rewrite).await?;
+        *rewrite = parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect());
+    }
+    if let Some(parts) = rewrite.take() {
+        let mut left = Rewrite::new();
+        for (part, from) in parts {
+            let stuck_at = rewrite_part(replica, part, from, backfills).await?;
+            left.extend(stuck_at.map(|from| (part, from)));
+        }
+        if !left.is_empty() {
+            *rewrite = Some(left);
+            sleep(RETRY_AFTER).await;
+            return Ok(false);
+        }
+        let _no_flush = replica.flushing.lock().await;
+        replica.write(Writer::finish_rewrite).await?;
+        tracing::warn!("the damaged store has been rewritten");
+        return Ok(true);
+    }
+    if condition == Condition::Sound || !is_dispensable(replica, backfills).await {
+        return Ok(false);
     }
     tracing::warn!("emptying the store, to copy its shards from peers");
-    replica.write(Writer::start_over).await;
-    replica.rebuilds.inc();
+    let _no_flush = replica.flushing.lock().await;
+    replica.write(Writer::start_over).await.map(|()| true)
+}
+
+/// Gives the successor one shard of one index, from this disk where that can be read and otherwise
+/// from a peer. If no replica has some row, it stops there and gives its key.
+async fn rewrite_part(
+    replica: &Replica,
+    (index, shard): (IndexId, ShardId),
+    mut from: Bytes,
+    backfills: &Backfills,
+) -> Result<Option<Bytes>, EngineError> {
+    let prefix = keys::shard_prefix(index, shard);
+    while from.starts_with(&prefix) {
+        let began = Instant::now();
+        let begun = replica.writer.lock().await.begin_rewritten_page((index, shard));
+        let Some((at, disk)) = begun else { break };
+        let start = from.clone();
+        let read = move || {
+            let (mut page, mut budget) = (RawPage::default(), BACKGROUND);
+            page.read(&*disk, &prefix, &start, &mut budget).ok().map(|()| page)
+        };
+        let mut page = replica.host.blocking(read).await;
+        let mut peers = peers(replica, shard).into_iter();
+        while let (None, Some(peer)) = (&page, peers.next()) {
+            page = ask(replica, &peer, CopyPage { at, shard, from: from.clone() }).await;
+            page.take_if(|page| page.lacking.contains(&index));
+            page.iter_mut().for_each(|page| page.rows.retain(|(key, _)| key.starts_with(&prefix)));
+        }
+        let finish =
+            move |writer: &mut Writer| (writer.finish_rewritten_page(shard, page.as_ref()), page);
+        let (is_written, page) = replica.write(finish).await;
+        let (true, Some(page)) = (is_written?, page) else {
+            tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");
+            return Ok(Some(from));
+        };
+        yield_to_clients(backfills, began, page.bytes()).await;
+        from = page.resume.unwrap_or_default();
+    }
+    Ok(None)
+}
+
+/// Whether an unsound store may be emptied before anything has taken its place.
+///
+/// One that the log has left behind can never be a copy again, so a peer's word is enough. Any other
+/// may have the only readable copy of some rows. It goes only if all the other replicas of its shards
+/// are sound, and have just read them through.
+async fn is_dispensable(replica: &Replica, backfills: &Backfills) -> bool {
+    let writer = replica.writer.lock().await;
+    let Some(since) = writer.unsound_since() else { return false };
+    let is_left_behind = writer.is_left_behind();
+    let shards = Vec::from_iter(writer.holdings().whole());
+    drop(writer);
+    let holders = Vec::from_iter(shards.into_iter().map(|shard| (shard, peers(replica, shard))));
+    let are_vouched_for = async || {
+        let all: BTreeSet<&Address> = holders.iter().flat_map(|(_, peers)| peers).collect();
+        let ask = async |peer| {
+            Some((peer, replica.endpoint.call(peer, Inventory, CALL_TIMEOUT).await.ok()?))
+        };
+        let inventories =
+            BTreeMap::from_iter(join_all(all.into_iter().map(ask)).await.into_iter().flatten());
+        holders.iter().all(|(shard, peers)| {
+            // An unsound store says that it has saved nothing, so two of them cannot each rely on the
+            // other. One that is far behind does not count, since the log may have left it behind too.
+            let mut saved = peers.iter().map(|peer| {
+                inventories.get(peer).filter(|it| it.applied >= since && it.saved.contains(shard))
+            });
+            match is_left_behind {
+                true => saved.any(|progress| progress.is_some()),
+                false => {
+                    let is_full =
+                        |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
+                    !peers.is_empty() && saved.all(|progress| progress.is_some_and(is_full))
+                }
+            }
+        })
+    };
+    if !are_vouched_for().await {
+        return false;
+    }
+    for (shard, peers) in holders.iter().filter(|_| !is_left_behind) {
+        let reads = peers.iter().map(|peer| reads_through(replica, peer, *shard, backfills));
+        if join_all(reads).await.contains(&false) {
+            return false;
+        }
+    }
+    is_left_behind || are_vouched_for().await
+}
+
+async fn reads_through(
+    replica: &Replica,
+    peer: &Address,
+    shard: ShardId,
+    backfills: &Backfills,
+) -> bool {
+    let (mut next, mut failures) = (Some(Bytes::new()), 0);
+    while let Some(from) = next.clone() {
+        let (began, at) = (Instant::now(), replica.history.applied());
+        match ask(replica, peer, CopyPage { at, shard, from }).await {
+            Some(page) => {
+                yield_to_clients(backfills, began, page.bytes() * CONCURRENT_COPIES).await;
+                (next, failures) = (page.resume, 0);
+            }
+            None if failures == READ_RETRIES => return false,
+            None => {
+                failures += 1;
+                sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
     true
 }
 

@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const INLINE: Budget = Budget::new(1024, 128 << 10, fuel::SLICE);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 /// These pages hold up a follower while they are written.
-const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
+pub const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
 /// An inline read that takes longer has waited for the disk, or else for a busy processor. Sending
 /// reads to other threads would only make that busier, so it takes two in close succession.
@@ -90,7 +90,9 @@ impl Server {
     pub fn note(&self, error: EngineError) {
         match error {
             EngineError::Corrupt(_) => *self.corruption.lock() = Some(error),
-            EngineError::Failed(_) => tracing::warn!(%error, "a read failed"),
+            EngineError::Full(_) | EngineError::Failed(_) => {
+                tracing::warn!(%error, "a read failed")
+            }
         }
     }
 

@@ -1,11 +1,12 @@
 //! Puts a worker's store together: the follower, the flusher, the repairs and the server.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::ClusterState;
 use weir_log::{Follower, Step, Stream};
 use weir_net::{Endpoint, Host};
@@ -22,6 +23,9 @@ use crate::{Backfills, Shards, repair};
 
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A disk whose flush has not ended after this long is reported as stalled.
+const STALLED_FLUSH: Duration = Duration::from_secs(15);
 
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -80,23 +84,24 @@ impl Store {
             rows_backfilled: host
                 .metric("store_rows_backfilled", "Rows of tables covered for new indexes"),
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
+            flushing: tokio::sync::Mutex::default(),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
             rebuilds: host
-                .metric("store_rebuilds", "Times that a stale or damaged disk was emptied"),
+                .metric("store_rebuilds", "Times that a stale or damaged store was replaced"),
             host: host.clone(),
             endpoint: endpoint.clone(),
             stream: stream.clone(),
         });
         serve(&endpoint, &server, &replica);
         tokio::spawn(replica.clone().follow(follower));
-        tokio::spawn(replica.clone().keep_durable(server.clone()));
+        tokio::spawn(replica.clone().keep_durable());
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
         tokio::spawn(replica.clone().report_disk_space());
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
-        tokio::spawn(repair::run(replica, backfills.clone()));
+        tokio::spawn(repair::run(replica, server.clone(), backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
     }
 }
@@ -129,6 +134,9 @@ pub struct Replica {
     pub endpoint: Endpoint,
     pub stream: Stream,
     pub writer: Arc<tokio::sync::Mutex<Writer>>,
+    /// Held by a flush, and while the store is replaced, so that no flush of the old one is taken for
+    /// a flush of the new.
+    pub flushing: tokio::sync::Mutex<()>,
     pub rows_copied: Counter,
     pub rows_backfilled: Counter,
     pub rebuilds: Counter,
@@ -187,36 +195,38 @@ impl Replica {
         }
     }
 
-    /// Flushes at intervals, and at once when a shard has arrived. The disk is replaced by this
-    /// same task, so that no flush of the old one is taken for a flush of the new.
-    async fn keep_durable(self: Arc<Self>, server: Arc<Server>) {
+    /// Flushes at intervals, and at once when a shard has arrived.
+    async fn keep_durable(self: Arc<Self>) {
         let durable: Gauge =
             self.host.metric("store_durable_position", "The last position flushed");
         let mut due = self.next_flush();
         loop {
             sleep(UPKEEP_INTERVAL).await;
-            if let Some(error) = server.take_corruption() {
-                self.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
+            // Writes go to memory, so a worker whose disk has hung looks well in every other way.
+            let mut flush = pin!(self.flush_if_due(&mut due, &durable));
+            if timeout(STALLED_FLUSH, &mut flush).await.is_err() {
+                tracing::warn!("a flush of the store has not ended in {STALLED_FLUSH:?}");
+                self.stream.report_disk_stalled(true);
+                flush.await;
+                self.stream.report_disk_stalled(false);
             }
-            if repair::replace_unsound_disk(&self).await {
-                // Whatever was found meanwhile was on the old disk.
-                server.take_corruption();
+        }
+    }
+
+    async fn flush_if_due(&self, due: &mut Instant, durable: &Gauge) {
+        if Instant::now() < *due && !self.writer.lock().await.holdings().has_unsaved() {
+            return;
+        }
+        *due = self.next_flush();
+        let _flushing = self.flushing.lock().await;
+        let Some(position) = self.write(Writer::begin_flush).await else { return };
+        let engine = self.engine.clone();
+        match self.host.blocking(move || engine.flush()).await {
+            Ok(()) => {
+                self.write(move |writer| writer.finish_flush(position)).await;
+                durable.set(position.0 as i64);
             }
-            if Instant::now() < due && !self.writer.lock().await.holdings().has_unsaved() {
-                continue;
-            }
-            due = self.next_flush();
-            let Some(position) = self.write(Writer::begin_flush).await else { continue };
-            let engine = self.engine.clone();
-            match self.host.blocking(move || engine.flush()).await {
-                Ok(()) => {
-                    self.write(move |writer| writer.finish_flush(position)).await;
-                    durable.set(position.0 as i64);
-                }
-                Err(error) => {
-                    self.write(move |writer| writer.suffer(&error, Condition::Stale)).await
-                }
-            }
+            Err(error) => self.write(move |writer| writer.suffer(&error, Condition::Stale)).await,
         }
     }
 
@@ -243,10 +253,14 @@ impl Replica {
         loop {
             let mut next = Some(Vec::new());
             while let Some(from) = next.take() {
-                let engine = self.engine.clone();
+                let (engine, again) = (self.engine.clone(), from.clone());
                 match self.host.blocking(move || engine.scrub(&from, SCRUB_STEP_BYTES)).await {
                     Ok(rest) => next = rest,
-                    Err(error) => server.note(error),
+                    Err(damage @ EngineError::Corrupt(_)) => server.note(damage),
+                    Err(error) => {
+                        server.note(error);
+                        next = Some(again);
+                    }
                 }
                 sleep(SCRUB_STEP_INTERVAL).await;
             }

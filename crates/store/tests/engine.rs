@@ -193,6 +193,89 @@ fn a_damaged_block_is_an_error_until_the_wipe() {
 }
 
 #[test]
+fn a_store_takes_writes_after_a_compaction_has_met_damage() {
+    let root = damaged(|name| name.ends_with(".sst"));
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    // Files that overlap the damaged one, until they are compacted with it.
+    while engine.take_damage().is_none() {
+        write(&engine, Write::Put(&key(0, 0, 0, 0), b"first"));
+        write(&engine, Write::Put(&key(1, 0, 0, 0), b"last"));
+        engine.flush().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    engine.spare_damage();
+    for n in 0..50 {
+        write(&engine, Write::Put(&key(0, 0, 0, 0), &[n]));
+        engine.flush().unwrap();
+    }
+    assert_eq!(engine.snapshot().get(&key(0, 0, 0, 0)), Ok(Some(vec![49])));
+}
+
+#[test]
+fn a_store_whose_flush_has_failed_loses_nothing_and_goes_on() {
+    let root = damaged(|_| false);
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    write(&engine, Write::Delete(&key(0, 0, 0, 0)));
+    write(&engine, Write::Put(&key(1, 0, 0, 0), b"only in memory"));
+    let expected = contents(&engine).unwrap();
+    // No table file can be made under these names.
+    (0..100).for_each(|n| drop(fs::create_dir(root.path().join(format!("1/{n:06}.sst")))));
+    engine.flush().unwrap();
+    let crashed = copy_of_files(root.path());
+    assert_eq!(contents(&RocksEngine::open(crashed.path(), MEMORY).unwrap()), Ok(expected));
+    write(&engine, Write::Put(&key(1, 0, 0, 1), b"later"));
+}
+
+#[test]
+fn a_successor_has_what_was_written_since_it_began() {
+    let root = tempfile::tempdir().unwrap();
+    let rocks = RocksEngine::open(root.path(), MEMORY).unwrap();
+    for engine in [&rocks as &dyn Engine, &MemoryEngine::default()] {
+        let keys = [0, 1, 2, 3, 4, 5].map(|n| key(n, 0, 0, 0));
+        write(engine, Write::Put(&keys[0], b""));
+        let mut parcel = engine.parcel();
+        parcel.put(&keys[1], b"").and_then(|()| parcel.seal()).unwrap();
+        engine.begin_successor().unwrap();
+        let own = Batch::from_iter([Write::Put(&keys[2], b""), Write::Put(&keys[3], b"")]);
+        engine.write_successor(&own).unwrap();
+        let rest = [Write::DeletePrefix(&keys[3][..4]), Write::Put(&keys[4], b"")];
+        parcel.deliver(&Batch::from_iter(rest)).unwrap();
+        write(engine, Write::Put(&keys[5], b""));
+        let found = || Vec::from_iter(contents(engine).unwrap().into_keys().map(|key| key[3]));
+        assert_eq!(found(), [0, 1, 4, 5]);
+        engine.promote_successor().unwrap();
+        assert_eq!(found(), [1, 2, 4, 5]);
+    }
+}
+
+#[test]
+fn a_successor_that_a_crash_left_unfinished_is_not_the_store() {
+    let root = damaged(|_| false);
+    let expected = contents(&RocksEngine::open(root.path(), MEMORY).unwrap());
+    let other = damaged(|_| false);
+    let engine = RocksEngine::open(other.path(), MEMORY).unwrap();
+    engine.begin_successor().unwrap();
+    for file in files(other.path()).into_iter().filter(|file| !file.ends_with("1")) {
+        fs::rename(&file, root.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    assert_eq!(contents(&engine), expected);
+    assert!(engine.take_damage().is_some(), "it is still to be replaced");
+    assert_eq!(files(root.path()).len(), 1);
+}
+
+#[test]
+fn a_store_that_was_set_aside_keeps_its_number() {
+    let root = damaged(|_| false);
+    // As a crash just after the rename leaves it.
+    fs::rename(root.path().join("1"), root.path().join("corrupt-1")).unwrap();
+    drop(RocksEngine::open(root.path(), MEMORY).unwrap());
+    files(root.path()).iter().for_each(|store| fs::remove_file(store.join("CURRENT")).unwrap());
+    RocksEngine::open(root.path(), MEMORY).unwrap();
+    assert_eq!(files(root.path()).len(), 3);
+}
+
+#[test]
 fn a_store_too_damaged_to_open_is_set_aside() {
     let root = damaged(|name| name.starts_with("MANIFEST"));
     let engine = RocksEngine::open(root.path(), MEMORY).unwrap();

@@ -1,6 +1,7 @@
 //! Real processes on disks that fill up, rot, or belong to somebody else.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -151,6 +152,82 @@ fn status_names_a_full_disk() {
     }
     full.iter().for_each(|(disk, ..)| disk.free());
     cluster.wait_healthy().unwrap();
+}
+
+/// Loads the notes from 1 to `count` by a staged `COPY`, each with `body`.
+fn load(worker: &Node, count: u64, body: impl Fn() -> String) -> Result<u64, postgres::Error> {
+    let mut client = worker.connect().unwrap();
+    client.batch_execute("SET weir.copy = 'staged'; SET statement_timeout = '90s'")?;
+    let mut copy = client.copy_in("COPY notes FROM STDIN")?;
+    // If the load has failed, its end says why.
+    let _ = (1..=count).try_for_each(|id| writeln!(copy, "{id}\t{}", body()));
+    copy.finish()
+}
+
+fn count_notes(worker: &Node) -> String {
+    let count = "SELECT count(*) FROM notes";
+    let rows = wait_for("a count", || text_rows(&mut worker.connect()?, count)).unwrap();
+    rows[0][0].clone().unwrap()
+}
+
+#[test]
+fn a_worker_with_no_room_for_a_load_waits_and_goes_on() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can mount a small disk");
+    }
+    let mut cluster = Cluster::launch(Options::new(WEIR)).unwrap();
+    let disk = SmallDisk::mount(&mut cluster.workers[2]);
+    cluster.init().unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(NOTES).unwrap();
+    cluster.wait_healthy().unwrap();
+
+    disk.fill();
+    assert_eq!(load(&cluster.workers[0], 1000, String::new).unwrap(), 1000);
+    wait_for_log(&cluster.workers[2], "No space");
+    disk.free();
+    cluster.check_alive().unwrap();
+    cluster.wait_healthy().unwrap();
+    cluster.workers[..2].iter_mut().for_each(|worker| worker.kill().unwrap());
+    assert_eq!(count_notes(&cluster.workers[2]), "1000");
+}
+
+#[test]
+fn a_load_that_is_too_large_for_the_disks_fails_and_harms_nothing() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can mount a small disk");
+    }
+    let mut cluster = Cluster::launch(Options { workers: 1, ..Options::new(WEIR) }).unwrap();
+    let _disk = SmallDisk::mount(&mut cluster.workers[0]);
+    cluster.init().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+
+    let noise = || (0..64).map(|_| format!("{:032x}", rand::random::<u128>())).collect();
+    let error = load(&cluster.workers[0], 100_000, noise).unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{error:?}");
+    client.batch_execute(&insert(1, 10)).unwrap();
+    assert_notes(&cluster.workers[0], 10);
+}
+
+/// To open a named pipe for writing waits for a reader, as a disk that has hung would.
+#[test]
+fn a_stalled_disk_is_named_and_holds_up_no_load() {
+    let cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(NOTES).unwrap();
+    let stalled = &cluster.workers[2];
+    let store = stalled.dir().join("store/1");
+    let tables = (0..200).map(|n| store.join(format!("{n:06}.sst")));
+    let mut pipes = Command::new("mkfifo");
+    pipes.args(tables.filter(|table| !table.exists())).status().unwrap();
+
+    assert_eq!(load(&cluster.workers[0], 1000, String::new).unwrap(), 1000);
+    let problem = format!("worker {} has a stalled disk", stalled.listen());
+    wait_for(&problem, || {
+        let status = cluster.status()?;
+        ensure!(status["problems"].to_string().contains(&problem), "{status}");
+        Ok(())
+    })
+    .unwrap();
 }
 
 /// Writes to `/dev/null` succeed, and its fsync fails.

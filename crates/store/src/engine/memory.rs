@@ -1,8 +1,8 @@
 //! An engine for the simulator. It keeps exactly the promise of [`Engine`] and no more: a crash
 //! loses every write since the last flush.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use imbl::OrdMap;
 use parking_lot::Mutex;
@@ -19,16 +19,25 @@ pub struct MemoryEngine(Arc<Mutex<Disk>>);
 struct Disk {
     written: Map,
     flushed: Map,
+    successor: Option<Map>,
     /// Shared with the snapshots, since damage reaches those already taken.
-    corrupt: Arc<AtomicBool>,
+    damage: Arc<Mutex<Damage>>,
     rows_per_page: Option<usize>,
+    is_cramped: bool,
+}
+
+/// The rows that fail their checksums.
+#[derive(Default)]
+struct Damage {
+    everywhere: bool,
+    keys: BTreeSet<Vec<u8>>,
 }
 
 impl MemoryEngine {
     /// Loses what has not been flushed.
     pub fn crash(&self) {
         let mut disk = self.0.lock();
-        disk.written = disk.flushed.clone();
+        (disk.written, disk.successor) = (disk.flushed.clone(), None);
     }
 
     /// Another disk that holds what has been flushed to this one, as a backup would.
@@ -42,26 +51,26 @@ impl MemoryEngine {
         self.0.lock().rows_per_page = rows;
     }
 
-    /// Makes every read of a row fail its checksum, until the disk is wiped.
+    /// Makes every read of a row fail its checksum, until the store is replaced.
     pub fn corrupt(&self) {
-        self.0.lock().corrupt.store(true, Ordering::Relaxed);
+        self.0.lock().damage.lock().everywhere = true;
+    }
+
+    /// Likewise for one key.
+    pub fn corrupt_key(&self, key: &[u8]) {
+        self.0.lock().damage.lock().keys.insert(key.to_vec());
+    }
+
+    /// Sets whether the disk is too full for any work in bulk.
+    pub fn set_cramped(&self, is_cramped: bool) {
+        self.0.lock().is_cramped = is_cramped;
     }
 }
 
 impl Engine for MemoryEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
-        let map = &mut self.0.lock().written;
-        for write in batch.iter() {
-            match write {
-                Write::Put(key, value) => drop(map.insert(key.into(), value.into())),
-                Write::Delete(key) => drop(map.remove(key)),
-                Write::DeletePrefix(prefix) => {
-                    let doomed: Vec<_> =
-                        range(map, prefix, prefix).map(|(k, _)| k.clone()).collect();
-                    doomed.iter().for_each(|key| drop(map.remove(key)));
-                }
-            }
-        }
+        let disk = &mut *self.0.lock();
+        disk.successor.iter_mut().chain([&mut disk.written]).for_each(|map| apply(batch, map));
         Ok(())
     }
 
@@ -75,8 +84,8 @@ impl Engine for MemoryEngine {
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
         let disk = self.0.lock();
-        let (map, corrupt) = (disk.written.clone(), disk.corrupt.clone());
-        Box::new(MemorySnapshot { map, corrupt, rows_per_page: disk.rows_per_page })
+        let (map, damage) = (disk.written.clone(), disk.damage.clone());
+        Box::new(MemorySnapshot { map, damage, rows_per_page: disk.rows_per_page })
     }
 
     fn flush(&self) -> Result<(), EngineError> {
@@ -85,10 +94,42 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn wipe(&self) -> Result<(), EngineError> {
-        let mut disk = self.0.lock();
-        *disk = Disk { rows_per_page: disk.rows_per_page, ..Disk::default() };
+    fn has_room_for(&self, _: &[&[u8]]) -> bool {
+        !self.0.lock().is_cramped
+    }
+
+    fn begin_successor(&self) -> Result<(), EngineError> {
+        self.0.lock().successor = Some(Map::new());
         Ok(())
+    }
+
+    fn write_successor(&self, batch: &Batch) -> Result<(), EngineError> {
+        apply(batch, self.0.lock().successor.as_mut().ok_or_else(EngineError::no_successor)?);
+        Ok(())
+    }
+
+    fn promote_successor(&self) -> Result<(), EngineError> {
+        let mut disk = self.0.lock();
+        let successor = disk.successor.take().ok_or_else(EngineError::no_successor)?;
+        (disk.written, disk.flushed, disk.damage) = (successor.clone(), successor, Arc::default());
+        Ok(())
+    }
+
+    fn abandon_successor(&self) {
+        self.0.lock().successor = None;
+    }
+}
+
+fn apply(batch: &Batch, map: &mut Map) {
+    for write in batch.iter() {
+        match write {
+            Write::Put(key, value) => drop(map.insert(key.into(), value.into())),
+            Write::Delete(key) => drop(map.remove(key)),
+            Write::DeletePrefix(prefix) => {
+                let doomed: Vec<_> = range(map, prefix, prefix).map(|(k, _)| k.clone()).collect();
+                doomed.iter().for_each(|key| drop(map.remove(key)));
+            }
+        }
     }
 }
 
@@ -114,13 +155,14 @@ impl Parcel for MemoryParcel {
 
 struct MemorySnapshot {
     map: Map,
-    corrupt: Arc<AtomicBool>,
+    damage: Arc<Mutex<Damage>>,
     rows_per_page: Option<usize>,
 }
 
 impl MemorySnapshot {
     fn verify(&self, key: &[u8]) -> Result<(), EngineError> {
-        if self.corrupt.load(Ordering::Relaxed) && !crate::keys::is_record(key) {
+        let damage = self.damage.lock();
+        if (damage.everywhere || damage.keys.contains(key)) && !crate::keys::is_record(key) {
             return Err(EngineError::Corrupt("a simulated checksum mismatch".into()));
         }
         Ok(())

@@ -15,17 +15,26 @@ pub use rocks::RocksEngine;
 /// Why the disk could not do something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
-    /// What was read is not what was written.
+    /// What was written cannot be read, or what was read is not what was written.
     #[error("the store is corrupt: {0}")]
     Corrupt(String),
+    /// The disk has no space.
+    #[error("the store has no room: {0}")]
+    Full(String),
     /// Anything else.
     #[error("the store failed: {0}")]
     Failed(String),
 }
 
+impl EngineError {
+    fn no_successor() -> Self {
+        Self::Failed("its successor has been given up".into())
+    }
+}
+
 /// An ordered map of bytes that survives a crash up to its last flush.
 pub trait Engine: Send + Sync {
-    /// Applies all of `batch` or none of it.
+    /// Applies all of `batch` or none of it. It waits while the disk is full, or refuses writes.
     fn write(&self, batch: &Batch) -> Result<(), EngineError>;
     /// An empty parcel.
     fn parcel(&self) -> Box<dyn Parcel>;
@@ -39,6 +48,17 @@ pub trait Engine: Send + Sync {
     fn is_full(&self) -> bool {
         false
     }
+    /// Whether the disk has room for another copy of what is under `prefixes`, and a reserve beyond.
+    fn has_room_for(&self, prefixes: &[&[u8]]) -> bool;
+    /// Blocks for a while before something that failed is tried again, and meanwhile tells of a full disk.
+    fn pause_after(&self, _error: &EngineError) {}
+    /// Gives, once, the damage that the engine has met in its own work.
+    fn take_damage(&self) -> Option<EngineError> {
+        None
+    }
+    /// Stops rearranging what is on the disk, until a successor takes over: that would fail on the
+    /// damage again and again, and writes would come to wait for it.
+    fn spare_damage(&self) {}
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
@@ -50,8 +70,20 @@ pub trait Engine: Send + Sync {
     fn scrub(&self, _from: &[u8], _bytes: usize) -> Result<Option<Vec<u8>>, EngineError> {
         Ok(None)
     }
-    /// Starts again with nothing, leaving any corrupt file behind.
-    fn wipe(&self) -> Result<(), EngineError>;
+    /// Begins an empty store beside this one, which gets every write and parcel from now on too. No
+    /// snapshot sees it, and it does not survive a crash. If it fails, it is abandoned.
+    fn begin_successor(&self) -> Result<(), EngineError>;
+    /// Writes to the successor alone.
+    fn write_successor(&self, batch: &Batch) -> Result<(), EngineError>;
+    /// Makes the successor durable, and then the store. Any corrupt file is left behind.
+    fn promote_successor(&self) -> Result<(), EngineError>;
+    /// Removes the successor, if there is one.
+    fn abandon_successor(&self);
+    /// Starts again with nothing.
+    fn wipe(&self) -> Result<(), EngineError> {
+        self.begin_successor()?;
+        self.promote_successor()
+    }
 }
 
 /// Any number of rows that are made ready aside, to be added to an engine in a moment. Until then

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use weir_cluster::MigrationId;
 use weir_types::ShardId;
 
-use super::{Finding, Gather, Inspect, Inspection, Stage};
+use super::{Finding, Gather, Inspect, Inspection, Stage, Unstaged};
 use crate::backfill::Rest;
 use crate::engine::EngineError;
 use crate::runs::{Runs, Sorter};
@@ -47,19 +47,22 @@ impl Depot {
         depot.replica.endpoint.serve(move |inspect| inspecting.clone().answer(inspect));
     }
 
-    async fn stage(self: Arc<Self>, Stage { load, not_before, runs }: Stage) -> bool {
+    async fn stage(
+        self: Arc<Self>,
+        Stage { load, not_before, runs }: Stage,
+    ) -> Result<(), Unstaged> {
         let _ = self.replica.history.wait_for(not_before, PATIENCE).await;
         self.store(load, runs).await
     }
 
-    async fn store(&self, load: MigrationId, mut runs: Runs) -> bool {
+    async fn store(&self, load: MigrationId, mut runs: Runs) -> Result<(), Unstaged> {
         self.bytes_staged.inc_by(runs.bytes() as u64);
-        let (mut rest, mut wanted) = (self.turn.lock().await, true);
-        while wanted && !runs.is_drained() {
+        let (mut rest, mut stored) = (self.turn.lock().await, Ok(()));
+        while stored.is_ok() && !runs.is_drained() {
             let stage = move |writer: &mut Writer| (writer.stage(load, &mut runs), runs);
-            (wanted, runs) = rest.write(&self.pace, stage).await;
+            (stored, runs) = rest.write(&self.pace, stage).await;
         }
-        wanted
+        stored
     }
 
     async fn page(self: Arc<Self>, gather: Gather) -> Option<(Runs, Option<Bytes>)> {
@@ -169,7 +172,7 @@ impl Depot {
                 let page =
                     self.replica.endpoint.call(&peer, Gather { load, shard, from }, GATHER_TIMEOUT);
                 if let Ok(Some((runs, resume))) = page.await
-                    && self.store(load, runs).await
+                    && self.store(load, runs).await.is_ok()
                 {
                     next = resume;
                 }

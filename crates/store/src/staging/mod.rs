@@ -46,7 +46,16 @@ struct Stage {
 
 impl Request for Stage {
     const METHOD: &'static str = "store.stage";
-    type Reply = bool;
+    type Reply = Result<(), Unstaged>;
+}
+
+/// Why a replica has not stored some records.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unstaged {
+    /// It does not know the load, or does not hold their shard.
+    Unwanted,
+    /// Its disk would be too full.
+    NoRoom,
 }
 
 /// Asks a peer for a page of the records that it has in a shard, and where the next starts.

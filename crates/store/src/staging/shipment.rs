@@ -7,16 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::{Absorption, ClusterState, MigrationId, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Request};
 use weir_types::{Error, HashSet, Key, PackedRow, Result, Row, ShardId, SqlState};
 
-use super::{Breach, Finding, Inspect, Manifest, Stage};
+use super::{Breach, Finding, Inspect, Manifest, Stage, Unstaged};
 use crate::keys::{self, Schema};
 use crate::runs::{Runs, Sorter};
 
@@ -28,6 +30,12 @@ const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a worker that was waited for in vain is done without, if there are enough others.
 const SHUNNING: Duration = Duration::from_secs(10);
+/// Once a majority has done a step, the rest are waited for this long, and as long again as the step
+/// or the load has taken. A replica that is left out has much to copy, but one whose disk has hung
+/// would never end.
+const STRAGGLING: Duration = Duration::from_secs(10);
+/// How long a straggler is then done without, if there are enough others: for the rest of any load.
+const LEFT_OUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The rows of one load, on their way to the shards.
 pub struct Shipment {
@@ -42,6 +50,7 @@ pub struct Shipment {
     /// How many records have been made for each shard.
     records: Vec<u64>,
     attempt: u32,
+    began: Instant,
 }
 
 struct Carrier {
@@ -68,6 +77,7 @@ impl Shipment {
             flying: JoinSet::new(),
             lines: 0,
             attempt: 0,
+            began: Instant::now(),
             manifest,
             flight_bytes,
         }
@@ -104,7 +114,7 @@ impl Shipment {
     /// Waits until a majority of each shard's replicas have every record durably, and have checked
     /// them against every write that this worker had seen at the call.
     pub async fn inspect(&mut self) -> Result<Result<Absorption, Breach>> {
-        let mut deadline = None;
+        let (mut deadline, mut stragglers_due) = (None, None);
         loop {
             let head = self.carrier.stream.head();
             let (placement, load) = (&head.state.placement, self.carrier.check(&head.state)?);
@@ -113,22 +123,28 @@ impl Shipment {
                 let inspect = Inspect { load, at: head.position, records, attempt };
                 (worker, self.carrier.call(placement, worker, inspect, INSPECT_TIMEOUT).await)
             };
-            let (mut vouched, mut pending) = (BTreeSet::new(), false);
+            let (mut vouched, mut pending) = (BTreeSet::new(), Vec::new());
             for (worker, finding) in join_all(placement.up_workers().iter().copied().map(ask)).await
             {
                 match finding {
                     Some(Finding::Broken(breach)) => return Ok(Err(breach)),
-                    Some(Finding::Pending) => pending = true,
+                    Some(Finding::Pending) => pending.push(worker),
                     Some(Finding::Vouched(shards)) => {
                         vouched.extend(shards.into_iter().map(|shard| (shard, worker)));
                     }
                     None => {}
                 }
             }
-            if pending {
+            let is_enough =
+                placement.shards().all(|(shard, _)| has_majority(placement, shard, &vouched));
+            if !pending.is_empty() {
+                let due = || Instant::now() + STRAGGLING + self.began.elapsed();
+                if is_enough && *stragglers_due.get_or_insert_with(due) <= Instant::now() {
+                    pending.into_iter().for_each(|worker| self.carrier.shun(worker, LEFT_OUT));
+                }
                 continue;
             }
-            if placement.shards().all(|(shard, _)| has_majority(placement, shard, &vouched)) {
+            if is_enough {
                 return Ok(Ok(self.absorption(placement, &vouched)));
             }
             self.attempt += 1;
@@ -189,7 +205,7 @@ type Receipts = BTreeSet<(ShardId, WorkerId)>;
 fn has_majority(placement: &Placement, shard: ShardId, receipts: &Receipts) -> bool {
     let confirmed =
         placement.replicas(shard).iter().filter(|r| receipts.contains(&(shard, r.worker)));
-    confirmed.count() > placement.replication() / 2
+    confirmed.count() >= placement.majority(shard)
 }
 
 impl Carrier {
@@ -206,17 +222,44 @@ impl Carrier {
                     due.entry(worker).or_default().push(shard);
                 }
             }
+            let mut awaited = BTreeSet::from_iter(due.keys().copied());
             let send = async |(worker, shards): (WorkerId, Vec<ShardId>)| {
                 let stage = Stage { load, not_before: head.position, runs: runs.only(&shards) };
-                let stored = self.call(placement, worker, stage, STAGE_TIMEOUT).await;
-                (stored == Some(true)).then_some((worker, shards))
+                (worker, shards, self.call(placement, worker, stage, STAGE_TIMEOUT).await)
             };
-            for (worker, shards) in join_all(due.into_iter().map(send)).await.into_iter().flatten()
-            {
-                receipts.extend(shards.into_iter().map(|shard| (shard, worker)));
+            let mut replies = FuturesUnordered::from_iter(due.into_iter().map(send));
+            let (sent, mut stragglers_due, mut full) = (Instant::now(), None, Vec::new());
+            let mut lacking = Vec::from_iter(runs.shards());
+            loop {
+                lacking.retain(|&shard| !has_majority(placement, shard, &receipts));
+                let reply = if lacking.is_empty() {
+                    let due = || Instant::now() + STRAGGLING + sent.elapsed();
+                    let due = *stragglers_due.get_or_insert_with(due);
+                    timeout_at(due, replies.next()).await.ok().flatten()
+                } else {
+                    replies.next().await
+                };
+                let Some((worker, shards, stored)) = reply else { break };
+                awaited.remove(&worker);
+                match stored {
+                    Some(Ok(())) => {
+                        receipts.extend(shards.into_iter().map(|shard| (shard, worker)))
+                    }
+                    Some(Err(Unstaged::NoRoom)) => full.push(worker),
+                    Some(Err(Unstaged::Unwanted)) | None => {}
+                }
             }
-            if runs.shards().all(|shard| has_majority(placement, shard, &receipts)) {
+            if lacking.is_empty() {
+                awaited.into_iter().for_each(|worker| self.shun(worker, LEFT_OUT));
                 return Ok(());
+            }
+            // Waiting may bring back a replica that is down, but it makes no room.
+            let has_no_room = |&shard: &ShardId| {
+                let others = placement.replicas(shard).iter().filter(|r| !full.contains(&r.worker));
+                others.count() < placement.majority(shard)
+            };
+            if let Some(&worker) = full.first().filter(|_| lacking.iter().any(has_no_room)) {
+                return Err(no_room(placement, worker));
             }
             self.pause(*deadline.get_or_insert(Instant::now() + PATIENCE)).await?;
         }
@@ -245,9 +288,13 @@ impl Carrier {
             reply = self.endpoint.call(placement.address(worker), request, timeout) => reply,
         };
         if reply.is_err() && sent.elapsed() > RETRY_AFTER {
-            self.shunned_until.lock().insert(worker, Instant::now() + SHUNNING);
+            self.shun(worker, SHUNNING);
         }
         reply.ok()
+    }
+
+    fn shun(&self, worker: WorkerId, duration: Duration) {
+        self.shunned_until.lock().insert(worker, Instant::now() + duration);
     }
 
     /// Waits before asking everybody again.
@@ -264,6 +311,13 @@ impl Carrier {
             false => Err(state.abort_reason(self.load).cloned().unwrap_or_else(unavailable)),
         }
     }
+}
+
+fn no_room(placement: &Placement, worker: WorkerId) -> Error {
+    let address = placement.address(worker);
+    Error::new(SqlState::DISK_FULL, "the workers' disks have no room for the rows of a COPY")
+        .with_detail(format!("Worker {address} is one of those that have too little."))
+        .with_hint("Nothing was loaded. Until it ends, a load takes twice the room of its rows.")
 }
 
 fn unavailable() -> Error {

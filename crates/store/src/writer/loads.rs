@@ -12,21 +12,26 @@ use crate::engine::{Batch, EngineError, Parcel, Write};
 use crate::holdings::Holding;
 use crate::keys;
 use crate::runs::Runs;
-use crate::staging::{Inspection, Inspections, Manifest, Packed};
+use crate::staging::{Inspection, Inspections, Manifest, Packed, Unstaged};
 
 impl Writer {
-    /// Stores a batch of a load's records, and says whether they were all wanted here.
-    pub fn stage(&mut self, load: MigrationId, runs: &mut Runs) -> bool {
+    /// Stores a batch of a load's records.
+    pub fn stage(&mut self, load: MigrationId, runs: &mut Runs) -> Result<(), Unstaged> {
         // A worker that has joined no cluster yet hears any, and must not trust what they send.
         if !self.schema.has(keys::staging(load)) {
-            return false;
+            return Err(Unstaged::Unwanted);
+        }
+        // A write that waited for space would keep out the very entry that frees it, the load's abort.
+        // And all that is staged must fit once more, as it is to be stored.
+        if !self.has_room_for(self.state.loads().map(|(load, _)| keys::staging(load))) {
+            return Err(Unstaged::NoRoom);
         }
         let (mut batch, mut wanted) = (Batch::default(), true);
         runs.drain(|shard, key, row| {
             wanted &= self.holdings.all().contains_key(&shard);
             batch.push(Write::Put(key, row));
         });
-        wanted && self.commit(batch)
+        if wanted && self.commit(batch) { Ok(()) } else { Err(Unstaged::Unwanted) }
     }
 
     /// The inspections, and the position up to which they have seen every write.
@@ -79,7 +84,9 @@ impl Writer {
         }
         let manifest = Manifest::of(before, &self.schema, absorption.id).expect("it was running");
         let inspected = self.inspections.conclude(&manifest);
-        let packed = inspected.map_or_else(|| self.pack(manifest, &absorption.records), Ok);
+        let manifest = Arc::new(manifest);
+        let pack = |writer: &mut Self| writer.pack(manifest.clone(), &absorption.records);
+        let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
         let Packed { parcel, short } =
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
         for shard in short {
@@ -93,12 +100,27 @@ impl Writer {
         Some(parcel)
     }
 
+    /// Makes a parcel that the stream cannot do without, again and again while the disk refuses it.
+    /// To go on without it would not do, since the other replicas' disks may be just as full.
+    pub(super) fn until_packed<T>(
+        &mut self,
+        mut pack: impl FnMut(&mut Self) -> Result<T, EngineError>,
+    ) -> Result<T, EngineError> {
+        loop {
+            match pack(self) {
+                Err(error @ (EngineError::Full(_) | EngineError::Failed(_))) => {
+                    self.engine.pause_after(&error);
+                }
+                packed => return packed,
+            }
+        }
+    }
+
     /// For a worker that was not asked to inspect the load, or has restarted since. It holds up the
     /// stream here, and meanwhile the other replicas serve.
-    fn pack(&self, manifest: Manifest, records: &[u64]) -> Result<Packed, EngineError> {
+    fn pack(&self, manifest: Arc<Manifest>, records: &[u64]) -> Result<Packed, EngineError> {
         let expected = self.expected(records);
-        let mut inspection =
-            Inspection::new(0, Arc::new(manifest), &*self.engine, expected, BTreeSet::new());
+        let mut inspection = Inspection::new(0, manifest, &*self.engine, expected, BTreeSet::new());
         while inspection.advance()? {}
         Ok(inspection.packed())
     }

@@ -5,6 +5,7 @@
 //! that it has moved, or by [`Writer::start_over`], whose caller must know of other copies.
 
 mod loads;
+mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use crate::staging::Inspections;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Condition {
     Sound,
-    /// Some of it cannot be read. The rest is kept current and served, until it can be replaced.
+    /// Some of it cannot be read. The rest is kept current and served, while it is rewritten.
     Damaged,
     /// It has missed entries. It is left untouched, until it can be replaced.
     Stale,
@@ -53,6 +54,7 @@ pub struct Writer {
     condition: Condition,
     /// Where the condition last got worse.
     unsound_since: Position,
+    is_left_behind: bool,
 }
 
 impl Writer {
@@ -80,6 +82,7 @@ impl Writer {
             durable: position,
             condition: Condition::Sound,
             unsound_since: position,
+            is_left_behind: false,
         };
         writer.publish();
         writer
@@ -106,7 +109,8 @@ impl Writer {
             placement: self.state.placement.version,
             serving: self.serving().collect(),
             saved: self.holdings.saved().filter(|_| sound).collect(),
-            ..Progress::default()
+            lacking: self.lacking().into_iter().collect(),
+            unsound: !sound,
         }
     }
 
@@ -150,6 +154,7 @@ impl Writer {
     pub fn skip_to(&mut self, position: Position, time: i64, state: &Arc<ClusterState>) {
         assert!(position > self.position, "a gap leads forward");
         (self.condition, self.unsound_since) = (Condition::Stale, position);
+        self.is_left_behind = true;
         self.inspections.void_all();
         self.position = self.position.next();
         self.publish();
@@ -157,30 +162,31 @@ impl Writer {
         self.history.extend(position);
     }
 
-    /// Takes note of an error from the engine. Anything but corruption stops the node.
+    /// Takes note of an error from the engine.
     pub fn suffer(&mut self, error: &EngineError, condition: Condition) {
-        assert!(matches!(error, EngineError::Corrupt(_)), "{error}");
         self.inspections.void_all();
         if condition > self.condition {
-            tracing::error!(%error, "the shards here will be replaced once peers are known to hold them");
+            tracing::error!(%error, ?condition, "this store is to be replaced");
+            self.engine.spare_damage();
             (self.condition, self.unsound_since) = (condition, self.position);
             self.publish();
         }
     }
 
     /// Empties the disk, and begins to copy every shard afresh.
-    pub fn start_over(&mut self) {
-        self.engine.wipe().unwrap_or_else(|error| panic!("{error}"));
+    pub fn start_over(&mut self) -> Result<(), EngineError> {
+        self.engine.wipe()?;
         self.schema = Arc::new(Schema::of(&self.state));
         (self.holdings, self.overtaken, self.written, self.durable) = Default::default();
         self.intake.debts().clone().indexes().for_each(|index| self.intake.drop_index(index));
         self.inspections.void_all();
-        self.condition = Condition::Sound;
+        (self.condition, self.is_left_behind) = (Condition::Sound, false);
         let mut batch = Batch::default();
         self.follow_placement(&ClusterState::default(), &mut batch);
         self.commit(batch);
         self.publish();
         self.history.forget();
+        Ok(())
     }
 
     /// Says at which position, and from which key, to read the next page of a shard being copied.
@@ -191,14 +197,10 @@ impl Writer {
     }
 
     /// Ends what [`begin_page`](Self::begin_page) began, with the page if one came.
-    ///
-    /// A row that the stream has written since then is right already, be it present or absent.
-    /// Any other row is still as the page has it.
     pub fn finish_page(&mut self, shard: ShardId, page: Option<RawPage>) {
-        let (Some(overtaken), Some(page)) = (self.overtaken.remove(&shard), page) else { return };
-        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.has(keys::index_of(key));
-        let rows = page.rows.iter().filter(|(key, _)| current(key));
-        let batch = rows.map(|(key, row)| Write::Put(key, row)).collect();
+        let (Some(batch), Some(page)) = (self.current_rows(shard, page.as_ref()), page) else {
+            return;
+        };
         for layout in page.lacking.iter().filter_map(|&index| self.schema.stored(index)) {
             self.intake.owe(
                 layout,
@@ -214,6 +216,15 @@ impl Writer {
             tracing::info!(%shard, "copied a shard");
             self.publish();
         }
+    }
+
+    /// A row that the stream has written since a page was asked for is right already, be it present
+    /// or absent. This gives the others, which are still as the page has them.
+    fn current_rows(&mut self, shard: ShardId, page: Option<&RawPage>) -> Option<Batch> {
+        let overtaken = self.overtaken.remove(&shard)?;
+        let current = |key: &[u8]| !overtaken.contains(key) && self.schema.has(keys::index_of(key));
+        let rows = page?.rows.iter().filter(|(key, _)| current(key));
+        Some(rows.map(|(key, row)| Write::Put(key, row)).collect())
     }
 
     /// Stores some of the rows of a page of a backfill, and says whether the page is still of use.
@@ -377,6 +388,14 @@ impl Writer {
 
     fn serving(&self) -> impl Iterator<Item = ShardId> {
         self.holdings.whole().filter(|_| self.condition != Condition::Stale)
+    }
+
+    /// The shards that are served without some rows of an index that the log calls complete.
+    fn lacking(&self) -> BTreeSet<ShardId> {
+        let debts = self.intake.debts();
+        let relied_on = debts.indexes().filter(|&index| !self.state.is_backfilling(index));
+        let lacking = |index| self.serving().filter(move |&shard| debts.lacks(index, shard));
+        relied_on.flat_map(lacking).collect()
     }
 
     fn publish(&self) {

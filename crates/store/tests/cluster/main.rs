@@ -1,5 +1,6 @@
 //! The store on the real log, through faults, compared with a model at exact positions.
 
+mod damage;
 mod model;
 mod world;
 

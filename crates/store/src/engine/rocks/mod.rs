@@ -1,21 +1,17 @@
 //! The engine of a real node: RocksDB without its write-ahead log, since ours is that log.
 //!
 //! Everything is in one column family, whose memtables reach the disk in order and hold whole
-//! batches, so a crash leaves a prefix of the batches. Each wipe starts a new numbered directory,
-//! because snapshots may still be reading the old one.
+//! batches, so a crash leaves a prefix of the batches.
 
+mod generations;
 mod manifest;
 mod parcel;
 
-use std::collections::VecDeque;
-use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
-use std::{fs, io};
 
-use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions, DB,
@@ -24,7 +20,8 @@ use rust_rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 
-use self::parcel::{PARCELS, RocksParcel};
+use self::generations::{Generation, Generations};
+use self::parcel::RocksParcel;
 use super::{Batch, Engine, EngineError, Parcel, Snapshot, Visitor, Write};
 use crate::keys;
 
@@ -52,117 +49,24 @@ const MAX_DELETED: usize = 4096;
 const ROWS_READ_FORWARDS: usize = 4;
 const MAX_SKIPPED_FORWARDS: u64 = 64;
 
-/// How often a write to a full disk is tried again.
-const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
-
 /// RocksDB in a directory of its own.
 pub struct RocksEngine {
-    root: PathBuf,
     options: Options,
-    current: RwLock<Arc<Generation>>,
-}
-
-struct Generation {
-    db: DB,
-    /// Prefixes that may still take room, oldest first, each with the number of its deletion.
-    deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
-    /// How many files of parcels there have been.
-    parcel_files: AtomicU64,
-    space: SpaceWaiters,
-    /// Declared after `db`, so that the database is closed first.
-    directory: Directory,
-}
-
-struct Directory {
-    path: PathBuf,
-    number: u64,
-    wiped: AtomicBool,
-}
-
-impl Drop for Directory {
-    fn drop(&mut self) {
-        if *self.wiped.get_mut()
-            && let Err(error) = fs::remove_dir_all(&self.path)
-        {
-            tracing::warn!(%error, path = %self.path.display(), "could not remove a wiped store");
-        }
-    }
+    generations: Arc<Generations>,
 }
 
 impl RocksEngine {
     /// Opens or creates the store in `root`, to use about `memory_bytes` for buffers and caches.
     /// One too corrupt to open is renamed, since it may be the last copy of something.
     pub fn open(root: impl Into<PathBuf>, memory_bytes: u64) -> Result<Self, EngineError> {
-        let root = root.into();
         let options = options(memory_bytes);
-        let number = newest_generation(&root)?;
-        let generation = match Generation::open(&root, number, &options) {
-            Err(EngineError::Corrupt(reason)) => {
-                let aside = root.join(format!("corrupt-{number}"));
-                tracing::error!(reason, aside = %aside.display(), "starting with an empty store");
-                fs::rename(root.join(number.to_string()), aside)?;
-                Generation::open(&root, number + 1, &options)?
-            }
-            other => other?,
-        };
-        Ok(Self { root, options, current: RwLock::new(generation) })
+        let generations = Arc::new(Generations::open(root.into(), options.clone())?);
+        Ok(Self { options, generations })
     }
 
     fn generation(&self) -> Arc<Generation> {
-        self.current.read().clone()
+        self.generations.current()
     }
-}
-
-impl Generation {
-    fn note_deleted(&self, prefix: &[u8]) {
-        let mut deleted = self.deleted.lock();
-        deleted.truncate(MAX_DELETED);
-        deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
-    }
-
-    fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, EngineError> {
-        let path = root.join(number.to_string());
-        // RocksDB would take such a directory for a new one, and delete its tables.
-        if path.exists() && !path.join("CURRENT").exists() {
-            return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
-        }
-        manifest::check(&path)?;
-        let space = SpaceWaiters::default();
-        let db = space.until_there_is_space(|| DB::open(options, &path));
-        let db = db.map_err(|error| match error.as_ref() {
-            message if message.contains("No such file") => EngineError::Corrupt(message.into()),
-            _ => error.into(),
-        })?;
-        if path.join(PARCELS).exists() {
-            fs::remove_dir_all(path.join(PARCELS))?;
-        }
-        fs::File::open(root)?.sync_all()?;
-        let generation = Arc::new(Self {
-            db,
-            deleted: Mutex::default(),
-            parcel_files: AtomicU64::new(0),
-            space,
-            directory: Directory { path, number, wiped: false.into() },
-        });
-        let snapshot =
-            RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
-        snapshot.get(keys::FORMAT)?;
-        snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
-        Ok(generation)
-    }
-}
-
-/// Also removes older ones, which a crash during a wipe leaves behind.
-fn newest_generation(root: &Path) -> io::Result<u64> {
-    fs::create_dir_all(root)?;
-    let mut numbers = Vec::new();
-    for entry in fs::read_dir(root)? {
-        numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
-    }
-    numbers.sort_unstable();
-    let newest = numbers.pop().unwrap_or(1);
-    numbers.iter().try_for_each(|older| fs::remove_dir_all(root.join(older.to_string())))?;
-    Ok(newest)
 }
 
 fn options(memory_bytes: u64) -> Options {
@@ -232,28 +136,37 @@ impl EventListener for Courtesy {
     }
 }
 
-impl Engine for RocksEngine {
-    fn write(&self, batch: &Batch) -> Result<(), EngineError> {
-        let mut writes = WriteBatch::with_capacity_bytes(batch.bytes.len() + 8 * batch.len() + 16);
-        let mut prefixes = Vec::new();
-        for write in batch.iter() {
-            match write {
-                Write::Put(key, value) => writes.put(key, value),
-                Write::Delete(key) => writes.delete(key),
-                Write::DeletePrefix(prefix) => {
-                    writes.delete_range(prefix, &end_of(prefix));
-                    prefixes.push(prefix);
-                }
+/// Converts a batch, and gives what writes it to a database.
+fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
+    let mut writes = WriteBatch::with_capacity_bytes(batch.bytes.len() + 8 * batch.len() + 16);
+    let mut prefixes = Vec::new();
+    for write in batch.iter() {
+        match write {
+            Write::Put(key, value) => writes.put(key, value),
+            Write::Delete(key) => writes.delete(key),
+            Write::DeletePrefix(prefix) => {
+                writes.delete_range(prefix, &end_of(prefix));
+                prefixes.push(prefix);
             }
         }
-        let generation = self.generation();
-        generation.space.until_there_is_space(|| generation.db.write_without_wal(&writes))?;
-        prefixes.into_iter().for_each(|prefix| generation.note_deleted(prefix));
+    }
+    move |generation| {
+        generation.db.write_without_wal(&writes)?;
+        prefixes.iter().for_each(|prefix| generation.note_deleted(prefix));
+        Ok(())
+    }
+}
+
+impl Engine for RocksEngine {
+    fn write(&self, batch: &Batch) -> Result<(), EngineError> {
+        let write = writer_of(batch);
+        self.generations.persevere(&write)?;
+        self.generations.mirror(write);
         Ok(())
     }
 
     fn parcel(&self) -> Box<dyn Parcel> {
-        Box::new(RocksParcel::new(self.generation(), self.options.clone()))
+        Box::new(RocksParcel::new(self.generations.clone(), self.options.clone()))
     }
 
     fn is_congested(&self) -> bool {
@@ -264,7 +177,8 @@ impl Engine for RocksEngine {
             properties::IS_WRITE_STOPPED,
             properties::BACKGROUND_ERRORS,
         ];
-        signs.iter().any(|&sign| generation.db.property_int_value(sign) != Ok(Some(0)))
+        self.generations.successor().is_ok()
+            || signs.iter().any(|&sign| generation.db.property_int_value(sign) != Ok(Some(0)))
     }
 
     fn is_backlogged(&self) -> bool {
@@ -277,7 +191,27 @@ impl Engine for RocksEngine {
     }
 
     fn is_full(&self) -> bool {
-        self.generation().space.0.load(Ordering::Relaxed) > 0
+        self.generations.is_full()
+    }
+
+    fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
+        self.generations.has_room_for(prefixes)
+    }
+
+    fn pause_after(&self, error: &EngineError) {
+        self.generations.pause_after(error);
+    }
+
+    fn take_damage(&self) -> Option<EngineError> {
+        self.generation().take_damage()
+    }
+
+    fn spare_damage(&self) {
+        if let Err(error) =
+            self.generation().db.set_options(&[("disable_auto_compactions", "true")])
+        {
+            tracing::warn!(%error, "could not stop the compactions of a damaged store");
+        }
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
@@ -285,8 +219,7 @@ impl Engine for RocksEngine {
     }
 
     fn flush(&self) -> Result<(), EngineError> {
-        let generation = self.generation();
-        Ok(generation.space.until_there_is_space(|| generation.db.flush())?)
+        self.generations.persevere(|generation| Ok(generation.db.flush()?))
     }
 
     fn reclaim(&self) {
@@ -321,39 +254,20 @@ impl Engine for RocksEngine {
         Ok(rows.key().map(<[u8]>::to_vec))
     }
 
-    fn wipe(&self) -> Result<(), EngineError> {
-        let old = self.generation();
-        *self.current.write() =
-            Generation::open(&self.root, old.directory.number + 1, &self.options)?;
-        old.directory.wiped.store(true, Ordering::Relaxed);
-        Ok(())
+    fn begin_successor(&self) -> Result<(), EngineError> {
+        self.generations.begin_successor()
     }
-}
 
-/// How many calls are waiting for space on the disk.
-#[derive(Default)]
-struct SpaceWaiters(AtomicU64);
+    fn write_successor(&self, batch: &Batch) -> Result<(), EngineError> {
+        writer_of(batch)(&*self.generations.successor()?).inspect_err(|_| self.abandon_successor())
+    }
 
-impl SpaceWaiters {
-    /// A full disk loses nothing, and RocksDB resumes by itself once there is room. Meanwhile this
-    /// worker falls behind, and the others take over its work.
-    fn until_there_is_space<T>(
-        &self,
-        attempt: impl Fn() -> Result<T, rust_rocksdb::Error>,
-    ) -> Result<T, rust_rocksdb::Error> {
-        let is_full =
-            |error: &&rust_rocksdb::Error| error.as_ref().contains("No space left on device");
-        let mut result = attempt();
-        if result.as_ref().err().filter(is_full).is_some() {
-            self.0.fetch_add(1, Ordering::Relaxed);
-            while let Some(error) = result.as_ref().err().filter(is_full) {
-                tracing::error!(%error, "the disk is full; waiting for space");
-                std::thread::sleep(FULL_DISK_RETRY);
-                result = attempt();
-            }
-            self.0.fetch_sub(1, Ordering::Relaxed);
-        }
-        result
+    fn promote_successor(&self) -> Result<(), EngineError> {
+        self.generations.promote_successor()
+    }
+
+    fn abandon_successor(&self) {
+        self.generations.abandon_successor();
     }
 }
 
@@ -470,21 +384,41 @@ fn end_of(prefix: &[u8]) -> Vec<u8> {
 
 impl From<rust_rocksdb::Error> for EngineError {
     fn from(error: rust_rocksdb::Error) -> Self {
-        match error.kind() {
-            ErrorKind::Corruption => Self::Corrupt(error.into_string()),
-            _ => Self::Failed(error.into_string()),
-        }
+        classify(error.kind(), error.into_string())
+    }
+}
+
+/// RocksDB gives only words: what it was doing, a path, and the system's text for the error.
+fn classify(kind: ErrorKind, message: String) -> EngineError {
+    const FULL: [&str; 2] = ["No space left on device", "uota exceeded"];
+    // A bad sector is an error of the device. So is a bad checksum, where the file system keeps those.
+    const LOST: [&str; 4] =
+        ["Input/output error", "No such file", "Structure needs cleaning", "Bad message"];
+    let says = |texts: &[&str]| texts.iter().any(|text| message.contains(text));
+    let was_reading = message.split('/').next().is_some_and(|doing| doing.contains("read"));
+    match kind {
+        ErrorKind::Corruption => EngineError::Corrupt(message),
+        _ if was_reading && says(&LOST) => EngineError::Corrupt(message),
+        _ if says(&FULL) => EngineError::Full(message),
+        _ => EngineError::Failed(message),
     }
 }
 
 impl From<io::Error> for EngineError {
     fn from(error: io::Error) -> Self {
-        Self::Failed(error.to_string())
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::Full(error.to_string())
+            }
+            _ => Self::Failed(error.to_string()),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::ControlFlow;
+
     use rust_rocksdb::WaitForCompactOptions;
     use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
     use weir_cluster::MigrationId;
@@ -517,6 +451,25 @@ mod tests {
         others.iter().for_each(|&index| (0..4).for_each(|_| fill(&engine, index, 2)));
         let gone = before.iter().filter(|old| files().all(|file| file.name != old.name));
         gone.map(|file| file.size as u64).sum::<u64>() / MIB
+    }
+
+    #[test]
+    fn what_cannot_be_read_is_damage_and_what_cannot_be_written_is_not() {
+        let of = |message: &str| classify(ErrorKind::IOError, format!("IO error: {message}"));
+        for message in [
+            "While pread offset 98304 len 4101: /a/000008.sst: Input/output error",
+            "No such file or directory: While open a file for random read: /a/000008.sst",
+        ] {
+            assert!(matches!(of(message), EngineError::Corrupt(_)), "{message}");
+        }
+        for message in [
+            "While fdatasync: /read/000008.sst: Input/output error",
+            "While open a file for random read: /a/000008.sst: Too many open files",
+        ] {
+            assert!(matches!(of(message), EngineError::Failed(_)), "{message}");
+        }
+        let quota = of("While appending to file: /a/000008.sst: Disk quota exceeded");
+        assert!(matches!(quota, EngineError::Full(_)));
     }
 
     /// Only the file that has the records is rewritten.

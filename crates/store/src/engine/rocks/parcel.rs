@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 
-use super::{Generation, MIB, end_of};
+use super::{Generation, Generations, MIB, end_of};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 
 /// The folder for the files, inside the database's. It is emptied at every start.
@@ -27,6 +27,8 @@ self_cell::self_cell!(
 );
 
 pub struct RocksParcel {
+    generations: Arc<Generations>,
+    /// The one whose folder has the files.
     generation: Arc<Generation>,
     options: Options,
     files: Vec<PathBuf>,
@@ -35,8 +37,63 @@ pub struct RocksParcel {
 }
 
 impl RocksParcel {
-    pub(super) fn new(generation: Arc<Generation>, options: Options) -> Self {
-        Self { generation, options, files: Vec::new(), open: None }
+    pub(super) fn new(generations: Arc<Generations>, options: Options) -> Self {
+        let generation = generations.current();
+        Self { generations, generation, options, files: Vec::new(), open: None }
+    }
+
+    /// A parcel of the writes of a small batch.
+    fn enclosure(&self, batch: &Batch) -> Result<Self, EngineError> {
+        let mut parcel = Self::new(self.generations.clone(), self.options.clone());
+        let mut keys = BTreeMap::new();
+        for write in batch.iter() {
+            match write {
+                Write::Put(key, value) => drop(keys.insert(key, Some(value))),
+                Write::Delete(key) => drop(keys.insert(key, None)),
+                // Files that overlap would all land in level 0, so these are kept narrow.
+                Write::DeletePrefix(prefix) => {
+                    parcel.write(|file| file.delete_range(prefix, &end_of(prefix)))?;
+                    parcel.seal()?;
+                }
+            }
+        }
+        for (key, value) in keys {
+            parcel.write(|file| match value {
+                Some(value) => file.put(key, value),
+                None => file.delete(key),
+            })?;
+        }
+        parcel.seal().map(|()| parcel)
+    }
+
+    /// Adds the files and `batch` to a database. The files are linked, so they can be added to another too.
+    fn ingest(&self, batch: &Batch, generation: &Generation) -> Result<(), EngineError> {
+        let mut rest = self.enclosure(batch)?;
+        let enclosed = rest.files.len();
+        for file in &self.files {
+            let link = rest.next_path()?;
+            fs::hard_link(file, link)?;
+        }
+        let mut files = rest.files.clone();
+        files.rotate_left(enclosed);
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        // The files are durable at once, and a crash must leave a prefix of the batches.
+        generation.db.flush()?;
+        generation.db.ingest_external_file_opts(&options, files)?;
+        for write in batch.iter() {
+            if let Write::DeletePrefix(prefix) = write {
+                generation.note_deleted(prefix);
+            }
+        }
+        Ok(())
+    }
+
+    fn next_path(&mut self) -> Result<PathBuf, EngineError> {
+        let folder = self.generation.directory.path.join(PARCELS);
+        fs::create_dir_all(&folder)?;
+        let number = self.generation.parcel_files.fetch_add(1, Ordering::Relaxed);
+        Ok(self.files.push_mut(folder.join(format!("{number}.sst"))).clone())
     }
 
     /// Does something to the open file, and says how large that then is.
@@ -44,19 +101,14 @@ impl RocksParcel {
         &mut self,
         write: impl FnOnce(&mut SstFileWriter) -> Result<(), rust_rocksdb::Error>,
     ) -> Result<u64, EngineError> {
-        let file = match &mut self.open {
-            Some(file) => file,
-            none => {
-                let folder = self.generation.directory.path.join(PARCELS);
-                fs::create_dir_all(&folder)?;
-                let number = self.generation.parcel_files.fetch_add(1, Ordering::Relaxed);
-                let path = self.files.push_mut(folder.join(format!("{number}.sst")));
-                none.insert(OpenFile::try_new(self.options.clone(), |options| {
-                    let mut file = SstFileWriter::create(options);
-                    file.open(path).map(|()| file)
-                })?)
-            }
-        };
+        if self.open.is_none() {
+            let path = self.next_path()?;
+            self.open = Some(OpenFile::try_new(self.options.clone(), |options| {
+                let mut file = SstFileWriter::create(options);
+                file.open(path).map(|()| file)
+            })?);
+        }
+        let file = self.open.as_mut().expect("it has been opened");
         Ok(file.with_dependent_mut(|_, file| write(file).map(|()| file.file_size()))?)
     }
 }
@@ -73,42 +125,15 @@ impl Parcel for RocksParcel {
 
     fn deliver(mut self: Box<Self>, batch: &Batch) -> Result<(), EngineError> {
         self.seal()?;
-        let (mut keys, mut prefixes) = (BTreeMap::new(), Vec::new());
-        for write in batch.iter() {
-            match write {
-                Write::Put(key, value) => drop(keys.insert(key, Some(value))),
-                Write::Delete(key) => drop(keys.insert(key, None)),
-                Write::DeletePrefix(prefix) => prefixes.push(prefix),
-            }
-        }
-        for (key, value) in keys {
-            self.write(|file| match value {
-                Some(value) => file.put(key, value),
-                None => file.delete(key),
-            })?;
-        }
-        // Files that overlap would all land in level 0, so these are kept narrow.
-        for prefix in &prefixes {
-            self.seal()?;
-            self.write(|file| file.delete_range(*prefix, &end_of(prefix)))?;
-        }
-        self.seal()?;
-
-        let Generation { db, space, .. } = &*self.generation;
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        // The files are durable at once, and a crash must leave a prefix of the batches.
-        space.until_there_is_space(|| db.flush())?;
-        space
-            .until_there_is_space(|| db.ingest_external_file_opts(&options, self.files.clone()))?;
-        prefixes.into_iter().for_each(|prefix| self.generation.note_deleted(prefix));
+        self.generations.persevere(|generation| self.ingest(batch, generation))?;
+        self.generations.mirror(|successor| self.ingest(batch, successor));
         Ok(())
     }
 }
 
 impl Drop for RocksParcel {
     fn drop(&mut self) {
-        // Those that were delivered are gone already, and any that stays goes at the next start.
+        // A database has its own links to those that it took, and any that stays goes at the next start.
         self.files.iter().for_each(|file| drop(fs::remove_file(file)));
     }
 }

@@ -1,0 +1,395 @@
+//! The databases in a store's folder: the current one, and perhaps a successor that is being filled.
+//!
+//! Each has a numbered directory, because snapshots may still be reading an old one. Beside a
+//! successor lies a file `unfinished-N`, from before it is made until it is whole and flushed. So a
+//! start after any crash takes the newest directory that has no such file, and that one is whole.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+use std::{fs, io};
+
+use parking_lot::{Mutex, RwLock};
+use rust_rocksdb::event_listener::{
+    DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
+};
+use rust_rocksdb::{DB, Options, Range, ReadOptions, WriteBatch, properties};
+
+use super::parcel::PARCELS;
+use super::{MAX_DELETED, MIB, RocksSnapshot, end_of, manifest};
+use crate::engine::{EngineError, Snapshot};
+use crate::keys;
+
+const UNFINISHED: &str = "unfinished-";
+const CORRUPT: &str = "corrupt-";
+
+/// How often a write that the disk has refused is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A disk may fail a read once. A store is set aside only if it cannot be opened so many times.
+const OPEN_ATTEMPTS: u32 = 3;
+
+/// Work in bulk leaves a fiftieth of the disk free, within these bounds, for the stream's writes.
+const MIN_RESERVE: u64 = 16 * MIB;
+const MAX_RESERVE: u64 = 256 * MIB;
+
+const COPY_BATCH_BYTES: usize = 1 << 20;
+
+pub struct Generations {
+    root: PathBuf,
+    options: Options,
+    current: RwLock<Arc<Generation>>,
+    successor: Mutex<Option<Arc<Generation>>>,
+    next_number: AtomicU64,
+    /// Shared by whatever writes, and exclusive while a stopped database is copied.
+    writing: RwLock<()>,
+    /// How many calls are waiting for space on the disk.
+    space_waiters: AtomicU64,
+}
+
+pub struct Generation {
+    pub db: DB,
+    /// Prefixes that may still take room, oldest first, each with the number of its deletion.
+    pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
+    /// How many files of parcels there have been.
+    pub parcel_files: AtomicU64,
+    faults: Arc<Faults>,
+    /// Declared after `db`, so that the database is closed first.
+    pub directory: Directory,
+}
+
+pub struct Directory {
+    pub path: PathBuf,
+    /// The file that says, while it exists, that this is not the store.
+    marker: PathBuf,
+    /// It has been replaced, or has yet to replace anything.
+    is_disposable: AtomicBool,
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        if *self.is_disposable.get_mut()
+            && let Err(error) = self.remove()
+        {
+            tracing::warn!(%error, path = %self.path.display(), "could not remove an old store");
+        }
+    }
+}
+
+impl Directory {
+    fn new(root: &Path, number: u64, is_disposable: bool) -> Self {
+        let (path, marker) =
+            (root.join(number.to_string()), root.join(format!("{UNFINISHED}{number}")));
+        Self { path, marker, is_disposable: is_disposable.into() }
+    }
+
+    fn remove(&self) -> io::Result<()> {
+        if self.path.exists() {
+            fs::remove_dir_all(&self.path)?;
+        }
+        if self.marker.exists() {
+            // No crash may leave the directory without its marker.
+            self.sync_root()?;
+            fs::remove_file(&self.marker)?;
+        }
+        Ok(())
+    }
+
+    fn sync_root(&self) -> io::Result<()> {
+        fs::File::open(self.path.parent().expect("it is in the store's folder"))?.sync_all()
+    }
+}
+
+/// What a database's own flushes and compactions have met.
+#[derive(Default)]
+struct Faults {
+    damage: Mutex<Option<EngineError>>,
+    /// It will never take another write.
+    is_stopped: AtomicBool,
+}
+
+struct FaultListener(Arc<Faults>);
+
+impl EventListener for FaultListener {
+    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
+        let Err(error) = status.result() else { return };
+        // RocksDB resumes from the lesser ones by itself, as from a full disk.
+        use StatusSeverity::{KFatalError, KUnrecoverableError};
+        if !matches!(status.severity(), KFatalError | KUnrecoverableError) {
+            return;
+        }
+        if !matches!(reason, DBBackgroundErrorReason::KCompaction) {
+            return self.0.is_stopped.store(true, Ordering::SeqCst);
+        }
+        // A compaction that fails has changed nothing. The store may be the last copy of its other
+        // rows, so it must go on following the log.
+        status.reset();
+        match error.clone().into() {
+            damage @ EngineError::Corrupt(_) => *self.0.damage.lock() = Some(damage),
+            error => tracing::warn!(%error, "a compaction failed, and will be tried again"),
+        }
+    }
+}
+
+impl Generations {
+    /// Opens or creates the store in `root`, and waits for space if that takes any.
+    pub fn open(root: PathBuf, options: Options) -> Result<Self, EngineError> {
+        let mut failures = 0;
+        let (current, next_number) = loop {
+            match open_newest(&root, &options, failures + 1 >= OPEN_ATTEMPTS) {
+                Err(error @ EngineError::Full(_)) => pause(&error),
+                Err(EngineError::Corrupt(_)) if failures < OPEN_ATTEMPTS => {
+                    failures += 1;
+                    std::thread::sleep(RETRY_AFTER / 4);
+                }
+                opened => break opened?,
+            }
+        };
+        Ok(Self {
+            root,
+            options,
+            current: RwLock::new(current),
+            successor: Mutex::default(),
+            next_number: next_number.into(),
+            writing: RwLock::default(),
+            space_waiters: AtomicU64::new(0),
+        })
+    }
+
+    pub fn current(&self) -> Arc<Generation> {
+        self.current.read().clone()
+    }
+
+    pub fn successor(&self) -> Result<Arc<Generation>, EngineError> {
+        self.successor.lock().clone().ok_or_else(EngineError::no_successor)
+    }
+
+    pub fn begin_successor(&self) -> Result<(), EngineError> {
+        let successor = self.create()?;
+        *self.successor.lock() = Some(successor);
+        Ok(())
+    }
+
+    pub fn abandon_successor(&self) {
+        let successor = self.successor.lock().take();
+        drop(successor);
+    }
+
+    /// Repeats a write for the successor, if there is one. One that misses a write is of no use.
+    pub fn mirror(&self, write: impl FnOnce(&Generation) -> Result<(), EngineError>) {
+        if let Ok(successor) = self.successor()
+            && let Err(error) = write(&successor)
+        {
+            tracing::warn!(%error, "giving up the store that was to replace this one");
+            self.abandon_successor();
+        }
+    }
+
+    pub fn promote_successor(&self) -> Result<(), EngineError> {
+        let _writing = self.writing.read();
+        let successor = self.successor.lock().take();
+        self.promote(successor.ok_or_else(EngineError::no_successor)?)
+    }
+
+    /// Writes to the current database, however long the disk refuses. That loses nothing: meanwhile
+    /// this worker falls behind, and the others take over its work.
+    pub fn persevere(
+        &self,
+        attempt: impl Fn(&Generation) -> Result<(), EngineError>,
+    ) -> Result<(), EngineError> {
+        loop {
+            let (generation, outcome) = {
+                let (_writing, generation) = (self.writing.read(), self.current());
+                let outcome = attempt(&generation);
+                (generation, outcome)
+            };
+            match outcome {
+                Err(error) if generation.faults.is_stopped.load(Ordering::SeqCst) => {
+                    self.pause_after(&error);
+                    match self.revive(&generation) {
+                        Ok(true) => {}
+                        Ok(false) => return Err(error),
+                        Err(error @ EngineError::Corrupt(_)) => return Err(error),
+                        Err(error) => tracing::warn!(%error, "could not copy the store"),
+                    }
+                }
+                Ok(()) | Err(EngineError::Corrupt(_)) => return outcome,
+                Err(error) => self.pause_after(&error),
+            }
+        }
+    }
+
+    pub fn pause_after(&self, error: &EngineError) {
+        let is_full = u64::from(matches!(error, EngineError::Full(_)));
+        self.space_waiters.fetch_add(is_full, Ordering::Relaxed);
+        pause(error);
+        self.space_waiters.fetch_sub(is_full, Ordering::Relaxed);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.space_waiters.load(Ordering::Relaxed) > 0
+    }
+
+    pub fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
+        let ends = Vec::from_iter(prefixes.iter().map(|prefix| end_of(prefix)));
+        let ranges = prefixes.iter().zip(&ends).map(|(start, end)| Range::new(start, end));
+        let sizes = self.current().db.get_approximate_sizes(&Vec::from_iter(ranges));
+        self.has_room(sizes.map_or(0, |sizes| sizes.iter().sum()))
+    }
+
+    /// Whether so many bytes could be written, and what is in memory twice: it is yet to be flushed,
+    /// and may be part of what is to be copied.
+    fn has_room(&self, bytes: u64) -> bool {
+        let Ok(disk) = rustix::fs::statvfs(&self.root) else { return true };
+        let reserve = (disk.f_blocks * disk.f_frsize / 50).clamp(MIN_RESERVE, MAX_RESERVE);
+        let in_memory = self.current().property(properties::CUR_SIZE_ALL_MEM_TABLES);
+        disk.f_bavail * disk.f_frsize >= reserve + 2 * in_memory + bytes
+    }
+
+    /// A database whose flush has failed never writes again, but still has every row, some of them in
+    /// memory alone. This copies them to a new one, if there is room, and tells whether there was.
+    fn revive(&self, stopped: &Arc<Generation>) -> Result<bool, EngineError> {
+        let _nobody_writes = self.writing.write();
+        if !Arc::ptr_eq(stopped, &self.current()) {
+            return Ok(true);
+        }
+        self.abandon_successor();
+        if !self.has_room(stopped.property(properties::LIVE_SST_FILES_SIZE)) {
+            return Ok(false);
+        }
+        let (successor, mut options) = (self.create()?, ReadOptions::default());
+        options.set_total_order_seek(true);
+        options.fill_cache(false);
+        let mut rows = stopped.db.raw_iterator_opt(options);
+        rows.seek_to_first();
+        while rows.valid() {
+            let mut batch = WriteBatch::default();
+            while let Some((key, value)) =
+                rows.item().filter(|_| batch.size_in_bytes() < COPY_BATCH_BYTES)
+            {
+                batch.put(key, value);
+                rows.next();
+            }
+            successor.db.write_without_wal(&batch)?;
+        }
+        rows.status()?;
+        self.promote(successor).map(|()| true)
+    }
+
+    fn create(&self) -> Result<Arc<Generation>, EngineError> {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let directory = Directory::new(&self.root, number, true);
+        fs::File::create(&directory.marker)?;
+        directory.sync_root()?;
+        Generation::open(directory, &self.options)
+    }
+
+    fn promote(&self, successor: Arc<Generation>) -> Result<(), EngineError> {
+        successor.db.flush()?;
+        fs::remove_file(&successor.directory.marker)?;
+        // From here a start takes the successor, so it is the store whatever else fails. The old one
+        // may go only once a power loss could not bring the marker back.
+        successor.directory.is_disposable.store(false, Ordering::Relaxed);
+        let old = std::mem::replace(&mut *self.current.write(), successor);
+        while let Err(error) = old.directory.sync_root() {
+            self.pause_after(&error.into());
+        }
+        old.directory.is_disposable.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+fn pause(error: &EngineError) {
+    match error {
+        EngineError::Full(_) => tracing::error!(%error, "the disk is full; waiting for space"),
+        _ => tracing::error!(%error, "the disk has refused a write; trying again"),
+    }
+    std::thread::sleep(RETRY_AFTER);
+}
+
+/// Gives the store, and a number that no directory has had. Others, which a crash has left, are
+/// removed. If the store is too corrupt to open it may be renamed, but it may also be the last copy of
+/// something, and is kept.
+fn open_newest(
+    root: &Path,
+    options: &Options,
+    may_set_aside: bool,
+) -> Result<(Arc<Generation>, u64), EngineError> {
+    fs::create_dir_all(root)?;
+    let names = fs::read_dir(root)?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<io::Result<Vec<_>>>()?;
+    let numbers = |prefix: &str| {
+        let named = names.iter().filter_map(|name| name.to_str()?.strip_prefix(prefix));
+        Vec::from_iter(named.filter_map(|number| number.parse::<u64>().ok()))
+    };
+    let (stores, unfinished, corrupt) = (numbers(""), numbers(UNFINISHED), numbers(CORRUPT));
+    let unused = stores.iter().chain(&unfinished).chain(&corrupt).max().unwrap_or(&0) + 1;
+    let newest = stores.iter().filter(|number| !unfinished.contains(number)).max();
+    for &other in stores.iter().chain(&unfinished).filter(|&other| Some(other) != newest) {
+        Directory::new(root, other, false).remove()?;
+    }
+    let open = |number| Generation::open(Directory::new(root, number, false), options);
+    let generation = match (newest, open(*newest.unwrap_or(&unused))) {
+        (Some(number), Err(EngineError::Corrupt(reason))) if may_set_aside => {
+            let aside = root.join(format!("{CORRUPT}{number}"));
+            tracing::error!(reason, aside = %aside.display(), "starting with an empty store");
+            fs::rename(root.join(number.to_string()), aside)?;
+            open(unused)?
+        }
+        (None, Err(error)) => {
+            // What there is of a new store would be taken for a damaged one.
+            Directory::new(root, unused, false).remove()?;
+            return Err(error);
+        }
+        (_, opened) => opened?,
+    };
+    if !unfinished.is_empty() {
+        let reason = "it was being replaced when the node stopped".into();
+        *generation.faults.damage.lock() = Some(EngineError::Corrupt(reason));
+    }
+    Ok((generation, unused + 1))
+}
+
+impl Generation {
+    fn open(directory: Directory, options: &Options) -> Result<Arc<Self>, EngineError> {
+        let path = &directory.path;
+        // RocksDB would take such a directory for a new one, and delete its tables.
+        if path.exists() && !path.join("CURRENT").exists() {
+            return Err(EngineError::Corrupt("the file CURRENT is missing".into()));
+        }
+        manifest::check(path)?;
+        let (mut options, faults) = (options.clone(), Arc::<Faults>::default());
+        options.add_event_listener(FaultListener(faults.clone()));
+        let db = DB::open(&options, path).map_err(|error| match error.as_ref() {
+            message if message.contains("No such file") => EngineError::Corrupt(message.into()),
+            _ => error.into(),
+        })?;
+        if path.join(PARCELS).exists() {
+            fs::remove_dir_all(path.join(PARCELS))?;
+        }
+        directory.sync_root()?;
+        let (deleted, parcel_files) = Default::default();
+        let generation = Arc::new(Self { db, deleted, parcel_files, faults, directory });
+        let snapshot =
+            RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        snapshot.get(keys::FORMAT)?;
+        snapshot.scan(keys::RECORDS, keys::RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
+        Ok(generation)
+    }
+
+    pub fn note_deleted(&self, prefix: &[u8]) {
+        let mut deleted = self.deleted.lock();
+        deleted.truncate(MAX_DELETED);
+        deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
+    }
+
+    pub fn take_damage(&self) -> Option<EngineError> {
+        self.faults.damage.lock().take()
+    }
+
+    fn property(&self, name: &properties::PropName) -> u64 {
+        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+}

@@ -1,0 +1,103 @@
+//! No copy is destroyed before its replacement exists.
+
+use std::num::NonZeroU32;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use weir_cluster::{Command, Setting};
+use weir_plan::{Lookup, Target};
+use weir_store::{Engine, MemoryEngine, Priority};
+use weir_types::ShardId;
+
+use crate::SECOND;
+use crate::model::BY_ID;
+use crate::world::{World, rows_on};
+
+/// Makes every third row of the table's first shard unreadable: other rows on each of three workers.
+fn damage(world: &mut World, workers: &[usize]) {
+    let (mut keys, prefix) = (Vec::new(), [&BY_ID.0.to_be_bytes()[..], &[0, 0]].concat());
+    let mut note = |key: &[u8], _: &[u8]| {
+        keys.push(key.to_vec());
+        ControlFlow::Continue(())
+    };
+    world.machines[0].disk.borrow().snapshot().scan(&prefix, &prefix, &mut note).unwrap();
+    assert!(keys.len() > 20);
+    for &worker in workers {
+        let disk = world.machines[worker].disk.borrow();
+        keys.iter().skip(worker).step_by(3).for_each(|key| disk.corrupt_key(key));
+    }
+}
+
+/// Has each worker scan that shard, which it tries on its own disk first.
+fn scan(world: &mut World) {
+    for worker in 0..3 {
+        let (at, target) = (world.position(), Target::Shard(ShardId(0)));
+        let lookup = Lookup { index: BY_ID, target, selection: Arc::default() };
+        world.on(worker, async move |node| {
+            drop(node.shards.page(at, lookup, None, Priority::Scan).await);
+        });
+    }
+}
+
+fn rebuilds(world: &mut World) -> [u64; 3] {
+    [0, 1, 2].map(|worker| world.counter(worker, "store_rebuilds"))
+}
+
+#[test]
+fn replicas_that_are_all_damaged_mend_each_other() {
+    let mut world = World::new(3, 20);
+    damage(&mut world, &[0, 1, 2]);
+    scan(&mut world);
+    world.audit();
+    assert_eq!(rebuilds(&mut world), [1; 3]);
+}
+
+#[test]
+fn a_lost_disk_is_rebuilt_from_two_damaged_ones() {
+    let mut world = World::new(3, 21);
+    damage(&mut world, &[0, 1]);
+    world.restart_with(2, MemoryEngine::default());
+    world.until_healthy();
+    // The copy need not have met all of the damage.
+    scan(&mut world);
+    world.audit();
+}
+
+#[test]
+fn a_damaged_store_with_no_room_is_emptied_only_once_all_its_peers_are_sound() {
+    let mut world = World::new(3, 22);
+    let cramp =
+        |world: &World, worker: usize, on| world.machines[worker].disk.borrow().set_cramped(on);
+    (0..2).for_each(|worker| cramp(&world, worker, true));
+    damage(&mut world, &[0, 1, 2]);
+    scan(&mut world);
+    world.run_for(20 * SECOND);
+    assert_eq!(rebuilds(&mut world), [0, 0, 1]);
+    let problems = world.status().unwrap().problems.join("; ");
+    assert!(problems.contains("worker w1:1 has a damaged or outdated store"), "{problems}");
+
+    cramp(&world, 0, false);
+    world.audit();
+    assert_eq!(rebuilds(&mut world), [1; 3]);
+}
+
+#[test]
+fn a_replica_that_lacks_an_index_is_not_healthy_and_does_not_pass_the_lack_on() {
+    let mut world = World::new(3, 23);
+    world.crash(2);
+    world.until("an index is built", |world| world.model.borrow().indexes_built == 1);
+    world.model.borrow_mut().pause = true;
+    world.command(Command::Set(Setting::MaxBackfillRate(NonZeroU32::new(1))));
+    world.restart(2);
+    world.run_for(20 * SECOND);
+    let problems = world.status().unwrap().problems.join("; ");
+    assert!(problems.contains("worker w2:1 lacks an index"), "{problems}");
+
+    world.restart_with(1, MemoryEngine::default());
+    let rows = |world: &World, worker: usize| rows_on(&world.machines[worker].disk.borrow());
+    world.until("the index is copied", |world| {
+        world.run_for(SECOND);
+        rows(world, 1) == rows(world, 0)
+    });
+    assert_eq!(world.counter(1, "store_rows_backfilled"), 0);
+}
