@@ -1,6 +1,6 @@
 # Everything is built in the release profile, so that RocksDB is compiled only once.
 
-# Flags for `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
+# Flags for `make audit`, `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
 ARGS ?=
 # For `make simulate`: a range, or one seed to run with logs.
 SEEDS ?= 0..200
@@ -96,6 +96,12 @@ fuzz-inputs:
 faults: build
 	@scripts/prerequisites network
 	target/release/faults run $(ARGS)
+
+# A second recorder and checker, which shares no code with the first. It takes about five minutes.
+.PHONY: audit
+audit: build
+	@scripts/prerequisites network
+	scripts/python tools/audit/audit.py target/release/weir $(ARGS)
 
 # These want 32 cores. On fewer, give smaller --cores and --threads in ARGS, which override.
 BIG := --cores 20 --workers 8 --node-threads 2 --memory 4GiB --view-memory 1GiB \

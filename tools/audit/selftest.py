@@ -1,0 +1,163 @@
+"""Shows that the checker can fail: damages a good record in each way, and demands that the right promise be named.
+
+A damage is a function that changes a `Sample`. To save time, the only reads that are checked are those which it keeps.
+"""
+import copy
+
+import check, trials
+from faults import Faults
+from schema import PROGRESS
+
+# The good record must be short, and pass whatever bugs are known.
+WITHOUT = ["ddl-block", "returning-write", "returning-batch", "pipelined-read", "slow-batch", "reading-batch", "hit", "suspend",
+           "staged-copy", "lasting", "clock-check",
+           *(form for client in trials.CLIENTS for form in client.FORMS if form not in ("large-value", "pry")),
+           *(kind for kind in Faults.KINDS if kind not in ("kill", "pause"))]
+
+
+class Sample:
+    def __init__(self, events):
+        self.reads = [event for event in events if event["kind"] == "read" and event["code"] is None]
+        self.events = copy.deepcopy([event for event in events if event["kind"] != "read"])
+        self.start = self.find("setup")["at"]
+
+    def find(self, kind, test=lambda event: True, **fields):
+        """The first successful event of a kind, from the third second on. A read is then kept."""
+        event = next(event for event in (self.reads if kind == "read" else self.events)
+                     if event["kind"] == kind and event.get("code") is None and all(event.get(k) == v for k, v in fields.items())
+                     and ("sent" not in event or event["sent"] > self.start + 3) and test(event))
+        if kind == "read":
+            event = copy.deepcopy(event)
+            self.events.append(event)
+        return event
+
+    def read(self, word, after=0, **fields):
+        """A lone read that names `word`, and gave some rows. The first ten seconds of a record have no faults."""
+        return self.find("read", lambda read: read["sent"] > after and len(read["answers"]) == 1 and word in read["answers"][0][0]
+                         and isinstance(read["answers"][0][1], list) and read["answers"][0][1], **fields)
+
+    def rows(self, word, **fields):
+        return self.read(word, **fields)["answers"][0][1]
+
+    def add(self, kind, **fields):
+        self.events.append({"kind": kind, "at": self.start, **fields})
+
+
+def shift(event, seconds, **fields):
+    event.update({name: event[name] + seconds for name in ("sent", "committing", "answered") if name in event}, **fields)
+
+
+def count_twice(sample):
+    sample.rows("story_totals WHERE id =")[0][3] += 1
+
+
+def go_back(sample):
+    first = sample.read(PROGRESS, level="session")
+    second = sample.read(PROGRESS, after=first["answered"] + 0.3)
+    first["answers"], second["answers"] = second["answers"], first["answers"]
+    first.update(answered=second["answered"])
+    second.update({field: first[field] for field in ("client", "opened", "level")}, sent=first["answered"] + 0.001)
+    second["answered"] += 0.002
+
+
+def miss_own_write(sample):
+    read = sample.read(PROGRESS, level="session")
+    write = sample.find("write", lambda write: write["sent"] > read["answered"], form="simple-write")
+    shift(read, write["answered"] + 0.001 - read["sent"], client=write["client"], opened=write["opened"], bound=4)
+
+
+def tear(sample):
+    first = sample.read(PROGRESS, level="session")
+    second = sample.read(PROGRESS, after=first["answered"] + 0.3)
+    first.update(answers=first["answers"] + second["answers"], answered=second["answered"])
+
+
+def fork(sample):
+    """Two reads that each see a write which the other does not."""
+    for writer in (0, 1):
+        sample.rows(PROGRESS)[writer][1] += 1
+
+
+def old_edition(sample):
+    read = sample.read("versioned")
+    sample.add("migration", edition=999, form="replace-view", code=None, sent=read["sent"] - 0.2, answered=read["sent"] - 0.1)
+
+
+def old_backup(sample):
+    shift(sample.find("read", form="restored"), 60)
+
+
+def lose_increment(sample):
+    sample.find("counter")["value"] = sum(event.get("form") == "increment" and event["code"] is None for event in sample.events) - 1
+
+
+def refused_but_done(sample):
+    write = sample.find("write", form="simple-write")
+    sample.events.insert(sample.events.index(write), {**write, "code": "57P03", "message": ""})
+    write.update(code="23505", message="")
+
+
+def draw_twice(sample):
+    sample.events.append(sample.find("race", form="lines"))
+
+
+def fail(event, code):
+    event.update(code=code, message="planted")
+
+
+def fail_once(sample, form, code):
+    sample.events.append({**sample.find("write", form=form, rivalled=False), "code": code, "message": "planted"})
+
+
+DAMAGES = {  # name: (the promise that must be named, the damage)
+    "a row is lost for good": (2, lambda s: s.rows("FROM posts", form="final").pop()),
+    "an increment is lost": (2, lose_increment),
+    "a refused write took effect": (4, refused_but_done),
+    "a large value is lost": (2, lambda s: s.find("effect", codes=[None]).update(seen=[])),
+    "a trial's refused write took effect": (4, lambda s: s.find("effect", codes=[None]).update(codes=["57P03"])),
+    "a read lacks a row": (8, lambda s: s.rows("ORDER BY points DESC").pop(0)),
+    "a read has a row twice": (8, lambda s: (rows := s.rows("extremes")).append(rows[0])),
+    "a count is one too high": (8, count_twice),
+    "a read sees the future": (8, lambda s: shift(s.read(PROGRESS), -2)),
+    "two reads see two orders": (8, fork),
+    "a write misses its row": (9, lambda s: s.find("write", form="with-write")["counts"].__setitem__(1, 77)),
+    "a batch has two snapshots": (10, tear),
+    "money is made": (10, lambda s: s.find("race", lambda race: "money" in race["sql"]).update(rows=[[41, 0]])),
+    "a window of time has stopped": (13, lambda s: shift(s.read("FROM open_totals", form="final"), 8, form="text-read")),
+    "a row outlives its parent": (14, lambda s: s.find("race", lambda race: "NOT EXISTS" in race["sql"]).update(rows=[[1, 1, None]])),
+    "a sequence repeats": (15, draw_twice),
+    "a lone write gets 40001": (17, lambda s: fail_once(s, "simple-write", "40001")),
+    "a read is stale": (18, lambda s: shift(s.read(PROGRESS, bound=1), 2.5, level="bounded")),
+    "a session goes back in time": (19, go_back),
+    "a session misses its own write": (19, miss_own_write),
+    "a strict read is a little old": (20, lambda s: shift(s.read(PROGRESS, level="strict"), 0.7)),
+    "a healthy cluster refuses": (21, lambda s: fail(s.read(PROGRESS), "57P03")),
+    "a statement hangs": (24, lambda s: fail(s.read(PROGRESS), "hang")),
+    "the cluster stays unhealthy": (24, lambda s: s.find("wait", what="health").update(met=False)),
+    "a node exits": (25, lambda s: s.add("exit", node="worker0", status=-6, log="")),
+    "an internal error": (30, lambda s: fail(s.read(PROGRESS), "XX000")),
+    "a view is wrong for good": (32, lambda s: s.rows("FROM extremes", form="final").pop()),
+    "a replaced view is still served": (33, old_edition),
+    "a migration fails a transaction": (35, lambda s: fail_once(s, "block-write", "40001")),
+    "a migration never ends": (37, lambda s: s.find("wait", what="migrations").update(met=False)),
+    "writes stall": (38, lambda s: (race := s.find("race", form="increment")).update(answered=race["sent"] + 5.5)),
+    "a node takes too much memory": (40, lambda s: s.find("memory")["peaks"].update(worker0=10**6)),
+    "a backup lacks recent writes": (44, old_backup),
+    "a backup cannot be restored": (45, lambda s: s.find("restore").update(problem="planted")),
+    "an error shows a hidden row": (48, lambda s: s.find("observation", form="pry").update(seen=True)),
+}
+
+
+def run(events):
+    """Gives the exit status and the verdict."""
+    missed = []
+    for name, (promise, damage) in DAMAGES.items():
+        sample = Sample(events)
+        damage(sample)
+        named = {promise for promise, _ in check.Checker(sample.events).check()}
+        print(f"{'caught' if promise in named else 'MISSED'}: {name} (due: {promise}; named: {sorted(named)})")
+        missed += [name] * (promise not in named)
+    missed += ["a run with no reads"] * (not check.shortfalls(Sample(events).events))
+    if missed:
+        return 1, f"FAILED: the checker missed {missed}"
+    return 0, f"PASSED: the checker caught all {len(DAMAGES)} kinds of damage"
