@@ -8,6 +8,9 @@ use weir_worker::{Gathered, Lease};
 
 use super::SIGNATURE;
 
+/// A line that ends the data.
+const END_MARKER: &[u8] = b"\\.";
+
 fn malformed(message: impl Into<String>) -> Error {
     Error::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
@@ -36,17 +39,33 @@ struct LineSearch {
     offset: usize,
     quoted: bool,
     escaped: bool,
+    /// How the first line ended. As in PostgreSQL, all must end alike.
+    ending: Option<&'static [u8]>,
 }
 
 impl LineSearch {
-    /// The offset of the first newline that is not part of a field.
-    fn find(&mut self, data: &[u8], encoding: CopyEncoding) -> Option<usize> {
+    /// The length of the first line of `data`, and how it ends. `is_all` says that no more will come.
+    fn find(
+        &mut self,
+        data: &[u8],
+        encoding: CopyEncoding,
+        is_all: bool,
+    ) -> Option<(usize, &'static [u8])> {
         for (offset, &byte) in data.iter().enumerate().skip(self.offset) {
             match encoding {
                 _ if self.escaped => self.escaped = false,
-                _ if byte == b'\n' && !self.quoted => {
+                _ if matches!(byte, b'\n' | b'\r') && !self.quoted => {
+                    let ending: &[u8] = match data[offset..] {
+                        [b'\r'] if !is_all => {
+                            self.offset = offset;
+                            return None;
+                        }
+                        [b'\r', b'\n', ..] => b"\r\n",
+                        [b'\r', ..] => b"\r",
+                        _ => b"\n",
+                    };
                     self.offset = 0;
-                    return Some(offset);
+                    return Some((offset, ending));
                 }
                 CopyEncoding::Csv { quote, .. } if byte == quote => self.quoted = !self.quoted,
                 CopyEncoding::Csv { escape, .. } => self.escaped = self.quoted && byte == escape,
@@ -82,7 +101,7 @@ impl<'a> Decoder<'a> {
 
     pub(super) fn push(&mut self, data: &[u8]) -> Result<()> {
         if self.ended {
-            return Ok(());
+            return self.check_after_end(data);
         }
         self.pending.extend_from_slice(data);
         self.wire_bytes += data.len();
@@ -90,8 +109,20 @@ impl<'a> Decoder<'a> {
             self.lease.grow(growth)?;
             self.pending_leased += growth;
         }
-        while !self.ended && self.take_record().map_err(|error| self.locate(error))? {
+        self.take_records(false)
+    }
+
+    fn take_records(&mut self, is_all: bool) -> Result<()> {
+        while !self.ended && self.take_record(is_all).map_err(|error| self.locate(error))? {
             self.records += 1;
+        }
+        if self.ended { self.check_after_end(&self.pending) } else { Ok(()) }
+    }
+
+    /// What follows the marker of text is meant to be left out. Binary data has no such use for its trailer.
+    fn check_after_end(&self, data: &[u8]) -> Result<()> {
+        if self.format.encoding == CopyEncoding::Binary && !data.is_empty() {
+            return Err(malformed("received copy data after EOF marker"));
         }
         Ok(())
     }
@@ -113,6 +144,7 @@ impl<'a> Decoder<'a> {
     }
 
     pub(super) fn finish(mut self) -> Result<Vec<Row>> {
+        self.take_records(true)?;
         if !self.ended {
             let rest = self.pending.split();
             let result = match self.format.encoding {
@@ -120,6 +152,7 @@ impl<'a> Decoder<'a> {
                 _ if rest.is_empty() => Ok(()),
                 CopyEncoding::Binary => Err(malformed("unexpected EOF in COPY data")),
                 _ if self.search.quoted => Err(malformed("unterminated CSV quoted field")),
+                CopyEncoding::Text if rest == END_MARKER => Ok(()),
                 _ => self.line(&rest),
             };
             result.map_err(|error| self.locate(error))?;
@@ -135,14 +168,9 @@ impl<'a> Decoder<'a> {
     }
 
     /// Takes one record from `pending`, if a whole one is there.
-    fn take_record(&mut self) -> Result<bool> {
+    fn take_record(&mut self, is_all: bool) -> Result<bool> {
         let length = if self.format.encoding != CopyEncoding::Binary {
-            let Some(end) = self.search.find(&self.pending, self.format.encoding) else {
-                return Ok(false);
-            };
-            let line = self.pending.split_to(end);
-            self.line(&line)?;
-            Some(1)
+            self.take_line(is_all)?
         } else if self.records == 0 {
             binary_header(&self.pending)?
         } else {
@@ -151,10 +179,37 @@ impl<'a> Decoder<'a> {
         Ok(length.inspect(|&length| self.pending.advance(length)).is_some())
     }
 
+    /// Takes a line from `pending`, if a whole one is there, and returns the length of its ending.
+    fn take_line(&mut self, is_all: bool) -> Result<Option<usize>> {
+        let Some((end, ending)) = self.search.find(&self.pending, self.format.encoding, is_all)
+        else {
+            return Ok(None);
+        };
+        // In CSV the marker could be a value, and since PostgreSQL 18 it is. But an older psql sends it as
+        // the last line.
+        let is_last = self.pending.len() == end + ending.len();
+        if self.pending[..end] == *END_MARKER
+            && (self.format.encoding == CopyEncoding::Text || is_last)
+        {
+            self.ended = is_all || self.format.encoding == CopyEncoding::Text;
+            return Ok(None);
+        }
+        let usual = *self.search.ending.get_or_insert(ending);
+        if ending != usual {
+            let stray = if ending.starts_with(b"\r") && usual != b"\r" {
+                "carriage return"
+            } else {
+                "newline"
+            };
+            return Err(malformed(format!("literal {stray} found in data"))
+                .with_hint("All lines must end alike. Escape it, or in CSV quote it."));
+        }
+        let line = self.pending.split_to(end);
+        self.line(&line).map(|()| Some(ending.len()))
+    }
+
     fn line(&mut self, line: &[u8]) -> Result<()> {
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
-        self.ended = line == b"\\.";
-        if self.ended || (self.format.header && self.records == 0) {
+        if self.format.header && self.records == 0 {
             return Ok(());
         }
         let mut values = Vec::with_capacity(self.columns.len());
@@ -245,7 +300,7 @@ fn text_field(data: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
     let mut rest = data;
     loop {
         let (byte, length) = match *rest {
-            [] => return data.len(),
+            [] | [b'\\'] => return data.len(),
             [byte, ..] if byte == delimiter => return data.len() - rest.len(),
             [b'\\', b'0'..=b'7', ..] => numeric_escape(rest, 1, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => numeric_escape(rest, 2, 16),
@@ -346,6 +401,40 @@ mod tests {
         let headed = CopyFormat { header: true, ..format(CSV) };
         let rows = decode(&headed, b"id,body\n1,a\"b,\"c\n2,", 3);
         assert_eq!(rows.unwrap(), [row(1, Some("ab,c")), row(2, None)]);
+    }
+
+    #[test]
+    fn no_line_is_dropped_or_run_together_with_another() {
+        let (text, headed) =
+            (format(CopyEncoding::Text), CopyFormat { header: true, ..format(CSV) });
+        let cases: [(&CopyFormat, &[u8], Result<&str, &str>); 8] = [
+            (&headed, b"id,body\r1,a\r2,b\r", Ok("a")),
+            (&headed, b"id,body\r\n1,\"a\r\"\r\n2,b\r\n\\.\r\n", Ok("a\r")),
+            (&text, b"1\ta\r2\tb", Ok("a")),
+            (&text, b"1\ta\\\r\n2\tb\\", Ok("a\r")),
+            (&text, b"1\ta\n2\tb\r3\tc\n", Err("22P04")),
+            (&text, b"1\ta\r2\tb\n", Err("22P04")),
+            // Since more follows, the marker is a value, and no integer.
+            (&headed, b"id,body\n1,a\n\\.\n2,b\n", Err("22P02")),
+            (
+                &format(CopyEncoding::Binary),
+                b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\xff\xffmore",
+                Err("22P04"),
+            ),
+        ];
+        for (format, data, expected) in cases {
+            for piece in 1..=data.len() {
+                let rows =
+                    decode(format, data, piece).map_err(|error| error.code.as_str().to_owned());
+                let expected = expected.map(|first| vec![row(1, Some(first)), row(2, Some("b"))]);
+                assert_eq!(
+                    rows,
+                    expected.map_err(str::to_owned),
+                    "{} by {piece}",
+                    data.escape_ascii()
+                );
+            }
+        }
     }
 
     #[test]
