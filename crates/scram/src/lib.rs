@@ -18,6 +18,8 @@ pub const MECHANISM: &str = "SCRAM-SHA-256";
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const MAX_ITERATIONS: u32 = 1 << 20;
 const SALT_BYTES: usize = 16;
+/// A salt is in every catalog, and is sent to whoever tries to log in.
+const MAX_SALT_BYTES: usize = 64;
 
 type Key = [u8; 32];
 
@@ -47,7 +49,7 @@ impl Verifier {
                 .parse()
                 .ok()
                 .filter(|n: &NonZeroU32| n.get() <= MAX_ITERATIONS)?,
-            salt: BASE64.decode(salt).ok()?,
+            salt: BASE64.decode(salt).ok().filter(|salt| salt.len() <= MAX_SALT_BYTES)?,
             stored_key: decode_key(stored_key)?,
             server_key: decode_key(server_key)?,
         })

@@ -146,6 +146,7 @@ impl Binder<'_> {
 
     /// The outermost query, ready to run.
     pub(super) fn finish(&mut self, mut rows: Rows) -> Result<Query> {
+        super::select::check_count(rows.columns.len())?;
         let order = match &mut rows.plan {
             // A limit on rows that stream in order can stop early.
             Plan::TopK { input, top }

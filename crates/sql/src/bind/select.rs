@@ -65,7 +65,7 @@ impl Targets {
     }
 }
 
-fn check_count(targets: usize) -> Result<()> {
+pub(super) fn check_count(targets: usize) -> Result<()> {
     if targets > MAX_TARGETS {
         bail!(TOO_MANY_COLUMNS, "target lists can have at most {MAX_TARGETS} entries");
     }
