@@ -96,6 +96,7 @@ fn start<'a>(
         return Err(Error::unsupported(format_args!("frontend protocol {major}.{minor}")));
     }
     let (mut user, mut database, mut extensions) = (None, None, Vec::new());
+    let mut parameters = Vec::new();
     loop {
         let name = fields.string()?;
         if name.is_empty() {
@@ -112,9 +113,11 @@ fn start<'a>(
                 }
             }
             _ if name.starts_with("_pq_.") => extensions.push(name.to_owned()),
-            (_, value) => session.configure(name, value)?,
+            parameter => parameters.push(parameter),
         }
     }
+    // They prevail over `options`, wherever that comes.
+    parameters.into_iter().try_for_each(|(name, value)| session.configure(name, value))?;
     fields.finish()?;
     if minor > 0 || !extensions.is_empty() {
         wire.output.message(NegotiateProtocolVersion::new(VERSION_3_0, extensions));

@@ -30,11 +30,14 @@ impl Resolver {
     }
 
     pub(super) fn call(&mut self, mut function: Function, mut args: Vec<Expr>) -> Expr {
+        // `to_char` can show what a zone is called, which need not be UTC where its clocks are.
+        let shows_name =
+            |zone: &Zone| function.name() == "to_char" && zone.abbreviation(0) != "UTC";
         if let Some(twin) = function.zoned()
-            && let Some(zone) = self.zone_unless_utc()
+            && (self.zone_unless_utc().is_some() || shows_name(&self.zone))
         {
             function = twin;
-            args.push(Expr::literal(zone.name()));
+            args.push(Expr::literal(self.zone.name()));
         }
         folded(Expr::Call(function, args))
     }

@@ -65,6 +65,7 @@ impl Value {
             )?,
             Type::Array(element) => parse_array(element, bytes)?.into(),
             Type::Int2Vector => parse_array(&Type::Int2, bytes)?.into(),
+            Type::Char if bytes == [0] => Self::text(""),
             Type::Unknown
             | Type::Numbered(_)
             | Type::Text
@@ -147,16 +148,20 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
     }
     let (count, first) =
         if dimensions == 0 { (0, 1) } else { (int(&mut bytes)?, int(&mut bytes)?) };
+    if dimensions < 0 || count < 0 {
+        return Err(malformed());
+    }
     if !(0..=1).contains(&dimensions) || first != 1 && count != 0 {
         return Err(dimensions_unsupported());
     }
     let (mut elements, mut size) = (Vec::new(), 0);
     for _ in 0..count {
-        let element = match usize::try_from(int(&mut bytes)?) {
-            Ok(length) => {
+        let element = match int(&mut bytes)? {
+            -1 => Value::Null,
+            length => {
+                let length = usize::try_from(length).map_err(|_| malformed())?;
                 Value::parse_binary(ty, bytes.split_off(..length).ok_or_else(malformed)?)?
             }
-            Err(_) => Value::Null,
         };
         size += element.size_as_element();
         crate::check_size(size)?;
