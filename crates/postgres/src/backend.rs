@@ -11,9 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Field, Notice, PackedRow, Severity, Type, Value};
-use weir_worker::{Tag, TransactionStatus};
-
-use crate::frontend::{Format, Formats};
+use weir_worker::{Format, Formats, Tag, TransactionStatus};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;
@@ -38,8 +36,12 @@ pub(crate) enum Signal {
 pub(crate) struct Output(pub BytesMut);
 
 impl Output {
-    pub(crate) fn message(&mut self, message: impl Message) {
-        message.encode(&mut self.0).expect("what we send is within the protocol's limits");
+    /// Writes a message of any length. `pgwire`'s own framing has limits that the protocol has not, and
+    /// a client can choose much of what is in a message.
+    pub(crate) fn message<M: Message>(&mut self, message: M) {
+        self.frame(M::message_type().expect("only a client's first packet has no tag"), |body| {
+            message.encode_body(body).expect("a body is only appended to a buffer");
+        });
     }
 
     /// Writes a message whose length is known only once `body` has written it.

@@ -11,30 +11,31 @@ use std::time::Duration;
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_types::{Error, Result, SqlState, Value, aside};
 use weir_worker::{
-    Company, Input, Outcome, Prepared, Rows, Session, Source, TransactionStatus, Worker, pace,
+    Company, Formats, Input, Outcome, Portal, Prepared, Rows, Session, Source, TransactionStatus,
+    Worker, pace,
 };
 
 use crate::backend::Signal;
 use crate::cancel::{CancelKey, Sessions};
 use crate::copy::Copied;
-use crate::extended::Portals;
-use crate::frontend::{Formats, Message, violation};
+use crate::frontend::{Message, violation};
 use crate::hit::Hit;
 use crate::implicit::Transcript;
 use crate::startup::{self, Purpose};
+use crate::tentative::Tentative;
 use crate::wire::{Delivery, Wire};
 
 /// How long a client may take to say who it is.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often the catalog may change between the binding of a simple query and its start.
-const MAX_REBINDS: u32 = 3;
+/// How often migrations may change the columns of a statement that its client has not prepared, while it runs.
+pub(crate) const MAX_REBINDS: u32 = 32;
 /// About what an idle connection takes: its task, its session, and small buffers.
 const CONNECTION_BYTES: usize = 12 << 10;
 
 pub(crate) struct Connection {
     pub wire: Wire,
     pub session: Session,
-    pub portals: Portals,
+    pub tentative: Option<Box<Tentative>>,
     pub transcript: Transcript,
     /// The results of the next Executes, whose writes are done already.
     pub written_ahead: VecDeque<Result<Outcome>>,
@@ -52,6 +53,37 @@ pub(crate) struct Request<'a> {
     pub statement: &'a Arc<Prepared>,
     pub params: &'a [Value],
     pub formats: &'a Formats,
+    /// Whether the reply starts by describing its rows, so that the client knows nothing of them before.
+    pub describes: bool,
+}
+
+impl<'a> Request<'a> {
+    pub(crate) fn of(portal: &'a Portal) -> Request<'a> {
+        let Portal { statement, params, formats, .. } = portal;
+        Request { statement, params, formats, describes: false }
+    }
+
+    fn simple(statement: &'a Arc<Prepared>, params: &'a [Value]) -> Request<'a> {
+        Request { statement, params, formats: const { &Formats::TEXT }, describes: true }
+    }
+}
+
+/// What came of a statement that has not failed. An error always ends its batch, so this is the only way
+/// to another try: one from an earlier statement that was run again cannot be taken for this one's.
+pub(crate) enum Ran {
+    Done(Outcome),
+    /// The catalog has changed its columns or its parameters. It had no effect, and its transaction goes on.
+    Outdated,
+}
+
+impl Ran {
+    /// The outcome of a statement that its client has prepared.
+    pub(crate) fn or_outdated(self) -> Result<Outcome> {
+        match self {
+            Ran::Done(outcome) => Ok(outcome),
+            Ran::Outdated => Err(Prepared::outdated()),
+        }
+    }
 }
 
 fn no_room() -> Error {
@@ -68,7 +100,7 @@ impl Connection {
         let mut connection = Connection {
             wire,
             session: Session::new(worker.clone(), key.process),
-            portals: Portals::default(),
+            tentative: None,
             transcript: Transcript::default(),
             written_ahead: VecDeque::new(),
             skipping: false,
@@ -100,14 +132,25 @@ impl Connection {
         self.ready();
         loop {
             if !self.skipping
+                && self.tentative.is_none()
                 && let Some(hit) = self.take_hit()
             {
                 let Hit { statement, params, formats, rows, is_last } = hit;
-                let request = Request { statement: &statement, params: &params, formats: &formats };
-                match rows {
-                    Ok(mut rows) if is_last => _ = self.send_rows(request, &mut rows, None).await?,
-                    Ok(rows) => _ = self.reply(request, Outcome::Rows(rows), None).await?,
-                    Err(refusal) => self.fail(b'E', refusal),
+                let (statement, params, formats) = (&statement, &params[..], &formats);
+                let request = Request { statement, params, formats, describes: false };
+                // It has taken the place of the unnamed portal.
+                self.session.close_portal("");
+                let sent = match rows {
+                    Ok(mut rows) if is_last => {
+                        self.send_rows(request, &mut rows, None).await.map(drop)
+                    }
+                    Ok(rows) => self.reply(request, Outcome::Rows(rows), None).await.map(drop),
+                    Err(refusal) => Err(refusal),
+                };
+                match sent {
+                    Ok(()) => {}
+                    Err(error) if self.wire.is_broken() => return Err(error),
+                    Err(error) => self.fail(b'E', error),
                 }
                 if is_last {
                     self.ready();
@@ -119,7 +162,6 @@ impl Connection {
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
-                self.portals.count_unnamed(&self.session);
                 self.wire.flush().await?;
                 let tag = self.wire.input.first().copied().unwrap_or_default();
                 let received = match self.session.idle_limit() {
@@ -138,7 +180,7 @@ impl Connection {
             let result = match Message::decode(&frame) {
                 Ok(Message::Terminate) => return Ok(()),
                 _ if self.skipping && frame[0] != b'S' => continue,
-                Ok(message) => aside::once_long(pin!(self.handle(message))).await,
+                Ok(message) => aside::once_long(pin!(self.handle(message, &frame))).await,
                 Err(error) => Err(error),
             };
             pace(0).await;
@@ -172,9 +214,12 @@ impl Connection {
         })
     }
 
-    async fn handle(&mut self, message: Message<'_>) -> Result<()> {
+    async fn handle(&mut self, message: Message<'_>, frame: &[u8]) -> Result<()> {
+        if self.puts_off(&message)? {
+            return Ok(());
+        }
         match message {
-            Message::Bind(bind) => self.bind(&bind).await,
+            Message::Bind(bind) => self.bind(&bind, frame).await,
             Message::Execute { portal, max_rows } => self.execute(portal, max_rows).await,
             Message::Sync => self.sync().await,
             Message::Describe(target) => self.describe(target),
@@ -186,7 +231,10 @@ impl Connection {
                 self.close(target);
                 Ok(())
             }
-            Message::Flush => self.wire.flush().await,
+            Message::Flush => {
+                self.start_portals().await?;
+                self.wire.flush().await
+            }
             Message::FunctionCall => Err(Error::unsupported("the function call protocol")),
             // What is left of a COPY that has failed.
             Message::CopyData(_) | Message::CopyDone | Message::CopyFail(_) => Ok(()),
@@ -198,6 +246,7 @@ impl Connection {
     fn fail(&mut self, tag: u8, error: Error) {
         let error = self.session.abort(error);
         self.transcript.clear();
+        self.tentative = None;
         self.send_notices();
         self.wire.output.error(&error);
         match tag {
@@ -211,21 +260,28 @@ impl Connection {
         if self.session.in_implicit_transaction() {
             Box::pin(self.commit_implicit()).await?;
         }
+        self.start_portals().await?;
         self.ready();
         Ok(())
     }
 
+    /// The client is about to learn that its portals are open, so they must see no write that comes later.
+    async fn start_portals(&mut self) -> Result<()> {
+        if !self.session.in_block() {
+            return Ok(());
+        }
+        Box::pin(self.wire.meanwhile(self.session.start_portals())).await
+    }
+
     fn ready(&mut self) {
         self.skipping = false;
-        self.session.end_reads();
+        self.session.end_batch();
         self.transcript.clear();
         self.send_notices();
         for (name, value) in self.session.take_reports() {
             self.wire.output.message(ParameterStatus::new(name.to_owned(), value));
         }
-        let status = self.session.status();
-        self.portals.expire(status);
-        self.wire.ready(status);
+        self.wire.ready(self.session.status());
     }
 
     pub(crate) fn send_notices(&mut self) {
@@ -236,66 +292,94 @@ impl Connection {
 
     async fn query(&mut self, text: &str) -> Result<()> {
         self.session.close_statement("");
-        if let Some((source, params)) = self.session.parse_read(text).await {
-            self.query_one(&source, &params, Company::Alone).await?;
+        self.session.close_portal("");
+        if let Some((statement, params)) = self.session.parse_read(text).await
+            && self.try_query(&statement, &params, Company::Alone).await?
+        {
             return self.sync().await;
         }
         let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
         let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
         for source in script.iter() {
-            self.query_one(source, &[], company).await?;
+            self.query_one(source, company).await?;
         }
         self.sync().await
     }
 
-    async fn query_one(
-        &mut self,
-        source: &Arc<Source>,
-        params: &[Value],
-        company: Company,
-    ) -> Result<()> {
-        let formats = &Formats::TEXT;
-        let mut rebinds = 0..MAX_REBINDS;
-        let (statement, outcome) = loop {
+    async fn query_one(&mut self, source: &Arc<Source>, company: Company) -> Result<()> {
+        // The client has not been told the columns yet, so they are free to change.
+        for _ in 0..MAX_REBINDS {
             let statement = self.wire.meanwhile(self.session.bind(source)).await?;
-            if statement.params().len() != params.len() {
+            if !statement.params().is_empty() {
                 return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
             }
-            if let Some(rows) = self.session.try_execute(&statement, params, company) {
-                break (statement, Outcome::Rows(rows));
+            if self.try_query(&statement, &[], company).await? {
+                return Ok(());
             }
-            match self.run(Request { statement: &statement, params, formats }, company).await {
-                // The client has not been told the columns yet, so they are free to change.
-                Err(error)
-                    if error == Prepared::outdated()
-                        && statement.columns().is_some()
-                        && rebinds.next().is_some() => {}
-                outcome => break (statement, outcome?),
-            }
-        };
-        let request = Request { statement: &statement, params, formats };
-        if let Outcome::Rows(_) = outcome {
-            self.wire.output.describe_rows(statement.columns(), request.formats);
         }
-        self.reply(request, outcome, None).await.map(drop)
+        Err(Prepared::outdated())
+    }
+
+    /// Runs and answers one statement of a simple query, unless it is outdated. Says whether it did.
+    async fn try_query(
+        &mut self,
+        statement: &Arc<Prepared>,
+        params: &[Value],
+        company: Company,
+    ) -> Result<bool> {
+        let request = Request::simple(statement, params);
+        let ran = match self.session.try_execute(statement, params, company) {
+            Some(rows) => Ran::Done(Outcome::Rows(rows)),
+            None if statement.is_copy_in() => {
+                Box::pin(self.run_copy(request, Some(company))).await?
+            }
+            None => self.run(request, company).await?,
+        };
+        let Ran::Done(outcome) = ran else { return Ok(false) };
+        self.reply(request, outcome, None).await.map(|_| true)
     }
 
     /// Runs a statement that may have to wait.
-    pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Outcome> {
+    pub(crate) async fn run(&mut self, request: Request<'_>, company: Company) -> Result<Ran> {
+        self.run_with(request.statement, &Input::Params(request.params.into()), company).await
+    }
+
+    /// Runs a `COPY ... FROM STDIN`. A Sync means nothing until its last row has come, so only then can
+    /// the company of an Execute be told.
+    pub(crate) async fn run_copy(
+        &mut self,
+        request: Request<'_>,
+        company: Option<Company>,
+    ) -> Result<Ran> {
         let mut lease = self.session.lease();
-        let input = if request.statement.is_copy_in() {
-            let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
-            let commits =
-                company == Company::Alone && self.session.status() == TransactionStatus::Idle;
-            match Box::pin(self.copy_in(&copying, &mut lease)).await? {
-                Copied::Held(rows) => Input::Rows(copying, rows.into()),
-                Copied::Staged(load) => {
-                    return Box::pin(self.session.end_load(*load, commits)).await;
-                }
-            }
-        } else {
-            Input::Params(request.params.into())
+        let copying = self.wire.meanwhile(self.session.begin_copy(request.statement)).await?;
+        let was_idle = self.session.status() == TransactionStatus::Idle;
+        let copied = Box::pin(self.copy_in(&copying, &mut lease)).await?;
+        let company = match company {
+            Some(company) => company,
+            None => self.company().await?,
         };
+        let input = match copied {
+            Copied::Held(rows) => Input::Rows(copying, rows.into()),
+            Copied::Staged(load) => {
+                let commits = company == Company::Alone && was_idle;
+                return Box::pin(self.session.end_load(*load, commits)).await.map(Ran::Done);
+            }
+        };
+        // Its rows cannot be asked for again.
+        let outcome = self.run_with(request.statement, &input, company).await?.or_outdated()?;
+        if self.session.in_implicit_transaction() {
+            self.transcript.keep_copied(input, lease);
+        }
+        Ok(Ran::Done(outcome))
+    }
+
+    async fn run_with(
+        &mut self,
+        statement: &Arc<Prepared>,
+        input: &Input,
+        company: Company,
+    ) -> Result<Ran> {
         let outcome = loop {
             let implicit = self.session.in_implicit_transaction()
                 || self.session.in_reads()
@@ -303,24 +387,22 @@ impl Connection {
             if implicit {
                 self.transcript.begin(&self.session);
             }
-            let result = if request.statement.is_abandonable() {
+            let result = if statement.is_abandonable() {
                 let interrupt = self.session.interrupt().clone();
-                let work = self.session.execute(request.statement, &input, company);
+                let work = self.session.execute(statement, input, company);
                 let watched = self.wire.watching(work, &interrupt).await;
                 self.after_watch(watched)
             } else {
-                self.wire.meanwhile(self.session.execute(request.statement, &input, company)).await
+                self.wire.meanwhile(self.session.execute(statement, input, company)).await
             };
             match result {
+                Err(error) if error == Prepared::outdated() => return Ok(Ran::Outdated),
                 Err(error) if implicit => self.start_over(error).await?,
                 result => break result?,
             }
         };
-        if matches!(input, Input::Rows(..)) && self.session.in_implicit_transaction() {
-            self.transcript.keep_copied(input, lease);
-        }
         self.send_notices();
-        Ok(outcome)
+        Ok(Ran::Done(outcome))
     }
 
     /// Sends an outcome. If that takes more than `max_rows`, returns the rest of them.
@@ -331,6 +413,9 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
         let start = self.wire.written();
+        if request.describes && matches!(outcome, Outcome::Rows(_)) {
+            self.wire.output.describe_rows(request.statement.columns(), request.formats);
+        }
         let mut rest = None;
         match outcome {
             Outcome::Empty => self.wire.output.signal(Signal::EmptyQuery),

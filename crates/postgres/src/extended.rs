@@ -3,141 +3,54 @@
 //! A read that hits in this worker's memory goes from Bind to CommandComplete without suspending or
 //! allocating.
 
-use std::sync::Arc;
-
-use smallvec::SmallVec;
 use weir_types::datetime::Zone;
-use weir_types::{Error, HashMap, Lease, Result, SqlState, Type, Value, aside, fuel, utf8};
-use weir_worker::{Outcome, Prepared, Rows, Session, TransactionStatus};
+use weir_types::{Error, Result, Type, Value, aside, fuel, utf8};
+use weir_worker::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
 
 use crate::backend::Signal;
-use crate::connection::{Connection, Request};
-use crate::frontend::{BYTE_FUEL, Bind, Format, Formats, Target, violation};
-
-/// How many named portals a transaction may have open.
-const MAX_PORTALS: usize = 1024;
-/// About what a portal takes, apart from its name, its parameters and its statement.
-const PORTAL_BYTES: usize = 2 << 10;
-/// Parameters of up to this size are not worth a lease, unless their portal has a name.
-const FREE_PARAMETER_BYTES: usize = 16 << 10;
-
-pub(crate) type Params = SmallVec<[Value; 4]>;
-
-/// A statement with its parameters, and how far it has run.
-struct Portal {
-    statement: Arc<Prepared>,
-    params: Params,
-    formats: Formats,
-    progress: Progress,
-    /// A named portal has one from the start, and the unnamed one while it is left waiting.
-    lease: Option<Lease>,
-}
-
-enum Progress {
-    Unstarted,
-    Suspended(Box<Rows>),
-    Finished,
-    /// There was no room to keep its parameters.
-    Refused(Error),
-}
-
-/// A connection's portals. They last until the end of their transaction.
-#[derive(Default)]
-pub(crate) struct Portals {
-    unnamed: Option<Portal>,
-    named: HashMap<String, Portal>,
-}
-
-impl Portals {
-    fn get(&self, name: &str) -> Result<&Portal> {
-        let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
-        portal.ok_or_else(|| no_such_portal(name))
-    }
-
-    fn take(&mut self, name: &str) -> Option<Portal> {
-        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
-    }
-
-    fn put(&mut self, name: &str, portal: Portal) -> Result<()> {
-        if name.is_empty() {
-            self.unnamed = Some(portal);
-        } else if self.named.contains_key(name) {
-            let message = format!("cursor \"{name}\" already exists");
-            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
-        } else if self.named.len() >= MAX_PORTALS {
-            let message = format!("a transaction can have at most {MAX_PORTALS} portals open");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        } else {
-            self.named.insert(name.to_owned(), portal);
-        }
-        Ok(())
-    }
-
-    /// Charges for the unnamed portal's parameters, before a wait for the client. Until then they are
-    /// covered by the room that their message was given.
-    pub(crate) fn count_unnamed(&mut self, session: &Session) {
-        let Some(portal @ Portal { lease: None, .. }) = &mut self.unnamed else { return };
-        let bytes = weight(&portal.params);
-        if bytes > FREE_PARAMETER_BYTES {
-            match session.budget().charge(bytes) {
-                Ok(lease) => portal.lease = Some(lease),
-                Err(error) => {
-                    (portal.params, portal.progress) = (Params::new(), Progress::Refused(error))
-                }
-            }
-        }
-    }
-
-    /// Drops them all unless their transaction goes on.
-    pub(crate) fn expire(&mut self, status: TransactionStatus) {
-        if status != TransactionStatus::Open {
-            self.unnamed = None;
-            self.named.clear();
-        }
-    }
-}
-
-fn weight(params: &[Value]) -> usize {
-    size_of_val(params) + params.iter().map(Value::heap_size).sum::<usize>()
-}
-
-fn no_such_portal(name: &str) -> Error {
-    Error::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
-}
+use crate::connection::{Connection, Ran, Request};
+use crate::frontend::{BYTE_FUEL, Bind, Target, check_formats, violation};
+use crate::tentative::Tentative;
 
 impl Connection {
     pub(crate) async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Result<()> {
         let types = parameter_types(type_oids)?;
         self.wire.meanwhile(self.session.prepare(name, text, &types)).await?;
         self.wire.output.signal(Signal::ParseComplete);
+        self.tentative = Some(Box::new(Tentative::new(name)));
         Ok(())
     }
 
-    pub(crate) async fn bind(&mut self, bind: &Bind<'_>) -> Result<()> {
+    pub(crate) async fn bind(&mut self, bind: &Bind<'_>, frame: &[u8]) -> Result<()> {
         let statement = self.session.statement(bind.statement)?.clone();
         if bind.portal.is_empty() {
-            self.portals.unnamed = None;
+            self.session.close_portal("");
         }
-        let (budget, zone) = (self.session.budget(), self.session.zone());
-        let params = match decode_params(bind, &statement, &self.session) {
-            Some(params) => params?,
-            // An array or a number can be far larger than its text. Few are, and the rest need no lease.
-            None => {
-                let decode = || fuel::for_row(|| decode(bind, &statement, zone));
-                aside::run(|| fuel::on_lease(budget, decode)).await?.0?
-            }
-        };
-        // A named portal can outlive the unnamed statement that it was made from.
-        let bytes =
-            || PORTAL_BYTES + bind.portal.len() + statement.uncounted_bytes() + weight(&params);
-        let charge = || self.session.budget().charge(bytes());
-        let lease = (!bind.portal.is_empty()).then(charge).transpose()?;
+        let params = self.params_of(bind, &statement).await?;
         // Formats are checked against the columns, so without any there could be thousands.
         let formats = statement.columns().map_or(Formats::TEXT, |_| bind.result_formats.clone());
-        let portal = Portal { statement, params, formats, progress: Progress::Unstarted, lease };
-        self.portals.put(bind.portal, portal)?;
+        if let Some(tentative) = &mut self.tentative {
+            tentative.note_bind(bind, frame, &statement);
+        }
+        self.session.open_portal(bind.portal, statement, (params, formats))?;
         self.wire.output.signal(Signal::BindComplete);
         Ok(())
+    }
+
+    pub(crate) async fn params_of(
+        &mut self,
+        bind: &Bind<'_>,
+        statement: &Prepared,
+    ) -> Result<Params> {
+        let (budget, zone) = (self.session.budget(), self.session.zone());
+        match decode_params(bind, statement, &self.session) {
+            Some(params) => params,
+            // An array or a number can be far larger than its text. Few are, and the rest need no lease.
+            None => {
+                let decode = || fuel::for_row(|| decode(bind, statement, zone));
+                aside::run(|| fuel::on_lease(budget, decode)).await?.0
+            }
+        }
     }
 
     pub(crate) fn describe(&mut self, target: Target) -> Result<()> {
@@ -147,12 +60,8 @@ impl Connection {
                 self.wire.output.describe_parameters(statement.params());
                 self.wire.output.describe_rows(statement.columns(), &Formats::TEXT);
             }
-            // To PostgreSQL a cursor is a portal, and drivers learn its columns this way.
-            Target::Portal(name) if let Ok(columns) = self.session.cursor_columns(name) => {
-                self.wire.output.describe_rows(Some(columns), &Formats::TEXT);
-            }
             Target::Portal(name) => {
-                let portal = self.portals.get(name)?;
+                let portal = self.session.portal(name)?;
                 self.wire.output.describe_rows(portal.statement.columns(), &portal.formats);
             }
         }
@@ -165,37 +74,42 @@ impl Connection {
                 self.transcript.note_close();
                 self.session.close_statement(name);
             }
-            Target::Portal(name) => drop(self.portals.take(name)),
+            Target::Portal(name) => self.session.close_portal(name),
         }
         self.wire.output.signal(Signal::CloseComplete);
     }
 
     pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
-        let mut portal = self.portals.take(name).ok_or_else(|| no_such_portal(name))?;
-        // A write that holds no memory can wait for its turn for as long as that takes.
-        portal.lease.take_if(|_| name.is_empty());
-        let Portal { statement, params, formats, progress, .. } = &mut portal;
-        let request = Request { statement, params, formats };
-        let outcome = match std::mem::replace(progress, Progress::Finished) {
-            Progress::Unstarted => {
-                match self.session.try_execute(statement, params, self.company_of_read()) {
-                    Some(rows) => Outcome::Rows(rows),
-                    None => Box::pin(self.start(request)).await?,
-                }
+        let mut portal = self.session.take_portal(name)?;
+        let rest = self.run_portal(name, &mut portal, max_rows).await;
+        self.session.put_back(name, portal, rest)
+    }
+
+    /// Sends up to `max_rows` of a portal, and gives the rest.
+    async fn run_portal(
+        &mut self,
+        name: &str,
+        portal: &mut Portal,
+        max_rows: Option<usize>,
+    ) -> Result<Option<Rows>> {
+        let tentative = self.tentative.take();
+        let (outcome, describes) = match self.session.resume_portal(name, portal).await? {
+            Some(rows) => {
+                (Outcome::Rows(rows), tentative.is_some_and(|it| self.settle(&it, portal)))
             }
-            Progress::Refused(error) => return Err(error),
-            Progress::Suspended(rows) => Outcome::Rows(*rows),
-            Progress::Finished if statement.is_query() => Outcome::Rows(Rows::selected([])),
-            Progress::Finished => {
-                let message = format!("portal \"{name}\" cannot be run");
-                return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            None if let Some(tentative) = tentative => {
+                Box::pin(self.start_tentative(&tentative, portal)).await?
             }
+            None => (self.start_portal(portal).await?.or_outdated()?, false),
         };
-        if let Some(mut rest) = self.reply(request, outcome, max_rows).await? {
-            self.session.keep_open(&mut rest, 0)?;
-            portal.progress = Progress::Suspended(Box::new(rest));
+        self.reply(Request { describes, ..Request::of(portal) }, outcome, max_rows).await
+    }
+
+    pub(crate) async fn start_portal(&mut self, portal: &mut Portal) -> Result<Ran> {
+        match self.session.try_execute(&portal.statement, &portal.params, self.company_of_read()) {
+            Some(rows) => Ok(Ran::Done(Outcome::Rows(rows))),
+            None => Box::pin(self.start(Request::of(portal))).await,
         }
-        self.portals.put(name, portal)
     }
 }
 
@@ -229,9 +143,9 @@ fn decode(bind: &Bind, statement: &Prepared, zone: &Zone) -> Result<Params> {
             types.len()
         )));
     }
-    bind.parameter_formats.check(types.len(), "parameters")?;
+    check_formats(&bind.parameter_formats, types.len(), "parameters")?;
     if let Some(columns) = statement.columns() {
-        bind.result_formats.check(columns.len(), "result columns")?;
+        check_formats(&bind.result_formats, columns.len(), "result columns")?;
     }
     let (mut params, mut held) = (Params::new(), 0);
     for (index, (bytes, ty)) in bind.parameters().zip(types).enumerate() {

@@ -4,6 +4,7 @@
 //! left over or is not UTF-8 where it should be is an error, and never a panic or a repaired string.
 
 use weir_types::{Error, Result, SqlState, utf8};
+use weir_worker::{Format, Formats};
 
 /// About what it costs to make values of a byte that a client has sent.
 pub(crate) const BYTE_FUEL: u64 = 32;
@@ -72,6 +73,7 @@ pub(crate) enum Message<'a> {
 }
 
 /// What Describe and Close act on.
+#[derive(Clone, Copy)]
 pub(crate) enum Target<'a> {
     Statement(&'a str),
     Portal(&'a str),
@@ -131,13 +133,13 @@ impl<'a> Bind<'a> {
     #[inline]
     fn decode(body: &mut Fields<'a>) -> Result<Self> {
         let (portal, statement) = (body.string()?, body.string()?);
-        let parameter_formats = Formats::decode(body)?;
+        let parameter_formats = decode_formats(body)?;
         let parameter_count = body.count()?;
         let parameters = *body;
         for _ in 0..parameter_count {
             body.nullable()?;
         }
-        let result_formats = Formats::decode(body)?;
+        let result_formats = decode_formats(body)?;
         Ok(Bind {
             portal,
             statement,
@@ -155,63 +157,37 @@ impl<'a> Bind<'a> {
     }
 }
 
-/// How a value is written.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Format {
-    Text = 0,
-    Binary = 1,
+#[inline]
+fn decode_formats(body: &mut Fields) -> Result<Formats> {
+    let format = |code: &[u8; 2]| match i16::from_be_bytes(*code) {
+        0 => Ok(Format::Text),
+        1 => Ok(Format::Binary),
+        code => Err(Error::new(
+            SqlState::INVALID_PARAMETER_VALUE,
+            format!("unsupported format code: {code}"),
+        )),
+    };
+    let codes = body.array::<2>()?;
+    let Some(first) = codes.first() else { return Ok(Formats::TEXT) };
+    let uniform = codes.iter().all(|code| code == first);
+    Ok(Formats {
+        count: (codes.len() > 1).then_some(codes.len()),
+        first: format(first)?,
+        mixed: if uniform {
+            Vec::new()
+        } else {
+            codes.iter().map(format).collect::<Result<_>>()?
+        },
+    })
 }
 
-/// The formats of a list of values.
-#[derive(Clone)]
-pub(crate) struct Formats {
-    /// How many values the client took there to be, if it gave a code for each.
-    count: Option<usize>,
-    first: Format,
-    /// Every format, unless all are the same.
-    mixed: Vec<Format>,
-}
-
-impl Formats {
-    pub(crate) const TEXT: Formats =
-        Formats { count: None, first: Format::Text, mixed: Vec::new() };
-
-    #[inline]
-    fn decode(body: &mut Fields) -> Result<Formats> {
-        let format = |code: &[u8; 2]| match i16::from_be_bytes(*code) {
-            0 => Ok(Format::Text),
-            1 => Ok(Format::Binary),
-            code => Err(Error::new(
-                SqlState::INVALID_PARAMETER_VALUE,
-                format!("unsupported format code: {code}"),
-            )),
-        };
-        let codes = body.array::<2>()?;
-        let Some(first) = codes.first() else { return Ok(Formats::TEXT) };
-        let uniform = codes.iter().all(|code| code == first);
-        Ok(Formats {
-            count: (codes.len() > 1).then_some(codes.len()),
-            first: format(first)?,
-            mixed: if uniform {
-                Vec::new()
-            } else {
-                codes.iter().map(format).collect::<Result<_>>()?
-            },
-        })
-    }
-
-    /// Checks that these formats suit `count` values, of the kind named.
-    pub(crate) fn check(&self, count: usize, kind: &str) -> Result<()> {
-        match self.count {
-            Some(given) if given != count => {
-                Err(violation(format!("bind message has {given} formats for {count} {kind}")))
-            }
-            _ => Ok(()),
+/// Checks that `formats` suit `count` values, of the kind named.
+pub(crate) fn check_formats(formats: &Formats, count: usize, kind: &str) -> Result<()> {
+    match formats.count {
+        Some(given) if given != count => {
+            Err(violation(format!("bind message has {given} formats for {count} {kind}")))
         }
-    }
-
-    pub(crate) fn get(&self, index: usize) -> Format {
-        self.mixed.get(index).copied().unwrap_or(self.first)
+        _ => Ok(()),
     }
 }
 

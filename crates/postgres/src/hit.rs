@@ -8,12 +8,12 @@
 use std::sync::Arc;
 
 use weir_types::Result;
-use weir_worker::{Company, Prepared, Rows};
+use weir_worker::{Company, Formats, Params, Prepared, Rows};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
-use crate::extended::{Params, decode_params, parameter_types};
-use crate::frontend::{Bind, Formats, Message, frame_length};
+use crate::extended::{decode_params, parameter_types};
+use crate::frontend::{Bind, Message, frame_length};
 
 /// Whole frames, about the unnamed statement and the unnamed portal.
 const DESCRIBE_STATEMENT: &[u8] = b"D\0\0\0\x06S\0";

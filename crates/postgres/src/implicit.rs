@@ -11,13 +11,13 @@ use std::sync::Arc;
 
 use bytes::BytesMut;
 use weir_types::{Error, Result, SqlState, Value};
-use weir_worker::{Company, Input, Lease, Outcome, Prepared, Repetition, SavedValues, Session};
+use weir_worker::{
+    Company, Formats, Input, Lease, Outcome, Params, Prepared, Repetition, SavedValues, Session,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::backend::{Output, Signal};
 use crate::connection::{Connection, Request};
-use crate::extended::Params;
-use crate::frontend::Formats;
 use crate::wire::{Delivery, Wire};
 
 /// A batch is not run again if remembering it takes over one part in this many of what statements have.
@@ -54,6 +54,8 @@ struct Step {
     /// The lines of a `COPY`.
     lines: Option<Input>,
     formats: Formats,
+    /// Whether the reply has the description of its rows, so that its columns may change with it.
+    describes: bool,
     /// Where the reply starts, among all the bytes of the connection.
     start: usize,
     reply: Digest,
@@ -84,6 +86,11 @@ impl Transcript {
         self.values.get_or_insert_with(|| session.save_values());
     }
 
+    /// How often the batch has been run again.
+    pub(crate) fn repeats(&self) -> u32 {
+        self.repeats
+    }
+
     /// A prepared statement has been closed, so its name may come to mean another.
     pub(crate) fn note_close(&mut self) {
         self.incomplete |= self.uses_names;
@@ -102,7 +109,7 @@ impl Transcript {
         (wire, start): (&Wire, usize),
         whole: bool,
     ) {
-        let Request { statement, params, formats } = request;
+        let Request { statement, params, formats, describes } = request;
         let repetition = if session.in_reads() {
             // It is a plain query, and a hit has no time to ask.
             Repetition::Due
@@ -142,10 +149,17 @@ impl Transcript {
                 params: params.into(),
                 lines,
                 formats,
+                describes,
                 start,
                 reply,
             });
         }
+    }
+
+    /// The error for a batch that would fare no better if it were run yet again.
+    fn give_up(&mut self, kind: &str) -> Error {
+        self.incomplete = true;
+        Error::new(SqlState::SERIALIZATION_FAILURE, format!("could not repeat a batch {kind}"))
     }
 
     fn has_room(&mut self, session: &Session) -> bool {
@@ -168,10 +182,12 @@ impl Connection {
     }
 
     /// If `error` is the conflict of an implicit transaction, brings a new one to the same point.
+    /// An error from here ends the batch, of which only a part may have been run again.
     pub(crate) async fn start_over(&mut self, mut error: Error) -> Result<()> {
         while error.code == SqlState::SERIALIZATION_FAILURE
             && !self.session.in_block()
             && !self.transcript.incomplete
+            && self.session.has_run_in_order()
         {
             self.transcript.repeats += 1;
             let Transcript { repeats, values, .. } = &mut self.transcript;
@@ -219,20 +235,39 @@ impl Connection {
         Ok(true)
     }
 
-    async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
-        let Step { statement, params, lines, formats, .. } = &self.transcript.steps[index];
+    async fn run_step(&mut self, index: usize) -> Result<Outcome> {
+        let Step { statement, params, lines, formats, describes, .. } =
+            &mut self.transcript.steps[index];
         let input = &lines.clone().unwrap_or_else(|| Input::Params(params.as_slice().into()));
+        let is_outdated = |result: &Result<_>| result.as_ref().err() == Some(&Prepared::outdated());
+        let mut result = self.session.execute(statement, input, Company::Batch).await;
+        // The transaction has a snapshot by now, so the columns can change only once.
+        if is_outdated(&result) && *describes && formats.count.is_none() {
+            *statement = self.session.bind_again(statement).await?;
+            result = self.session.execute(statement, input, Company::Batch).await;
+        }
+        if is_outdated(&result) {
+            return Err(self.transcript.give_up("whose columns have changed"));
+        }
+        result
+    }
+
+    async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
+        let outcome = self.run_step(index).await?;
+        let Step { statement, formats, describes, .. } = &self.transcript.steps[index];
         let mut reply = Output::default();
-        match self.session.execute(statement, input, Company::Batch).await? {
+        match outcome {
             Outcome::Empty => reply.signal(Signal::EmptyQuery),
             Outcome::Done(tag) => reply.complete(tag),
             Outcome::Rows(mut rows) => {
                 let columns = statement.columns().expect("it has returned rows");
+                if *describes {
+                    reply.describe_rows(Some(columns), formats);
+                }
                 let (mut count, mut delivery) = (0, Delivery::default());
                 while !rows.is_finished() {
                     if reply.0.len() > REPLY_BYTES {
-                        let message = "could not repeat a batch whose results have grown";
-                        return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+                        return Err(self.transcript.give_up("whose results have grown"));
                     } else if let Some(row) = rows.next_row() {
                         delivery.admit(row, columns, self.session.budget())?;
                         reply.row(row, columns, formats, self.session.zone());

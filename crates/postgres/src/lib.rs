@@ -15,6 +15,7 @@ mod login;
 mod pipeline;
 mod startup;
 mod task_pool;
+mod tentative;
 mod wire;
 
 use std::time::Duration;

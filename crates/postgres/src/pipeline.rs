@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::FutureExt;
 use tokio::time::Instant;
 use weir_types::Result;
-use weir_worker::{Company, Input, Outcome, Prepared};
+use weir_worker::{Company, Input, Params, Prepared};
 
-use crate::connection::{Connection, Request};
-use crate::extended::{Params, decode_params, parameter_types};
+use crate::connection::{Connection, Ran, Request};
+use crate::extended::{decode_params, parameter_types};
 use crate::frontend::{self, Bind, Message, Target};
 
 /// How many of a pipeline's writes may share a commit.
@@ -19,9 +19,12 @@ const MAX_WRITES_AHEAD: usize = 256;
 
 impl Connection {
     /// Runs the statement of an Execute that may have to wait.
-    pub(crate) async fn start(&mut self, request: Request<'_>) -> Result<Outcome> {
+    pub(crate) async fn start(&mut self, request: Request<'_>) -> Result<Ran> {
         if let Some(result) = self.written_ahead.pop_front() {
-            return result;
+            return result.map(Ran::Done);
+        }
+        if request.statement.is_copy_in() {
+            return self.run_copy(request, None).await;
         }
         if request.statement.is_query() {
             // A search goes over all that have started, so one for each read would be quadratic.
@@ -33,14 +36,14 @@ impl Connection {
             }
             return self.run(request, self.company_of_read()).await;
         }
-        let company = self.company(request.statement).await?;
+        let company = self.company().await?;
         let writes = self.lone_writes(request);
         if writes.len() > 1 {
             let work = async { Ok(self.session.write_together(writes).await) };
             self.written_ahead = self.wire.meanwhile(work).await?.into();
         }
         match self.written_ahead.pop_front() {
-            Some(result) => result,
+            Some(result) => result.map(Ran::Done),
             None => self.run(request, company).await,
         }
     }
@@ -76,7 +79,7 @@ impl Connection {
 
     /// Finds out whether a statement is the last before a Sync. A client cannot be waiting for a
     /// reply until it has sent a Sync or a Flush, so it is safe to wait for one of those.
-    async fn company(&mut self, statement: &Prepared) -> Result<Company> {
+    pub(crate) async fn company(&mut self) -> Result<Company> {
         loop {
             let skipped = |message: &Message| matches!(message, Message::Close(_) | Message::Flush);
             match frontend::arrived(&self.wire.input).find(|message| !skipped(message)) {
@@ -85,7 +88,7 @@ impl Connection {
                 None => {}
             }
             let whole = !matches!(frontend::frame_length(&self.wire.input), Ok(None));
-            if whole || statement.is_copy_in() {
+            if whole {
                 return Ok(Company::Batch);
             }
             // Whatever is that large is no Sync, and must not wait for room on this statement's time.

@@ -11,6 +11,7 @@ extern crate weir_store;
 mod backup;
 mod explain;
 mod footprint;
+mod formats;
 mod grant;
 mod interrupt;
 mod literals;
@@ -31,11 +32,14 @@ mod worker;
 mod workspace;
 mod writes;
 
+pub use formats::{Format, Formats};
 pub use interrupt::Interrupt;
 pub use memory::{Admission, AdmissionQueue};
 pub use migration::{Load, MigrationFacts};
 pub use outcome::{CopyOut, Outcome, Rows, Tag, UNLEASED_ROW_BYTES, encoded_bytes};
-pub use session::{Company, Copying, Gathered, Input, Session, TransactionStatus, pace};
+pub use session::{
+    Company, Copying, Gathered, Input, Params, Portal, Session, TransactionStatus, pace,
+};
 pub use statement::{Prepared, Repetition, Script, Source};
 pub use survey::{Condition, Definition, Survey, ViewFacts, WorkerFacts};
 pub use weir_exec::{Budget, Lease, SavedValues};

@@ -125,8 +125,7 @@ enum AtHand {
 /// What a result keeps alive that the leases of its query do not cover.
 #[derive(Default)]
 struct Holdings {
-    plan_bytes: usize,
-    /// For that and the rows at hand, once it has been left open.
+    /// For the rows at hand, once it has been left open.
     lease: Option<Lease>,
     /// For encoding its widest row, if it is [`Secured`].
     reply: Option<Lease>,
@@ -154,11 +153,6 @@ impl Rows {
         Rows { tag: Some(tag), ..self }
     }
 
-    pub(crate) fn planned_with(mut self, plan_bytes: usize) -> Rows {
-        self.holdings.get_or_insert_default().plan_bytes = plan_bytes;
-        self
-    }
-
     /// Charges `budget` for all that it holds and `more` bytes, from now on. A cached answer counts in
     /// full, since the cache may let go of it at any time.
     pub(crate) fn charge(&mut self, budget: &Budget, more: usize) -> Result<()> {
@@ -170,7 +164,7 @@ impl Rows {
                 AtHand::Listed(rows, _) => weight(rows),
                 AtHand::Packed(rows, ..) => rows.heap_size(),
             };
-            holdings.lease = Some(budget.charge(more + holdings.plan_bytes + rows)?);
+            holdings.lease = Some(budget.charge(more + rows)?);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_sql::{Isolation, unknown_setting};
+use weir_sql::unknown_setting;
 use weir_types::datetime::{MINUTE, Zone};
 use weir_types::{Budget, Error, Lease, Result, SqlState, Type, Value};
 
@@ -229,10 +229,6 @@ impl Values {
     pub(crate) fn get(&self, name: &str) -> Option<&str> {
         let assigned = self.assigned.get(&name.to_ascii_lowercase()).map(String::as_str);
         assigned.or_else(|| Some(definition(name)?.default))
-    }
-
-    pub(crate) fn default_isolation(&self) -> Isolation {
-        self.get(DEFAULT_ISOLATION).and_then(Isolation::from_name).expect("it was checked when set")
     }
 
     /// Whether every `COPY` is to be staged at the shards, and not only one too large for memory.

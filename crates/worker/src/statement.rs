@@ -5,6 +5,7 @@
 //! catalog that it was made from.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -131,6 +132,10 @@ impl Binding {
             && self.zone.as_ref().is_none_or(|own| own == zone)
     }
 
+    pub(crate) fn is_locking(&self) -> bool {
+        matches!(self.statement, Statement::Query { locking: true, .. })
+    }
+
     /// What this `COPY` will have used if its rows are added under `catalog`.
     pub(crate) fn premises_under(&self, catalog: &Catalog) -> Premises {
         let Statement::CopyIn(copy) = &self.statement else {
@@ -186,6 +191,7 @@ pub struct Prepared {
     /// Kept here as well as in the source, so that reads on different threads share no lock.
     pub(crate) binding: Mutex<Arc<Binding>>,
     params: Vec<Type>,
+    are_params_open: AtomicBool,
     columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
     bytes: usize,
@@ -201,7 +207,28 @@ impl Prepared {
         let params = binding.params.clone();
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
-        Arc::new(Prepared { source, binding, params, columns, bytes, kept })
+        let are_params_open = AtomicBool::new(false);
+        Arc::new(Prepared { source, binding, params, are_params_open, columns, bytes, kept })
+    }
+
+    /// The binding that it was last run by, or else prepared with.
+    pub(crate) fn last_binding(&self) -> Arc<Binding> {
+        self.binding.lock().clone()
+    }
+
+    /// Says whether its caller still has the parameters as text, and has told no client their types. A
+    /// catalog that would give them other types then makes it [outdated](Self::outdated).
+    pub fn set_params_open(&self, are_open: bool) {
+        self.are_params_open.store(are_open, Relaxed);
+    }
+
+    pub(crate) fn are_params_open(&self) -> bool {
+        self.are_params_open.load(Relaxed)
+    }
+
+    /// Whether its client left the type of this parameter to be inferred.
+    pub fn infers_param(&self, index: usize) -> bool {
+        self.source.declared.get(index).is_none_or(|ty| *ty == Type::Unknown)
     }
 
     /// Charges `budget` for as long as it lives. Its source is charged for once, whoever shares it.
@@ -262,6 +289,27 @@ impl Prepared {
     /// Whether it is a SELECT or the like.
     pub fn is_query(&self) -> bool {
         matches!(self.binding.lock().statement, Statement::Query { .. })
+    }
+
+    pub(crate) fn is_locking(&self) -> bool {
+        self.binding.lock().is_locking()
+    }
+
+    /// Whether a query of the same transaction could give other rows after it than before.
+    pub(crate) fn may_change_what_queries_give(&self) -> bool {
+        use Statement::{Close, Commit, CopyOut, Declare, Fetch, Query, Rollback, RollbackTo};
+        !matches!(
+            self.binding.lock().statement,
+            Query { .. }
+                | CopyOut { .. }
+                | Declare { .. }
+                | Fetch { .. }
+                | Close(_)
+                // No portal that outlives these was opened after anything that they undo.
+                | Commit { .. }
+                | Rollback { .. }
+                | RollbackTo(_)
+        )
     }
 
     /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.

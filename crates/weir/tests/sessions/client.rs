@@ -74,8 +74,12 @@ impl Client {
     }
 
     pub fn connect(address: SocketAddr) -> Client {
+        Client::connect_as(address, "weir")
+    }
+
+    pub fn connect_as(address: SocketAddr, user: &str) -> Client {
         let mut client = Client::open(address);
-        let greeting = client.exchange(&[startup(3 << 16, "user\0weir\0\0")], 1);
+        let greeting = client.exchange(&[startup(3 << 16, &format!("user\0{user}\0\0"))], 1);
         assert!(greeting.ends_with("ready I"), "{greeting}");
         client
     }
@@ -110,7 +114,8 @@ impl Client {
         self.exchange(&[frame(b'd', &[lines.as_bytes()]), frame(b'c', &[])], 1)
     }
 
-    fn receive_until(&mut self, tags: &[u8], mut readies: usize) -> String {
+    /// What comes back, up to the `readies`-th message with one of these tags.
+    pub fn receive_until(&mut self, tags: &[u8], mut readies: usize) -> String {
         let mut lines = Vec::new();
         while readies > 0 {
             let mut header = [0; 5];

@@ -1,5 +1,6 @@
 //! What one connection can observe of a real cluster: the protocol, transactions and their promises.
 
+mod bindings;
 mod client;
 mod commits;
 mod crowding;

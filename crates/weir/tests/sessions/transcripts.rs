@@ -129,7 +129,7 @@ fn transactions_and_savepoints() {
          SELECT 1 / 0
          COMMIT
          START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY
-         SHOW transaction_isolation
+         SHOW transaction_read_only
          DELETE FROM t
          ROLLBACK
          INSERT INTO t VALUES (9, 9, 'i'); BEGIN; INSERT INTO t VALUES (10, 9, 'j')
@@ -264,6 +264,114 @@ fn copy_in_and_out() {
          COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT csv, HEADER)
          COPY (SELECT * FROM v WHERE grp = 2 ORDER BY id) TO STDOUT (FORMAT binary)",
     );
+    pair.finish();
+}
+
+/// Opens a portal, and leaves it unstarted.
+fn open(portal: &str, text: &str) -> Frame {
+    [parse("", text), bind(portal, "", &[], 0)].concat()
+}
+
+const IDS: &str = "SELECT id FROM t ORDER BY id";
+
+#[test]
+fn a_portal_reads_as_of_its_bind() {
+    let mut pair = Pair::start();
+    pair.both(&[run("BEGIN"), open("p", IDS), sync()], 1);
+    pair.script("DELETE FROM t WHERE id < 3");
+    pair.both(&[execute("p", 0), sync(), run("ROLLBACK"), sync()], 2);
+    // So it does in an implicit transaction, with a name or without.
+    let (update, read) =
+        ("UPDATE t SET id = id + 10 WHERE grp = 1", "SELECT max(id) FROM v WHERE grp = 1");
+    pair.both(&[open("p", read), run(update), execute("p", 0), sync()], 1);
+    pair.both(&[open("", read), open("w", update), execute("w", 0), execute("", 0), sync()], 1);
+    pair.finish();
+}
+
+#[test]
+fn portals_follow_savepoints_and_end_with_their_transaction() {
+    let mut pair = Pair::start();
+    for undo in ["ROLLBACK TO s", "RELEASE s", "ROLLBACK AND CHAIN", "COMMIT AND CHAIN"] {
+        pair.script("BEGIN; SAVEPOINT s; UPDATE t SET id = id + 10 WHERE grp = 2");
+        pair.both(
+            &[open("p", IDS), execute("p", 1), sync(), query(undo), execute("p", 0), sync()],
+            3,
+        );
+        pair.script("ROLLBACK");
+    }
+    let write = open("w", "DELETE FROM t");
+    pair.both(&[run("BEGIN"), write, run("ROLLBACK"), run("BEGIN"), execute("w", 0), sync()], 1);
+    pair.script("COMMIT");
+    // An error within a later savepoint leaves one alone, though it cannot be read meanwhile.
+    pair.both(&[run("BEGIN"), open("p", IDS), execute("p", 1), sync()], 1);
+    pair.script("SAVEPOINT s; SELECT 1 / 0");
+    pair.both(&[execute("p", 1), sync(), query("ROLLBACK TO s"), execute("p", 1), sync()], 3);
+    pair.script("COMMIT");
+    pair.finish();
+}
+
+#[test]
+fn portals_and_cursors_share_their_names() {
+    let mut pair = Pair::start();
+    pair.both(&[run("BEGIN"), open("p", IDS), sync()], 1);
+    pair.script("MOVE 2 IN p\nFETCH 1 FROM p\nDECLARE c CURSOR FOR SELECT name FROM t ORDER BY id");
+    pair.both(&[execute("p", 1), describe(b'P', "c"), execute("c", 2), sync()], 1);
+    pair.script("FETCH 1 FROM c\nCLOSE p\nSAVEPOINT s");
+    pair.both(
+        &[open("c", IDS), sync(), query("ROLLBACK TO s"), frame(b'C', &[b"Pc\0"]), sync()],
+        3,
+    );
+    pair.script("FETCH 1 FROM c\nROLLBACK");
+    pair.finish();
+}
+
+#[test]
+fn a_copy_commits_with_the_sync_after_its_rows() {
+    let mut pair = Pair::start();
+    for mode in ["auto", "staged"] {
+        pair.weir.must(&format!("SET weir.copy = {mode}"));
+        let rows = [frame(b'd', &[b"7\t1\tg\n"]), frame(b'c', &[])].concat();
+        pair.both(&[run("COPY t FROM STDIN"), sync(), rows, run("SELEC"), sync()], 1);
+        pair.script(IDS);
+    }
+    pair.finish();
+}
+
+#[test]
+fn a_prepared_statement_goes_by_the_schema_and_the_zone_that_it_runs_in() {
+    let mut pair = Pair::start();
+    let create = "CREATE TABLE zoned (id int PRIMARY KEY, at timestamptz DEFAULT '2020-01-01')";
+    pair.script("CREATE SEQUENCE tickets; CREATE VIEW ticket AS SELECT 0::bigint AS n");
+    pair.both(&[parse("create", create), parse("draw", "SELECT n FROM ticket"), sync()], 1);
+    pair.script(
+        "SET TIME ZONE 'Asia/Tokyo'
+         CREATE OR REPLACE VIEW ticket AS SELECT nextval('tickets') AS n
+         CREATE TABLE again (id int PRIMARY KEY)
+         PREPARE find(regclass) AS SELECT count(*) FROM pg_class WHERE oid = $1
+         DROP TABLE again; CREATE TABLE again (id int PRIMARY KEY)
+         EXECUTE find('again')",
+    );
+    pair.both(&[call("create", &[]), sync(), run("BEGIN READ ONLY"), call("draw", &[]), sync()], 2);
+    pair.script("ROLLBACK\nINSERT INTO zoned VALUES (1) RETURNING at");
+    pair.finish();
+}
+
+#[test]
+fn small_things_that_drivers_rely_on() {
+    let mut pair = Pair::start();
+    pair.script(
+        "SELECT set_config('app.tenant', '7', true)
+         SET TIME ZONE 'GMT'
+         SELECT to_char(now(), 'TZ')",
+    );
+    pair.script(&format!("COPY (VALUES ({})) TO STDOUT", ["1"; 15_000].join(",")));
+    let binary = |value: &[u8]| {
+        frame(
+            b'B',
+            &[b"\0\0\0\x01\0\x01\0\x01", &(value.len() as u32).to_be_bytes(), value, b"\0\0"],
+        )
+    };
+    pair.both(&[parse("", "SELECT $1::\"char\""), binary(b"\0"), execute("", 0), sync()], 1);
     pair.finish();
 }
 

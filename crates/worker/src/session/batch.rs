@@ -180,7 +180,7 @@ impl Session {
     }
 
     /// Ends a batch that has only read, and so has nothing to commit.
-    pub fn end_reads(&mut self) {
+    pub(super) fn end_reads(&mut self) {
         self.batch = None;
     }
 }

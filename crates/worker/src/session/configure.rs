@@ -22,7 +22,6 @@ const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
 /// The settings as a statement sees them, with what the transaction and the cluster contribute.
 pub(super) struct VisibleSettings {
     values: Values,
-    isolation: Isolation,
     read_only: bool,
     max_staleness: Duration,
     give_up_after: Duration,
@@ -35,7 +34,7 @@ pub(super) struct VisibleSettings {
 impl Environment for VisibleSettings {
     fn setting(&self, name: &str) -> Option<String> {
         Some(match name.to_ascii_lowercase().as_str() {
-            ISOLATION => self.isolation.name().to_owned(),
+            ISOLATION => Isolation::Serializable.name().to_owned(),
             READ_ONLY => on_off(self.read_only).to_owned(),
             MAX_STALENESS => settings::show_duration(self.max_staleness),
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
@@ -111,8 +110,6 @@ impl Session {
         let values = self.settings.current.clone();
         let (transaction, head) = (self.transaction.as_ref(), self.worker.stream().head());
         VisibleSettings {
-            isolation: transaction
-                .map_or_else(|| values.default_isolation(), |open| open.isolation),
             read_only: self.is_read_only(),
             max_staleness: self.max_staleness(&head),
             give_up_after: head.state.settings.give_up_after,
@@ -129,10 +126,7 @@ impl Session {
             let value = value.map(|value| settings::canonical(name, value)).transpose()?;
             let defaults = &self.settings.current;
             let mut modes = TransactionModes::default();
-            if name == ISOLATION {
-                let level = value.as_deref().and_then(Isolation::from_name);
-                modes.isolation = Some(level.unwrap_or(defaults.default_isolation()));
-            } else {
+            if name == READ_ONLY {
                 modes.read_only = Some(value.map_or(defaults.default_read_only(), |on| on == "on"));
             }
             return self.set_modes(modes);

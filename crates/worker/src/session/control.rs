@@ -84,10 +84,9 @@ impl Session {
         }
         let open = self.transaction.as_ref();
         let commit = commit && !open.is_some_and(|open| open.failed);
-        let modes = TransactionModes {
-            isolation: open.map(|open| open.isolation),
-            read_only: open.map(|open| open.read_only),
-        };
+        let modes =
+            TransactionModes { isolation: None, read_only: open.map(|open| open.read_only) };
+        self.portals.end_transaction();
         if commit {
             self.commit().await?;
         } else {
@@ -102,10 +101,8 @@ impl Session {
 
     pub(super) fn set_modes(&mut self, modes: TransactionModes) -> Result<()> {
         match &mut self.transaction {
-            Some(open) => {
-                open.isolation = modes.isolation.unwrap_or(open.isolation);
-                open.read_only = modes.read_only.unwrap_or(open.read_only);
-            }
+            // Whatever level it asks for, it is serializable.
+            Some(open) => open.read_only = modes.read_only.unwrap_or(open.read_only),
             None => self.warn_outside_block("SET TRANSACTION"),
         }
         Ok(())
@@ -123,6 +120,7 @@ impl Session {
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.close_statements();
+        self.portals.close_from(0);
         self.last_values.clear();
         self.reset_settings();
         Ok(())

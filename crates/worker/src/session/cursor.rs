@@ -1,58 +1,279 @@
-//! Cursors. One is a query's stream of rows, kept by its transaction and read only forwards.
+//! Portals: statements with their parameters, whose rows are read in parts and only forwards.
+//!
+//! As in PostgreSQL, a cursor is a portal that `DECLARE` made, and all share one set of names. A portal
+//! ends with its transaction, or when a savepoint from before it is rolled back to.
+//!
+//! A query's portal reads as of when it was opened. Nearly all are run at once, so one is started early
+//! only if something else is about to happen that could change its rows.
 
-use weir_plan::OutputColumn;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
 use weir_sql::Parsed;
-use weir_types::{Error, Result, Row, SqlState, Value};
+use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
 use super::{Company, Session};
+use crate::formats::Formats;
 use crate::outcome::{Outcome, Rows, Tag};
-use crate::statement::{Prepared, Source};
+use crate::statement::{Binding, Prepared, Source};
 
-const MAX_CURSORS: usize = 256;
+/// How many named portals a transaction may have open.
+const MAX_PORTALS: usize = 1024;
+/// About what a portal takes, apart from its name, its parameters and its statement.
+const PORTAL_BYTES: usize = 2 << 10;
+/// Parameters of up to this size are not worth a lease, unless their portal has a name.
+const FREE_PARAMETER_BYTES: usize = 16 << 10;
 
-pub(super) struct Cursor {
-    name: String,
-    columns: Vec<OutputColumn>,
-    rows: Rows,
+/// The values of a statement's parameters.
+pub type Params = SmallVec<[Value; 4]>;
+
+/// A statement with its parameters, and how far it has run.
+pub struct Portal {
+    /// What it runs.
+    pub statement: Arc<Prepared>,
+    /// With what.
+    pub params: Params,
+    /// How its rows are to be written.
+    pub formats: Formats,
+    progress: Progress,
     /// How many savepoints it is within.
-    pub depth: usize,
+    depth: usize,
+    /// The [`Portals::epoch`] in which it was opened.
+    epoch: u64,
+    /// A named portal has one from the start, and the unnamed one while it is left waiting.
+    lease: Option<Lease>,
 }
 
-fn no_such_cursor(name: &str) -> Error {
+enum Progress {
+    Unstarted,
+    /// The rest of its rows, and the binding that they come from.
+    Started(Box<Rows>, Arc<Binding>),
+    Finished,
+    /// What the next attempt to run it is told.
+    Failed(Error),
+}
+
+/// A session's portals.
+#[derive(Default)]
+pub(super) struct Portals {
+    unnamed: Option<Portal>,
+    named: HashMap<String, Portal>,
+    /// Counts the ends of transactions, so that a portal which ends its own is not kept.
+    epoch: u64,
+    /// Whether one has been started before its turn.
+    has_early_start: bool,
+}
+
+impl Portals {
+    fn take(&mut self, name: &str) -> Option<Portal> {
+        if name.is_empty() { self.unnamed.take() } else { self.named.remove(name) }
+    }
+
+    fn put(&mut self, name: &str, portal: Portal) {
+        if portal.epoch != self.epoch {
+            return;
+        }
+        if name.is_empty() {
+            self.unnamed = Some(portal);
+        } else {
+            self.named.insert(name.to_owned(), portal);
+        }
+    }
+
+    fn check_room_for(&self, name: &str) -> Result<()> {
+        if self.named.contains_key(name) {
+            let message = format!("cursor \"{name}\" already exists");
+            Err(Error::new(SqlState::DUPLICATE_CURSOR, message))
+        } else if self.named.len() >= MAX_PORTALS {
+            let message = format!("a transaction can have at most {MAX_PORTALS} cursors open");
+            Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Closes those that are within `depth` savepoints or more.
+    pub(super) fn close_from(&mut self, depth: usize) {
+        self.unnamed.take_if(|portal| portal.depth >= depth);
+        self.named.retain(|_, portal| portal.depth < depth);
+    }
+
+    /// Only `depth` savepoints are left, and what was within the others is kept.
+    pub(super) fn release_to(&mut self, depth: usize) {
+        for portal in self.unnamed.iter_mut().chain(self.named.values_mut()) {
+            portal.depth = portal.depth.min(depth);
+        }
+    }
+
+    pub(super) fn end_transaction(&mut self) {
+        self.unnamed = None;
+        self.named.clear();
+        (self.epoch, self.has_early_start) = (self.epoch + 1, false);
+    }
+}
+
+fn weight(params: &[Value]) -> usize {
+    size_of_val(params) + params.iter().map(Value::heap_size).sum::<usize>()
+}
+
+fn no_such_portal(name: &str) -> Error {
     Error::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
 }
 
+fn cannot_run(name: &str) -> Error {
+    let message = format!("portal \"{name}\" cannot be run");
+    Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
 impl Session {
-    /// The columns of the open cursor with this name.
-    pub fn cursor_columns(&self, name: &str) -> Result<&[OutputColumn]> {
-        Ok(&self.cursors()[self.find_cursor(name)?].columns)
+    /// Opens a portal. The one with the empty name is replaced freely.
+    pub fn open_portal(
+        &mut self,
+        name: &str,
+        statement: Arc<Prepared>,
+        (params, formats): (Params, Formats),
+    ) -> Result<()> {
+        self.check_not_failed(&statement.source)?;
+        let mut lease = None;
+        if !name.is_empty() {
+            self.portals.check_room_for(name)?;
+            // It can outlive the unnamed statement that it was made from.
+            let bytes = PORTAL_BYTES + name.len() + statement.uncounted_bytes() + weight(&params);
+            lease = Some(self.budget().charge(bytes)?);
+        }
+        let depth = self.transaction.as_ref().map_or(0, |open| open.depth());
+        let (progress, epoch) = (Progress::Unstarted, self.portals.epoch);
+        let portal = Portal { statement, params, formats, progress, depth, epoch, lease };
+        self.portals.put(name, portal);
+        Ok(())
     }
 
-    fn cursors(&self) -> &[Cursor] {
-        self.transaction.as_ref().map_or(&[], |open| &open.cursors)
+    /// The portal with this name.
+    pub fn portal(&self, name: &str) -> Result<&Portal> {
+        let Portals { unnamed, named, .. } = &self.portals;
+        let portal = if name.is_empty() { unnamed.as_ref() } else { named.get(name) };
+        portal.ok_or_else(|| no_such_portal(name))
     }
 
-    fn find_cursor(&self, name: &str) -> Result<usize> {
-        self.cursors()
-            .iter()
-            .position(|cursor| cursor.name == name)
-            .ok_or_else(|| no_such_cursor(name))
+    /// Closes the portal with this name, if there is one.
+    pub fn close_portal(&mut self, name: &str) {
+        self.portals.take(name);
     }
 
-    /// Runs a query that is part of `statement`, and has the same parameters. One that is `locking` is as
-    /// fresh as a write.
-    pub(super) async fn run_part(
+    /// Takes a portal out to be run, until it is [put back](Self::put_back).
+    pub fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        self.check_not_failed(&self.portal(name)?.statement.source)?;
+        let mut portal = self.portals.take(name).expect("it has just been found");
+        // A write that holds no memory can wait for its turn for as long as that takes.
+        portal.lease.take_if(|_| name.is_empty());
+        Ok(portal)
+    }
+
+    /// The rest of a portal's rows, unless its statement is still to be run. Each part of them is
+    /// timed, and must be allowed, as a statement is.
+    pub async fn resume_portal(&mut self, name: &str, portal: &mut Portal) -> Result<Option<Rows>> {
+        match std::mem::replace(&mut portal.progress, Progress::Finished) {
+            Progress::Unstarted => Ok(None),
+            Progress::Started(rows, binding) => {
+                self.start_clock();
+                Box::pin(self.confirm_allowed(&binding)).await?;
+                Box::pin(self.confirm_undone_load()).await?;
+                portal.progress = Progress::Started(Box::new(Rows::selected([])), binding);
+                Ok(Some(*rows))
+            }
+            Progress::Finished if portal.statement.is_query() => Ok(Some(Rows::selected([]))),
+            Progress::Finished => Err(cannot_run(name)),
+            Progress::Failed(error) => Err(error),
+        }
+    }
+
+    /// Keeps a portal that has been run, with the `rest` of its rows. One that has failed cannot go on.
+    pub fn put_back(
+        &mut self,
+        name: &str,
+        mut portal: Portal,
+        rest: Result<Option<Rows>>,
+    ) -> Result<()> {
+        let (progress, result) = match rest.and_then(|rest| self.progress_with(&portal, rest)) {
+            Ok(progress) => (progress, Ok(())),
+            Err(error) => (Progress::Failed(cannot_run(name)), Err(error)),
+        };
+        portal.progress = progress;
+        self.portals.put(name, portal);
+        result
+    }
+
+    fn progress_with(&self, portal: &Portal, rest: Option<Rows>) -> Result<Progress> {
+        let Some(mut rows) = rest else { return Ok(Progress::Finished) };
+        // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
+        let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
+        rows.charge(self.budget(), weight(&portal.params) + writes)?;
+        let binding = match (&portal.progress, portal.statement.executes()) {
+            (Progress::Started(_, binding), _) => binding.clone(),
+            (_, Some(name)) => self.statement(&name)?.last_binding(),
+            (_, None) => portal.statement.last_binding(),
+        };
+        Ok(Progress::Started(Box::new(rows), binding))
+    }
+
+    /// Starts the open transaction's queries that have been bound and not yet run. An error of one of
+    /// them is kept for its turn.
+    pub async fn start_portals(&mut self) -> Result<()> {
+        if self.transaction.as_ref().is_none_or(|open| open.failed) {
+            return Ok(());
+        }
+        let unnamed = self.portals.unnamed.iter().map(|portal| ("", portal));
+        let all = unnamed.chain(self.portals.named.iter().map(|(name, portal)| (&**name, portal)));
+        let waiting = all.filter(|(_, portal)| {
+            matches!(portal.progress, Progress::Unstarted) && portal.statement.is_query()
+        });
+        for name in Vec::from_iter(waiting.map(|(name, _)| name.to_owned())) {
+            let mut portal = self.portals.take(&name).expect("it has just been found");
+            self.start_clock();
+            let rows = Box::pin(self.start_query(&portal.statement, &portal.params)).await;
+            let progress = rows.and_then(|rows| self.progress_with(&portal, Some(rows)));
+            // A request to cancel is for whatever the client is waiting for.
+            let stop =
+                progress.as_ref().err().filter(|e| e.code == SqlState::QUERY_CANCELED).cloned();
+            portal.progress = progress.unwrap_or_else(Progress::Failed);
+            self.portals.put(&name, portal);
+            self.portals.has_early_start = true;
+            stop.map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the statements of the batch were run in the order of their replies, and so can be again.
+    pub fn has_run_in_order(&self) -> bool {
+        !self.portals.has_early_start
+    }
+
+    /// Charges for the unnamed portal's parameters, before a wait for the client. Until then they are
+    /// covered by the room that their message was given.
+    pub(super) fn count_unnamed_portal(&mut self) {
+        let Some(portal @ Portal { lease: None, .. }) = &mut self.portals.unnamed else { return };
+        let bytes = weight(&portal.params);
+        if bytes > FREE_PARAMETER_BYTES {
+            match self.grant.budget().charge(bytes) {
+                Ok(lease) => portal.lease = Some(lease),
+                Err(error) => {
+                    (portal.params, portal.progress) = (Params::new(), Progress::Failed(error))
+                }
+            }
+        }
+    }
+
+    async fn start_query(&mut self, query: &Prepared, params: &[Value]) -> Result<Rows> {
+        self.query(query, params, query.is_locking(), Company::Alone).await
+    }
+
+    /// Binds a query that is part of `statement`, and has the same parameters.
+    pub(super) async fn bind_part(
         &mut self,
         query: &Parsed,
         statement: &Prepared,
-        params: &[Value],
-        locking: bool,
-    ) -> Result<(Vec<OutputColumn>, Rows)> {
-        let query = self.bind(&Source::new(query.clone(), statement.params().to_vec())).await?;
-        let columns = query.columns().expect("it is a query").to_vec();
-        let rows = self.query(&query, params, locking, Company::Alone).await?;
-        let plan_bytes = query.binding.lock().bytes;
-        Ok((columns, rows.planned_with(plan_bytes)))
+    ) -> Result<Arc<Prepared>> {
+        self.bind(&Source::new(query.clone(), statement.params().to_vec())).await
     }
 
     /// The next row of `rows`, waiting for it if need be.
@@ -73,58 +294,68 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Outcome> {
-        let depth = self.block("DECLARE CURSOR")?.depth();
-        if self.find_cursor(name).is_ok() {
-            let message = format!("cursor \"{name}\" already exists");
-            return Err(Error::new(SqlState::DUPLICATE_CURSOR, message));
-        } else if self.cursors().len() >= MAX_CURSORS {
-            let message = format!("a transaction can have at most {MAX_CURSORS} cursors open");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        self.block("DECLARE CURSOR")?;
+        self.portals.check_room_for(name)?;
+        // The cursor's columns are those of the snapshot that it reads, so that comes first.
+        if statement.last_binding().needs.names_a_relation() {
+            self.ensure_snapshot().await?;
         }
-        let (columns, mut rows) = self.run_part(query, statement, params, false).await?;
-        // Its plan has the parameters written in.
-        let params: usize = params.iter().map(Value::heap_size).sum();
-        self.keep_open(&mut rows, params)?;
-        let cursor = Cursor { name: name.to_owned(), columns, rows, depth };
-        self.open_implicit().cursors.push(cursor);
+        let query = self.bind_part(query, statement).await?;
+        let rows = self.query(&query, params, false, Company::Alone).await?;
+        // It is never bound again, so its syntax tree need not be kept.
+        let (source, columns) = (Source::new(Parsed::default(), Vec::new()), query.columns());
+        let query = Prepared::new(source, query.last_binding(), columns.map(<[_]>::to_vec));
+        self.open_portal(name, query, (params.into(), Formats::TEXT))?;
+        let portal = self.take_portal(name)?;
+        self.put_back(name, portal, Ok(Some(rows)))?;
         Ok(Outcome::done("DECLARE CURSOR"))
     }
 
-    /// `FETCH`, or `MOVE` if the statement has no columns. A cursor that fails is closed.
+    /// `FETCH`, or `MOVE` if the statement has no columns.
     pub(super) async fn advance(
         &mut self,
         name: &str,
         count: u64,
         statement: &Prepared,
     ) -> Result<Outcome> {
-        let place = self.find_cursor(name)?;
-        if statement.columns().is_some_and(|columns| columns != self.cursors()[place].columns) {
+        let Portal { statement: source, progress, .. } = self.portal(name)?;
+        if matches!(progress, Progress::Unstarted) && !source.is_query() {
+            return Err(Error::unsupported("FETCH or MOVE in a portal that is not a query's"));
+        } else if statement.columns().is_some_and(|columns| Some(columns) != source.columns()) {
             return Err(Prepared::outdated());
         }
-        self.confirm_undone_load().await?;
-        let mut cursor = self.open_implicit().cursors.swap_remove(place);
+        let mut portal = self.take_portal(name)?;
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
-        while passed < count
-            && let Some(row) = self.next_row(&mut cursor.rows, cursor.columns.len()).await?
-        {
-            passed += 1;
-            if statement.columns().is_some() {
-                lease.hold(std::slice::from_ref(&row))?;
-                fetched.push(row);
+        let width = portal.statement.columns().map_or(0, <[_]>::len);
+        let rest = async {
+            let mut rows = match self.resume_portal(name, &mut portal).await? {
+                Some(rows) => rows,
+                None => self.start_query(&portal.statement, &portal.params).await?,
+            };
+            while passed < count
+                && let Some(row) = self.next_row(&mut rows, width).await?
+            {
+                passed += 1;
+                if statement.columns().is_some() {
+                    lease.hold(std::slice::from_ref(&row))?;
+                    fetched.push(row);
+                }
             }
-        }
-        self.open_implicit().cursors.push(cursor);
+            Ok(Some(rows))
+        };
+        let rest = rest.await;
+        self.put_back(name, portal, rest)?;
         Ok(match statement.columns() {
             Some(_) => Outcome::Rows(Rows::selected(fetched).tagged(Tag::counted("FETCH", passed))),
             None => Outcome::Done(Tag::counted("MOVE", passed)),
         })
     }
 
-    /// Closes one cursor, or all.
+    /// `CLOSE` of one cursor, or of all.
     pub(super) fn close_cursor(&mut self, name: Option<&str>) -> Result<()> {
-        name.map(|name| self.find_cursor(name)).transpose()?;
-        if let Some(open) = &mut self.transaction {
-            open.cursors.retain(|cursor| name.is_some_and(|name| cursor.name != name));
+        match name {
+            Some(name) => drop(self.portals.take(name).ok_or_else(|| no_such_portal(name))?),
+            None => self.portals.close_from(0),
         }
         Ok(())
     }

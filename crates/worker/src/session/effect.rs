@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use weir_sql::{Effect, Environment, Parsed};
 use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
-use super::Session;
+use super::{Company, Session};
 use crate::outcome::{Outcome, Rows, after_effect};
 use crate::statement::Prepared;
 
@@ -26,10 +26,13 @@ impl Session {
         params: &[Value],
     ) -> Result<Outcome> {
         let is_write = matches!(effect, Effect::SetValue);
-        let (columns, mut rows) = self.run_part(arguments, statement, params, is_write).await?;
+        let query = self.bind_part(arguments, statement).await?;
+        // The arguments of a write must be as fresh as a locking read.
+        let mut rows = self.query(&query, params, is_write, Company::Alone).await?;
+        let width = query.columns().expect("it is a query").len();
         // All are computed and have their memory first, so that neither can fail after a call has taken effect.
         let (mut lease, mut calls) = (self.lease(), Vec::<Row>::new());
-        while let Some(call) = self.next_row(&mut rows, columns.len()).await? {
+        while let Some(call) = self.next_row(&mut rows, width).await? {
             lease.hold(std::slice::from_ref(calls.push_mut(call)))?;
         }
         if is_write {
@@ -54,6 +57,10 @@ impl Session {
             }
             (Effect::SetConfig, Value::Text(name), value) => {
                 let name = name.to_ascii_lowercase();
+                // A local value lasts for the statement at least.
+                if flag {
+                    self.open_implicit();
+                }
                 self.set(&name, value.as_str(), flag)?;
                 self.visible_settings().setting(&name).into()
             }

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_plan::{Catalog, Object, ObjectId, Privilege, Role};
+use weir_plan::{Catalog, Object, ObjectId, Privilege, Role, RoleId};
+use weir_sql::{Needs, Statement};
 use weir_types::{Error, Result};
 
 use super::Session;
@@ -64,6 +65,33 @@ impl Session {
             Box::pin(self.guard.run(self.worker.announced())).await?;
         }
         Ok(())
+    }
+
+    /// Like [`check_still_allowed`](Self::check_still_allowed), for work that goes on at an old snapshot. That
+    /// has shown nothing to be fresh, and a worker that is cut off may have missed a `REVOKE`.
+    pub(super) async fn confirm_allowed(&mut self, binding: &Binding) -> Result<()> {
+        self.await_news_of_role().await?;
+        self.check_still_allowed(binding)
+    }
+
+    /// Fails if the session's role has been dropped.
+    pub(super) async fn confirm_role(&mut self) -> Result<()> {
+        self.await_news_of_role().await?;
+        Needs::default().check(self.role, &self.worker.stream().head().state.catalog)
+    }
+
+    async fn await_news_of_role(&mut self) -> Result<()> {
+        // Nothing can be taken from that one.
+        if self.role == RoleId::ROOT { Ok(()) } else { self.await_news().await }
+    }
+
+    /// Fails if the session's role is known to have been dropped, unless all that it asks is to roll back.
+    /// A `COMMIT` is checked as it is carried out, since it must end its block either way.
+    pub(super) fn check_role(&self, binding: &Binding) -> Result<()> {
+        if let Statement::Commit { .. } | Statement::Rollback { .. } = binding.statement {
+            return Ok(());
+        }
+        Needs::default().check(self.role, &self.worker.stream().head().state.catalog)
     }
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.

@@ -131,7 +131,7 @@ impl Session {
     ) -> Result<Arc<Binding>> {
         let Input::Rows(begun, _) = input else { return self.current_binding(statement).await };
         let catalog = self.catalog();
-        self.check_still_allowed(&begun.0)?;
+        self.confirm_allowed(&begun.0).await?;
         if !self.has_changed_catalog() {
             return Ok(Box::pin(self.carry_copy(begun, catalog)).await?.0);
         }

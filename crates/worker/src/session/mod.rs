@@ -31,6 +31,8 @@ use weir_views::Sampler;
 
 use self::ahead::ReadsAhead;
 use self::batch::ReadBatch;
+use self::cursor::Portals;
+pub use self::cursor::{Params, Portal};
 pub use self::load::{Copying, Gathered};
 use self::read::Horizon;
 pub(crate) use self::recall::Recalled;
@@ -41,7 +43,7 @@ use crate::losses::Losses;
 use crate::migration::Request;
 use crate::outcome::{CopyOut, Outcome, Rows};
 use crate::settings::{Reported, Settings};
-use crate::statement::{Binding, Prepared};
+use crate::statement::Prepared;
 use crate::{Admission, AdmissionQueue, Worker, explain, writes};
 
 /// About what the simplest statement costs, unless its answer is cached.
@@ -64,7 +66,7 @@ pub enum Company {
     /// It opens one if need be, which lasts until [`Session::commit_implicit`].
     Batch,
     /// Like `Batch`, but for as long as the batch only reads, it is served as cheaply as lone reads
-    /// are, and is only as fresh as they are. Such a batch is ended by [`Session::end_reads`].
+    /// are, and is only as fresh as they are. Such a batch is ended by [`Session::end_batch`].
     Pipeline,
 }
 
@@ -106,6 +108,7 @@ pub struct Session {
     reported: Reported,
     statements: HashMap<String, Arc<Prepared>>,
     unnamed: prepare::Unnamed,
+    portals: Portals,
     transaction: Option<Box<Transaction>>,
     /// A transaction that has only made [pipelined](Company::Pipeline) reads. It stands in place of `transaction`.
     batch: Option<Box<ReadBatch>>,
@@ -143,6 +146,7 @@ impl Session {
             reported: Reported::default(),
             statements: HashMap::default(),
             unnamed: prepare::Unnamed::Free,
+            portals: Portals::default(),
             transaction: None,
             batch: None,
             floor: Position::default(),
@@ -176,6 +180,7 @@ impl Session {
         self.parsing = None;
         self.horizon = None;
         self.count_unnamed();
+        self.count_unnamed_portal();
         // The client may take its time over the rest of a batch. A failure here shows again if it matters.
         let _ = self.fix_batch_snapshot();
         if self.uncounted_reads > 0 {
@@ -191,12 +196,6 @@ impl Session {
     /// What the session's statements, cursors and portals are charged to.
     pub fn budget(&self) -> &weir_types::Budget {
         self.grant.budget()
-    }
-
-    /// Charges for a result that stays open, as a cursor or a portal, and for `bytes` besides.
-    pub fn keep_open(&self, rows: &mut Rows, bytes: usize) -> Result<()> {
-        let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
-        rows.charge(self.budget(), bytes + writes)
     }
 
     /// What a large message must pass before it is read from the client.
@@ -215,8 +214,9 @@ impl Session {
         // A script or a pipeline of statements that never wait must not keep the thread either.
         pace(STATEMENT_FUEL).await;
         self.start_clock();
-        // The catalog can change what a statement does, but not what kind it is.
-        let binding = statement.binding.lock().clone();
+        // The catalog can change what a statement does, but not what kind it is. So this binding tells
+        // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
+        let binding = statement.last_binding();
         let only_reads = binding.reads_data
             && matches!(binding.statement, Statement::Query { locking: false, .. });
         if !only_reads || company == Company::Batch {
@@ -225,6 +225,11 @@ impl Session {
                 self.open_implicit();
             }
         }
+        if statement.may_change_what_queries_give() {
+            self.start_portals().await?;
+            self.start_clock();
+        }
+        self.check_role(&binding)?;
         if binding.needs.is_administrative() {
             self.await_news().await?;
             self.check_still_allowed(&binding)?;
@@ -233,8 +238,12 @@ impl Session {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
             }
-            Statement::CopyOut { query, format, .. } => {
+            Statement::CopyOut { .. } => {
                 let rows = self.query(statement, input.params(), false, company).await?;
+                let ran = statement.last_binding();
+                let Statement::CopyOut { query, format, .. } = &ran.statement else {
+                    unreachable!()
+                };
                 let (format, columns) = (format.clone(), query.columns.clone());
                 Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
             }
@@ -253,13 +262,7 @@ impl Session {
                     None => self.write_alone(statement, input).await?,
                 }
             }
-            Statement::Ddl(ddl) => {
-                let tag = ddl.tag();
-                self.check_writable(tag)?;
-                let (ddl, role, needs) = (ddl.clone(), self.role, binding.needs.clone());
-                Box::pin(self.migrate(Request { ddl, role, needs })).await?;
-                Outcome::done(tag)
-            }
+            Statement::Ddl(_) => Box::pin(self.change_schema(statement)).await?,
             Statement::Execute { name, arguments } => {
                 Box::pin(self.execute_named(statement, name, arguments, input)).await?
             }
@@ -283,6 +286,14 @@ impl Session {
             }
             other => self.control(other).await?,
         })
+    }
+
+    /// Ends a batch, once any implicit transaction of it is over.
+    pub fn end_batch(&mut self) {
+        self.end_reads();
+        if self.transaction.is_none() {
+            self.portals.end_transaction();
+        }
     }
 
     /// The session's `currval`s, for [`give_way`](Self::give_way) to go back to.
@@ -322,6 +333,16 @@ impl Session {
         error
     }
 
+    async fn change_schema(&mut self, statement: &Prepared) -> Result<Outcome> {
+        // Its literals are read in the zone that the session has now.
+        let binding = self.current_binding(statement).await?;
+        let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
+        self.check_writable(ddl.tag())?;
+        let (role, needs) = (self.role, binding.needs.clone());
+        self.migrate(Request { ddl: ddl.clone(), role, needs }).await?;
+        Ok(Outcome::done(ddl.tag()))
+    }
+
     async fn migrate(&mut self, request: Request) -> Result<()> {
         if self.transaction.is_some() {
             return self.stage(request).await;
@@ -357,14 +378,14 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         let target = self.statement(name)?.clone();
-        let binding: Arc<Binding> = target.binding.lock().clone();
+        let binding = target.last_binding();
         if matches!(binding.statement, Statement::Execute { .. } | Statement::CopyIn(_)) {
             return Err(Error::unsupported("EXECUTE of EXECUTE or COPY"));
         }
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
         }
-        let arguments = arguments.bind(target.params(), &binding.catalog, self.zone())?;
+        let arguments = arguments.bind(target.params(), &self.catalog(), self.zone())?;
         // Only a transaction gives the arguments and the statement the same `now()`.
         if arguments.iter().any(|argument| argument.uses_now()) {
             self.open_implicit();

@@ -22,6 +22,8 @@ const SHORT_TEXT_BYTES: usize = 16 << 10;
 const BYTE_FUEL: u64 = 256;
 /// How many statements a session may keep prepared.
 const MAX_STATEMENTS: usize = 1 << 14;
+/// The protocol counts them in 16 bits.
+const MAX_PARAMS: usize = u16::MAX as usize;
 /// How long a long one waits for room to be kept, and how often it looks.
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 const ROOM_POLL: Duration = Duration::from_millis(5);
@@ -63,14 +65,21 @@ impl Session {
     }
 
     /// If `text` is one read of a view with its keys written in, the same read with parameters,
-    /// and their values. That saves parsing and binding it for every key.
-    pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Source>, Vec<Value>)> {
+    /// and their values. That saves parsing and binding it for every key. The values suit only the types
+    /// that it has now, so if it turns out to be outdated, the text itself must be run.
+    pub async fn parse_read(&mut self, text: &str) -> Option<(Arc<Prepared>, Vec<Value>)> {
+        // A batch that is run again would need the text.
+        (!self.in_implicit_transaction() && !self.in_reads()).then_some(())?;
         let template = (text.len() <= SHORT_TEXT_BYTES).then(|| literals::lift(text))??;
         let script = self.parse(&template.text, &template.types).await.ok()?;
         let [source] = &*script else { return None };
         let binding = self.bind_source(source, &self.catalog()).await.ok()?;
         binding.view_read.as_ref()?;
-        Some((source.clone(), template.values(&binding.params, self.zone())?))
+        let values = template.values(&binding.params, self.zone())?;
+        let columns = self.columns_of(&binding.statement).ok()?;
+        let statement = Prepared::new(source.clone(), binding, columns);
+        statement.set_params_open(true);
+        Some((statement, values))
     }
 
     /// Resolves a statement's names, and so fixes its parameters and columns.
@@ -91,8 +100,21 @@ impl Session {
             }
             binding => binding?,
         };
+        if binding.params.len() > MAX_PARAMS {
+            let message = format!("a statement can have at most {MAX_PARAMS} parameters");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         let columns = self.columns_of(&binding.statement)?;
         Ok(Prepared::new(source.clone(), binding, columns))
+    }
+
+    /// A statement to take the place of one that is outdated, with the columns that it has now. Its
+    /// parameters keep their types, unless they are [open](Prepared::set_params_open).
+    pub async fn bind_again(&mut self, outdated: &Prepared) -> Result<Arc<Prepared>> {
+        if outdated.are_params_open() || outdated.params().is_empty() {
+            return self.bind(&outdated.source).await;
+        }
+        self.bind(&Source::new(outdated.source.parsed.clone(), outdated.params().to_vec())).await
     }
 
     /// Keeps one statement under a name. The empty name is replaced freely.
@@ -121,6 +143,11 @@ impl Session {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let statement = self.bind(source).await?;
+        self.keep_as(name, statement).await
+    }
+
+    /// Keeps `statement` under `name`, in place of any other.
+    pub async fn keep_as(&mut self, name: &str, statement: Arc<Prepared>) -> Result<()> {
         if !name.is_empty() {
             self.charge_for(&statement, name).await?;
             self.statements.insert(name.to_owned(), statement);
@@ -201,7 +228,9 @@ impl Session {
     pub(super) async fn current_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
         let binding = self.rebind(statement, &self.catalog()).await?;
         // A transaction keeps its catalog, but not what has been revoked since.
-        if self.transaction.is_some() {
+        if self.pinned_catalog().is_some() && binding.needs.names_a_relation() {
+            self.confirm_allowed(&binding).await?;
+        } else if self.transaction.is_some() {
             self.check_still_allowed(&binding)?;
         }
         Ok(binding)
@@ -217,11 +246,13 @@ impl Session {
         if binding.suits(catalog, self.zone()) {
             return Ok(binding);
         }
-        // Clients encode parameters for the types that they were told at first.
         let binding = self.bind_source(&statement.source, catalog).await?;
         if binding.params == statement.params() {
             return statement.rebind(binding);
+        } else if statement.are_params_open() {
+            return Err(Prepared::outdated());
         }
+        // Clients encode parameters for the types that they were told at first.
         let source = Source::new(statement.source.parsed.clone(), statement.params().to_vec());
         statement.rebind(self.bind_source(&source, catalog).await?)
     }
@@ -272,7 +303,7 @@ impl Session {
         Ok(match statement {
             Statement::Show(name) => Some(show_columns(name.as_deref())),
             Statement::Fetch { name, returns_rows: true, .. } => {
-                Some(self.cursor_columns(name)?.to_vec())
+                Some(self.portal(name)?.statement.columns().unwrap_or_default().to_vec())
             }
             Statement::Explain(_) => Some(explain::columns()),
             Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),

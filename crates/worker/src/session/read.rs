@@ -148,17 +148,10 @@ impl Session {
         company: Company,
     ) -> Result<Rows> {
         let guard = self.guard.clone();
-        if self.is_read_only() {
-            let binding = statement.binding.lock();
-            if draws_from_a_sequence(&binding) {
-                self.check_writable("nextval()")?;
-            } else if locking && binding.reads_data {
-                self.check_writable("SELECT FOR UPDATE")?;
-            }
-        }
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
             let binding = self.current_binding(statement).await?;
+            self.check_only_reads(&binding)?;
             let context = Context::new(params, self.now());
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);
         }
@@ -193,6 +186,7 @@ impl Session {
                 return Box::pin(self.query_in_transaction(statement, params)).await;
             }
             let binding = self.rebind(statement, catalog).await?;
+            self.check_only_reads(&binding)?;
             self.horizon = Some(Horizon { fresh, step: step.clone(), now: own_time });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             let is_alone = company == Company::Alone && self.batch.is_none();
@@ -245,6 +239,19 @@ impl Session {
                 workspace.query(&binding, &context).await?
             };
             return Ok(Rows::streamed(rows));
+        }
+    }
+
+    /// Fails if the transaction is read-only, and the query that is about to run does more than read.
+    pub(super) fn check_only_reads(&self, binding: &Binding) -> Result<()> {
+        if !self.is_read_only() {
+            Ok(())
+        } else if draws_from_a_sequence(binding) {
+            self.check_writable("nextval()")
+        } else if binding.reads_data && binding.is_locking() {
+            self.check_writable("SELECT FOR UPDATE")
+        } else {
+            Ok(())
         }
     }
 

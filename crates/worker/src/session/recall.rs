@@ -27,6 +27,9 @@ struct Own(RefCell<Texts>);
 
 #[derive(Default)]
 struct Texts {
+    /// The version of the catalog that they were prepared for. A session may bind one to a later catalog,
+    /// but its parameters then keep types that its text would no longer give them.
+    version: u64,
     statements: HashMap<String, (RoleId, Arc<Prepared>)>,
     bytes: usize,
 }
@@ -37,6 +40,10 @@ impl Session {
         self.find_horizon()?;
         let catalog = self.horizon.as_ref()?.catalog();
         let mut texts = self.worker.recalled().0.get_or_default().0.borrow_mut();
+        if texts.version != catalog.version() {
+            (texts.version < catalog.version()).then_some(())?;
+            *texts = Texts { version: catalog.version(), ..Texts::default() };
+        }
         if let Some((role, statement)) = texts.statements.get(text)
             && *role == self.role
             && statement.source.declared == declared
@@ -47,8 +54,9 @@ impl Session {
         literals::is_select(text).then_some(())?;
         let statement = self.cached(text, declared)?;
         statement.binding.lock().view_read.as_ref()?;
+        (statement.binding.lock().catalog.version() == texts.version).then_some(())?;
         if texts.bytes > KEPT_BYTES {
-            *texts = Texts::default();
+            *texts = Texts { version: texts.version, ..Texts::default() };
         }
         texts.bytes += statement.uncounted_bytes();
         texts.statements.insert(text.to_owned(), (self.role, statement.clone()));

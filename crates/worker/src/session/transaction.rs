@@ -17,11 +17,9 @@ use weir_exec::{Due, SavedValues};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Premise, Read};
-use weir_sql::Isolation;
 use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 
 use super::control::outside_block;
-use super::cursor::Cursor;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
 use crate::losses::Retry;
@@ -45,14 +43,12 @@ pub(super) struct Transaction {
     pub failed: bool,
     /// What its failed statements relied on. They may have failed before it had a snapshot.
     premises_of_errors: BTreeSet<Premise>,
-    pub isolation: Isolation,
     pub read_only: bool,
     /// The value of `now()`.
     pub began: i64,
     /// What a rollback restores.
     settings: Settings,
     savepoints: Vec<Savepoint>,
-    pub cursors: Vec<Cursor>,
     data: Option<Data>,
 }
 
@@ -157,7 +153,12 @@ impl Session {
 
     /// Commits the transaction that a batch has opened.
     pub async fn commit_implicit(&mut self) -> Result<()> {
-        if self.in_implicit_transaction() { self.commit().await } else { Ok(()) }
+        if !self.in_implicit_transaction() {
+            return Ok(());
+        }
+        // The client may have taken its time since the last statement.
+        self.start_clock();
+        self.commit().await
     }
 
     /// Starts a batch afresh after its `conflicts`-th conflict, once its rivals have had a turn.
@@ -179,12 +180,10 @@ impl Session {
                 explicit: false,
                 failed: false,
                 premises_of_errors: BTreeSet::new(),
-                isolation: self.settings.current.default_isolation(),
                 read_only: self.settings.current.default_read_only(),
                 began: self.worker.now(),
                 settings: self.settings.clone(),
                 savepoints: Vec::new(),
-                cursors: Vec::new(),
                 data: None,
             })
         })
@@ -272,7 +271,7 @@ impl Session {
     }
 
     /// Takes the transaction's snapshot, if it has none yet.
-    async fn ensure_snapshot(&mut self) -> Result<()> {
+    pub(super) async fn ensure_snapshot(&mut self) -> Result<()> {
         self.promote_batch()?;
         if self.pinned_catalog().is_none() {
             let step = self.guard.run(self.worker.latest()).await?;
@@ -335,6 +334,7 @@ impl Session {
         let is_first = self.pinned_catalog().is_none();
         self.ensure_snapshot().await?;
         let binding = self.current_binding(statement).await?;
+        self.check_only_reads(&binding)?;
         let context = Context::new(params, self.now());
         let data = self.data();
         let snapshot = data.workspace.step().position;
@@ -462,6 +462,14 @@ impl Session {
 
     pub(super) async fn commit(&mut self) -> Result<()> {
         super::pace(self.fuel_to_end()).await;
+        if self
+            .transaction
+            .as_ref()
+            .and_then(|open| open.data.as_ref())
+            .is_some_and(Data::has_written)
+        {
+            self.confirm_role().await.inspect_err(|_| self.roll_back())?;
+        }
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
             Box::pin(self.check_references(Due::AtCommit))
                 .await
@@ -561,7 +569,7 @@ impl Session {
         let open = self.block("RELEASE SAVEPOINT")?;
         let depth = open.find_savepoint(name)?;
         open.savepoints.truncate(depth);
-        open.cursors.iter_mut().for_each(|cursor| cursor.depth = cursor.depth.min(depth));
+        self.portals.release_to(depth);
         Ok(())
     }
 
@@ -570,7 +578,6 @@ impl Session {
         let open = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = open.find_savepoint(name)?;
         open.savepoints.truncate(index + 1);
-        open.cursors.retain(|cursor| cursor.depth <= index);
         let savepoint = &open.savepoints[index];
         if let Some(data) = &mut open.data {
             let catalog = data.catalog().clone();
@@ -584,6 +591,7 @@ impl Session {
         }
         (open.failed, open.read_only) = (false, savepoint.read_only);
         self.settings = savepoint.settings.clone();
+        self.portals.close_from(index + 1);
         Ok(())
     }
 }

@@ -1,0 +1,148 @@
+//! Statements that are parsed, bound and run in one go, as most drivers send all that have parameters.
+//!
+//! A migration may take effect between the Parse and the run, and change the statement's columns or the
+//! types of its parameters. Its client has prepared nothing, and must not be told to prepare it again. So
+//! the answer to its Describe is held back until it has run, and until then it may be bound anew.
+//! No client can tell, since none may wait for an answer before it has sent a Flush or a Sync.
+
+use weir_types::Result;
+use weir_worker::{Format, Formats, Outcome, Portal, Prepared};
+
+use crate::connection::{Connection, MAX_REBINDS, Ran};
+use crate::frontend::{Bind, Message, Target};
+
+/// The parameters of a longer Bind are not decoded again, and so keep their types.
+const KEPT_BIND_BYTES: usize = 16 << 10;
+
+/// The statement that was parsed last, while nothing has followed but a Bind of it and a Describe.
+pub(crate) struct Tentative {
+    name: String,
+    portal: Option<String>,
+    /// The Bind, if it has parameters whose types were inferred, and has all of those as text.
+    bind: Option<Vec<u8>>,
+    owed: Option<Description>,
+}
+
+#[derive(Clone, Copy)]
+enum Description {
+    OfStatement,
+    OfPortal,
+}
+
+impl Tentative {
+    pub(crate) fn new(name: &str) -> Tentative {
+        Tentative { name: name.to_owned(), portal: None, bind: None, owed: None }
+    }
+
+    pub(crate) fn note_bind(&mut self, bind: &Bind, frame: &[u8], statement: &Prepared) {
+        let mut inferred =
+            (0..bind.parameter_count).filter(|&n| statement.infers_param(n)).peekable();
+        let is_open = inferred.peek().is_some()
+            && inferred.all(|index| bind.parameter_formats.get(index) == Format::Text);
+        self.portal = Some(bind.portal.to_owned());
+        self.bind = (is_open && frame.len() <= KEPT_BIND_BYTES).then(|| frame.to_vec());
+    }
+}
+
+impl Connection {
+    /// Must see every message before it is handled. Says whether it is a Describe that has been put off.
+    pub(crate) fn puts_off(&mut self, message: &Message) -> Result<bool> {
+        let Some(tentative) = &mut self.tentative else { return Ok(false) };
+        let Tentative { name, portal, owed, .. } = &mut **tentative;
+        let description = match (message, portal.as_deref(), &owed) {
+            (Message::Bind(bind), None, _) if bind.statement == name => return Ok(false),
+            (Message::Execute { portal, .. }, Some(own), _) if *portal == own => return Ok(false),
+            (Message::Describe(Target::Portal(portal)), Some(own), None) if *portal == own => {
+                Some(Description::OfPortal)
+            }
+            (Message::Describe(Target::Statement(other)), Some(_), None) if other == name => {
+                Some(Description::OfStatement)
+            }
+            _ => None,
+        };
+        // A statement that has no columns never will, and a COPY must be described before it begins.
+        if description.is_some() && self.session.statement(name)?.columns().is_some() {
+            *owed = description;
+            return Ok(true);
+        } else if let Some(Description::OfPortal) = description {
+            return Ok(false);
+        }
+        let Tentative { name, portal, owed, .. } = *self.tentative.take().expect("there is one");
+        match (owed, portal) {
+            (Some(Description::OfStatement), _) => self.describe(Target::Statement(&name))?,
+            (Some(Description::OfPortal), Some(portal)) => {
+                self.describe(Target::Portal(&portal))?
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    /// Runs the portal of a tentative statement. Also says whether the reply is to describe its rows.
+    pub(crate) async fn start_tentative(
+        &mut self,
+        tentative: &Tentative,
+        portal: &mut Portal,
+    ) -> Result<(Outcome, bool)> {
+        let repeats = self.transcript.repeats();
+        match self.run_until_current(tentative, portal).await {
+            Ok(outcome) => Ok((outcome, self.settle(tentative, portal))),
+            Err(error) => {
+                // After a batch has been run again, the error may be that of an earlier statement.
+                if self.transcript.repeats() == repeats && self.settle(tentative, portal) {
+                    self.wire.output.describe_rows(portal.statement.columns(), &portal.formats);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    async fn run_until_current(
+        &mut self,
+        tentative: &Tentative,
+        portal: &mut Portal,
+    ) -> Result<Outcome> {
+        for _ in 0..MAX_REBINDS {
+            let statement = portal.statement.clone();
+            statement.set_params_open(tentative.bind.is_some());
+            let successor = match self.start_portal(portal).await {
+                Ok(Ran::Outdated) => self.wire.meanwhile(self.session.bind_again(&statement)).await,
+                ran => {
+                    statement.set_params_open(false);
+                    return ran?.or_outdated();
+                }
+            };
+            statement.set_params_open(false);
+            let successor = successor?;
+            // A client that gave a format for each column has counted them.
+            let columns = successor.columns().map_or(0, <[_]>::len);
+            if portal.formats.count.is_some_and(|count| count != columns) {
+                break;
+            }
+            if let Some(frame) = &tentative.bind {
+                portal.params = self.params_of(&Bind::of_frame(frame)?, &successor).await?;
+            }
+            self.session.keep_as(&tentative.name, successor.clone()).await?;
+            portal.statement = successor;
+        }
+        Err(Prepared::outdated())
+    }
+
+    /// Gives the description that is owed, unless it says that the reply is to. That one can be made
+    /// anew if the batch is run again, which suits only a statement that the client will not come back to.
+    pub(crate) fn settle(&mut self, tentative: &Tentative, portal: &Portal) -> bool {
+        let (output, statement) = (&mut self.wire.output, &portal.statement);
+        match tentative.owed {
+            None => {}
+            Some(Description::OfPortal) if tentative.name.is_empty() => return true,
+            Some(Description::OfPortal) => {
+                output.describe_rows(statement.columns(), &portal.formats)
+            }
+            Some(Description::OfStatement) => {
+                output.describe_parameters(statement.params());
+                output.describe_rows(statement.columns(), &Formats::TEXT);
+            }
+        }
+        false
+    }
+}

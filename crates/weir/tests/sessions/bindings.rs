@@ -1,0 +1,192 @@
+//! A statement has one binding, whatever migration it meets: its columns, its parameters and its grants
+//! are those of the catalog that it runs in.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use weir_harness::{Cluster, Options, wait_for};
+
+use crate::client::*;
+
+fn start() -> (Cluster, Client, Client) {
+    let cluster = crate::cluster();
+    let [mut admin, client] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
+    admin.must("CREATE TABLE t (id int PRIMARY KEY, n int, at timestamp)");
+    admin.must("INSERT INTO t VALUES (1, 100, '2020-01-01 12:00'), (2, 100, NULL)");
+    (cluster, admin, client)
+}
+
+#[test]
+fn a_batch_that_is_run_again_beside_a_new_column_commits_whole() {
+    let (_cluster, mut admin, mut client) = start();
+    admin.must("CREATE TABLE lock (id int PRIMARY KEY); INSERT INTO lock VALUES (1)");
+    client.send(&[query(
+        "UPDATE t SET n = n - 10 WHERE id = 1; SELECT * FROM t WHERE id = 1;
+         UPDATE t SET n = n + 10 WHERE id = 2; SELECT pg_sleep(2);
+         INSERT INTO lock VALUES (1) RETURNING id",
+    )]);
+    sleep(Duration::from_millis(500));
+    admin.must("ALTER TABLE t ADD COLUMN note text; DELETE FROM lock");
+    let reply = client.receive(1);
+    let balances = client.ask("SELECT n FROM t ORDER BY id FOR UPDATE");
+    // On a slow machine the batch may have ended before the lock went.
+    if reply.contains("ERROR 23505") {
+        assert_eq!(balances, "(100); (100); SELECT 2; ready I");
+    } else {
+        assert_eq!(balances, "(90); (110); SELECT 2; ready I", "{reply}");
+        assert!(reply.contains("note") && reply.contains("12:00:00, NULL)"), "{reply}");
+    }
+}
+
+#[test]
+fn a_prepared_copy_has_the_columns_that_its_table_has_now() {
+    let (_cluster, mut admin, mut client) = start();
+    let copy = "COPY t TO STDOUT (FORMAT csv, HEADER)";
+    client.exchange(&[parse("export", copy), sync()], 1);
+    client.must("SET weir.consistency = strict");
+    for change in ["ADD city text DEFAULT 'Oslo'", "DROP n", "DROP at"] {
+        admin.must(&format!("ALTER TABLE t {change}"));
+        let exported = client.exchange(&[call("export", &[]), sync()], 1);
+        assert_eq!(exported, format!("2; {}", client.ask(copy)));
+    }
+}
+
+#[test]
+fn a_statement_that_is_parsed_and_run_in_one_go_follows_a_migration_in_between() {
+    let (_cluster, mut admin, mut client) = start();
+    let view =
+        |ty| format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, at::{ty} AS at FROM t");
+    admin.must(&view("date"));
+    let (portal, statement) = (describe(b'P', ""), describe(b'S', ""));
+    let cases = [
+        ("INSERT INTO t VALUES ($1) RETURNING *", "3", &portal, "ALTER TABLE t ADD a int"),
+        ("INSERT INTO t VALUES ($1) RETURNING *", "4", &statement, "ALTER TABLE t ADD b int"),
+        ("SELECT id FROM v WHERE at = $1", "2020-01-01 12:00", &portal, &view("timestamp")),
+    ];
+    let replies = cases.map(|(text, param, describe, migration)| {
+        client.send(&[parse("", text), bind("", "", &[param], 0), describe.clone()]);
+        // These come back when the worker runs out of input.
+        assert_eq!(client.receive_until(b"2", 1), "1; 2");
+        admin.must(migration);
+        client.exchange(&[execute("", 0), sync()], 1)
+    });
+    let ends = [
+        (", a [", "(3, NULL, NULL, NULL); INSERT 0 1; ready I"),
+        (", b [", "(4, NULL, NULL, NULL, NULL); INSERT 0 1; ready I"),
+        ("columns id", "(1); SELECT 1; ready I"),
+    ];
+    for (reply, (column, end)) in replies.iter().zip(ends) {
+        assert!(reply.contains(column) && reply.ends_with(end), "{reply}");
+    }
+
+    // So does a cursor, whose columns nobody has been told.
+    client.exchange(
+        &[parse("declare", "DECLARE c CURSOR FOR SELECT * FROM v WHERE id = 1"), sync()],
+        1,
+    );
+    admin.must(&view("date"));
+    client.exchange(&[run("BEGIN"), call("declare", &[]), sync()], 1);
+    assert_eq!(client.ask("FETCH ALL FROM c"), "(1, 2020-01-01); FETCH 1; ready T");
+}
+
+/// The worker is paused so that it gets the statements before it hears of the migration. Should it hear
+/// first, the answers are the same.
+#[test]
+fn literals_and_cursors_go_by_the_view_that_is_read() {
+    let options = Options { voters: 1, workers: 3, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(options).unwrap();
+    let (mut admin, lagging) = (Client::connect(cluster.workers[0].sql()), &cluster.workers[2]);
+    let view =
+        |ty| format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n::{ty} AS n FROM t");
+    admin.must("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)");
+    admin.must(&view("int"));
+    for ty in ["numeric", "text"] {
+        let texts =
+            ["SELECT id FROM v WHERE n = '7'", "BEGIN; DECLARE c CURSOR FOR TABLE v; FETCH c"];
+        let connect = |text| (text, Client::connect(lagging.sql()));
+        let mut readers = Vec::from_iter(texts.repeat(4).into_iter().map(connect));
+        lagging.pause().unwrap();
+        admin.must(&view(ty));
+        readers.iter_mut().for_each(|(text, reader)| reader.send(&[query(text)]));
+        lagging.resume().unwrap();
+        for (text, mut reader) in readers {
+            let reply = reader.receive(1);
+            assert!(reply.contains("; (1") || reply.contains("57P03"), "{text} as {ty}: {reply}");
+        }
+        cluster.wait_healthy().unwrap();
+    }
+}
+
+#[test]
+fn the_time_between_two_messages_is_no_part_of_a_statements_timeout() {
+    let (_cluster, mut writer, mut client) = start();
+    client.must("BEGIN; SET statement_timeout = '3s'");
+    writer.must("SET statement_timeout = '3s'");
+    let series = parse("", "SELECT n FROM generate_series(1, 20000) n");
+    client.exchange(&[series, bind("p", "", &[], 0), execute("p", 1), sync()], 1);
+    writer.step(run("UPDATE t SET n = 0"));
+    sleep(Duration::from_millis(3100));
+    assert!(client.exchange(&[execute("p", 0), sync()], 1).ends_with("SELECT 19999; ready T"));
+    assert_eq!(writer.exchange(&[sync()], 1), "ready I");
+}
+
+#[test]
+fn a_transaction_says_that_it_is_serializable_whatever_it_asked_for() {
+    let (_cluster, _, mut client) = start();
+    for begin in [
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "BEGIN; SET transaction_isolation = 'repeatable read'",
+        "SET default_transaction_isolation = 'read uncommitted'",
+    ] {
+        client.must(begin);
+        let level = client.ask("SHOW transaction_isolation");
+        assert!(level.starts_with("(serializable)"), "{begin}: {level}");
+        client.must("ROLLBACK");
+    }
+}
+
+#[test]
+fn cursors_portals_and_commits_end_with_their_roles_access() {
+    let (cluster, mut admin, _) = start();
+    admin.must("CREATE ROLE web LOGIN");
+    for change in ["REVOKE SELECT ON t FROM web", "DROP ROLE web"] {
+        admin.must("GRANT SELECT, INSERT ON t TO web");
+        let [mut declared, mut bound, mut writer] = [(); 3].map(|()| {
+            let mut client = Client::connect_as(cluster.workers[1].sql(), "web");
+            client.must("BEGIN");
+            client
+        });
+        declared.must("DECLARE c CURSOR FOR TABLE t");
+        bound.exchange(&[parse("", "TABLE t"), bind("p", "", &[], 0), execute("p", 1), sync()], 1);
+        writer.must("INSERT INTO t VALUES (3)");
+        admin.must(change);
+        assert_eq!(declared.ask("FETCH ALL FROM c"), "ERROR 42501; ready E");
+        assert_eq!(bound.exchange(&[execute("p", 0), sync()], 1), "ERROR 42501; ready E");
+        if change.starts_with("DROP") {
+            assert_eq!(writer.ask("COMMIT"), "ERROR 42501; ready I");
+        }
+    }
+}
+
+#[test]
+fn a_transaction_does_not_go_on_by_grants_that_its_worker_cannot_vouch_for() {
+    let (cluster, mut admin, _) = start();
+    admin.must("CREATE ROLE web LOGIN; GRANT SELECT ON t TO web");
+    let mut web = Client::connect_as(cluster.workers[1].sql(), "web");
+    web.must("BEGIN; TABLE t; SET statement_timeout = '1s'");
+    cluster.voters[0].pause().unwrap();
+    wait_for("the worker to stop answering", || {
+        let reply = web.ask("TABLE t");
+        anyhow::ensure!(reply.contains("ERROR 57"), "{reply}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_verifier_with_a_long_salt_is_refused() {
+    let (_cluster, mut admin, _) = start();
+    let (salt, key) = ("A".repeat(32_000), format!("{}=", "A".repeat(43)));
+    let create = format!("CREATE ROLE web PASSWORD 'SCRAM-SHA-256$4096:{salt}${key}:{key}'");
+    assert_eq!(admin.ask(&create), "ERROR 22023; ready I");
+}
