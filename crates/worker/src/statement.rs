@@ -5,8 +5,8 @@
 //! catalog that it was made from.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use weir_plan::{Catalog, Delete, Insert, OutputColumn, Plan, Premise, Premises, Query, Update};
@@ -23,6 +23,12 @@ const CACHED_TEXT_BYTES: usize = 4 << 10;
 const PREPARED_BYTES: usize = 256;
 /// A cache keeps no plan that would be more than one part in this many of a generation.
 const PLAN_SHARE: usize = 4;
+/// A statement lets go of its catalog once so many versions have followed it, or at most twice as many.
+/// Until then its plan may be carried over to the latest.
+const KEPT_VERSIONS: u64 = 8;
+
+/// The catalog of a binding that has let go of its own. No session ever sees it.
+static NO_CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(Arc::default);
 
 /// The statements of one text; at least one.
 pub type Script = Arc<[Arc<Source>]>;
@@ -122,7 +128,7 @@ pub(crate) struct Binding {
     /// About what it takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
-    pub lease: Option<Lease>,
+    pub lease: Option<Arc<Lease>>,
 }
 
 impl Binding {
@@ -130,6 +136,22 @@ impl Binding {
         Arc::ptr_eq(&self.catalog, catalog)
             && !self.reads_settings
             && self.zone.as_ref().is_none_or(|own| own == zone)
+    }
+
+    /// The same statement, which still tells its kind and its columns, but suits no catalog and keeps none.
+    fn without_catalog(&self) -> Binding {
+        Binding {
+            catalog: NO_CATALOG.clone(),
+            zone: self.zone.clone(),
+            statement: self.statement.clone(),
+            params: self.params.clone(),
+            needs: self.needs.clone(),
+            premises: BTreeSet::new(),
+            view_read: None,
+            timed_read: None,
+            lease: self.lease.clone(),
+            ..*self
+        }
     }
 
     pub(crate) fn is_locking(&self) -> bool {
@@ -375,6 +397,10 @@ pub(crate) struct ScriptCache {
     generations: Mutex<Generations>,
     generation_bytes: usize,
     kept: Mutex<HashMap<String, Weak<Source>>>,
+    /// The statements that sessions keep under names.
+    named: Mutex<Vec<Weak<Prepared>>>,
+    /// The version of the catalog at which old ones were last let go of.
+    swept: AtomicU64,
 }
 
 #[derive(Default)]
@@ -387,8 +413,49 @@ struct Generations {
 
 impl ScriptCache {
     pub(crate) fn new(memory_bytes: usize) -> ScriptCache {
-        let (generations, kept) = Default::default();
-        ScriptCache { generations, generation_bytes: memory_bytes / 2, kept }
+        let (generations, kept, named, swept) = Default::default();
+        ScriptCache { generations, generation_bytes: memory_bytes / 2, kept, named, swept }
+    }
+
+    /// Notes a statement that may lie idle for long.
+    pub(crate) fn watch(&self, statement: &Arc<Prepared>) {
+        let mut named = self.named.lock();
+        if named.len() == named.capacity() {
+            named.retain(|statement| statement.strong_count() > 0);
+            let live = named.len();
+            named.shrink_to(2 * live);
+            named.reserve(live);
+        }
+        named.push(Arc::downgrade(statement));
+    }
+
+    /// Has idle statements let go of catalogs that are well behind the `latest` version. Each of those
+    /// keeps whatever has been dropped or replaced since, and nothing counts that.
+    pub(crate) fn release_old_catalogs(&self, latest: u64) {
+        let is_due = |swept| (latest >= swept + KEPT_VERSIONS).then_some(latest);
+        if self.swept.fetch_update(Relaxed, Relaxed, is_due).is_err() {
+            return;
+        }
+        // Many statements may share a binding, and must go on doing so. The old one is kept until the end,
+        // so that no other can come to have its address.
+        let mut released = HashMap::<usize, (Arc<Binding>, Arc<Binding>)>::default();
+        let mut release = |binding: &mut Arc<Binding>| {
+            let catalog = &binding.catalog;
+            if catalog.version() + KEPT_VERSIONS <= latest && !Arc::ptr_eq(catalog, &NO_CATALOG) {
+                let entry = released.entry(Arc::as_ptr(binding).addr());
+                let pair =
+                    entry.or_insert_with(|| (binding.clone(), Arc::new(binding.without_catalog())));
+                *binding = pair.1.clone();
+            }
+        };
+        let named = Vec::from_iter(self.named.lock().iter().filter_map(Weak::upgrade));
+        let mut sources = Vec::from_iter(named.iter().map(|statement| statement.source.clone()));
+        let generations = self.generations.lock();
+        let scripts = generations.young.values().chain(generations.old.values()).flatten();
+        sources.extend(scripts.flat_map(|script| script.iter().cloned()));
+        drop(generations);
+        named.iter().for_each(|statement| release(&mut statement.binding.lock()));
+        sources.iter().for_each(|source| source.latest.lock().iter_mut().for_each(&mut release));
     }
 
     /// Lets others share `source`, which is all of `text`, for as long as it lives.

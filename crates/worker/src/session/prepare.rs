@@ -150,6 +150,7 @@ impl Session {
     pub async fn keep_as(&mut self, name: &str, statement: Arc<Prepared>) -> Result<()> {
         if !name.is_empty() {
             self.charge_for(&statement, name).await?;
+            self.worker.scripts().watch(&statement);
             self.statements.insert(name.to_owned(), statement);
         } else {
             self.keep_unnamed(statement);
@@ -276,6 +277,9 @@ impl Session {
         if let Some(binding) = source.bound_to(catalog, self.zone()) {
             return Ok(binding);
         }
+        self.worker
+            .scripts()
+            .release_old_catalogs(self.worker.stream().head().state.catalog.version());
         let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
         let bind = || {
             fuel::foresee(source.parsed.text().len() as u64 * BYTE_FUEL)?;
@@ -285,7 +289,7 @@ impl Session {
         let is_cached = self.worker.scripts().admits(source, binding.bytes);
         if !is_cached && binding.bytes > source.bytes {
             let lease = self.worker.session_budget().charge(binding.bytes);
-            binding.lease = Some(lease.map_err(|_| too_many_prepared())?);
+            binding.lease = Some(Arc::new(lease.map_err(|_| too_many_prepared())?));
         }
         let binding = Arc::new(binding);
         if is_cached {
