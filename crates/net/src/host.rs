@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use prometheus_client::registry::{Metric, Registry};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -15,6 +16,11 @@ use crate::{Address, Tls, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+
+/// A peer that has been silent this long is probed, at this interval. One whose machine has died is thus
+/// noticed within about two minutes, and loses its transaction and whatever else it held.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 static AFTER_BLOCKING: OnceLock<fn()> = OnceLock::new();
 
@@ -206,7 +212,11 @@ impl Machine for RealMachine {
 #[async_trait]
 impl Listener for TcpListener {
     async fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        without_delay(TcpListener::accept(self).await?.0)
+        let (stream, _) = TcpListener::accept(self).await?;
+        let keepalive =
+            TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
+        SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+        without_delay(stream)
     }
 }
 

@@ -162,6 +162,7 @@ impl Connection {
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
+                self.wire.leave_room();
                 self.wire.flush().await?;
                 let tag = self.wire.input.first().copied().unwrap_or_default();
                 let received = match self.session.idle_limit() {
@@ -441,7 +442,7 @@ impl Connection {
         self.after_watch(watched)
     }
 
-    fn after_watch<T>(&mut self, (result, has_input): (Result<T>, bool)) -> Result<T> {
+    pub(crate) fn after_watch<T>(&mut self, (result, has_input): (Result<T>, bool)) -> Result<T> {
         if has_input {
             self.session.input_arrived_early();
         }

@@ -3,16 +3,17 @@
 //! When a read has to wait, the reads behind it are started too, as they arrive. Consecutive writes share a round
 //! trip to the log. The replies are the same as if each statement had waited for its turn.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use futures::FutureExt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use weir_types::Result;
 use weir_worker::{Company, Input, Params, Prepared};
 
 use crate::connection::{Connection, Ran, Request};
 use crate::extended::{decode_params, parameter_types};
 use crate::frontend::{self, Bind, Message, Target};
+use crate::wire::UNWATCHED;
 
 /// How many of a pipeline's writes may share a commit.
 const MAX_WRITES_AHEAD: usize = 256;
@@ -108,14 +109,20 @@ impl Connection {
             return result;
         }
         self.wire.flush_replies().await?;
+        let mut unwatched = pin!(sleep_until(began + UNWATCHED));
         loop {
             tokio::select! {
                 biased;
                 result = self.session.await_next_read(began) => return result,
+                () = &mut unwatched => break,
                 () = self.wire.receive_early() => self.session.input_arrived_early(),
             }
             self.read_ahead(first);
         }
+        // From here on it ends if its client leaves, and so do those behind it.
+        let interrupt = self.session.interrupt().clone();
+        let watched = self.wire.watching(self.session.await_next_read(began), &interrupt).await;
+        self.after_watch(watched)
     }
 
     /// Starts `first` and the reads that have arrived behind it, so that their waits overlap. This

@@ -3,11 +3,13 @@
 //! Output is held back until the input runs out, so a pipelined batch costs one write. It goes
 //! sooner only if there is much of it, or if a finished reply would otherwise wait for a slow one.
 
+use std::io;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use futures::future::maybe_done;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_net::{Socket, Tls, Trust};
@@ -30,8 +32,16 @@ const KEPT_BYTES: usize = 4 * FLUSH_BYTES;
 const UNCOUNTED_FRAME_BYTES: usize = 64 << 10;
 /// A frame is in memory as it came, as values, and in whatever is made of those.
 const FRAME_COPIES: usize = 3;
+/// So much of it must have come before it may ask for room, which a header alone would get too cheaply.
+const EARNEST_BYTES: usize = 16 << 10;
+/// A client that holds room which others are waiting for must keep up this rate, in bytes a second, and
+/// may fall behind it by this long.
+const LEAST_RATE: f64 = (1 << 20) as f64;
+const MAX_STALL: Duration = Duration::from_secs(3);
+/// How often that is looked at. No one wait counts for more, since it may be this worker that was slow.
+const STALL_CHECK: Duration = Duration::from_millis(250);
 /// How long a statement runs before its socket is watched, in case the client has left.
-const UNWATCHED: Duration = Duration::from_secs(1);
+pub(crate) const UNWATCHED: Duration = Duration::from_secs(1);
 /// How long a client may take over a result before what is held for it must be on a lease.
 const SLOW_READER: Duration = Duration::from_secs(2);
 /// Less than this is never a reason to drop a client.
@@ -69,19 +79,47 @@ impl Delivery {
     }
 }
 
+/// The room that a client has been given for a large frame.
+struct Room {
+    admission: Admission,
+    /// How much longer the client may keep it unused.
+    allowance: Duration,
+}
+
+impl Room {
+    /// Awaits a `transfer` of some bytes, unless the client is too slow for what others are waiting for.
+    async fn pace(
+        &mut self,
+        transfer: impl Future<Output = io::Result<usize>>,
+    ) -> Option<io::Result<usize>> {
+        let mut transfer = pin!(transfer);
+        while !self.allowance.is_zero() || !self.admission.is_wanted() {
+            let began = Instant::now();
+            let result = timeout(STALL_CHECK, &mut transfer).await;
+            let bytes = if let Ok(Ok(bytes)) = result { bytes } else { 0 };
+            let earned = self.allowance + Duration::from_secs_f64(bytes as f64 / LEAST_RATE);
+            self.allowance = earned.saturating_sub(began.elapsed().min(STALL_CHECK)).min(MAX_STALL);
+            if let Ok(result) = result {
+                return Some(result);
+            }
+        }
+        None
+    }
+}
+
 pub(crate) struct Wire {
     socket: Box<dyn Socket>,
     /// What has arrived and is not yet handled.
     pub input: BytesMut,
     /// The most that `input` has grown to.
     input_bytes: usize,
-    /// For both buffers, apart from a frame that has an admission.
+    /// For both buffers, apart from a frame that has room of its own.
     lease: Lease,
     /// Whether the lease was refused, so that the buffers must be kept small.
     cramped: bool,
     /// Room for a large frame, while it arrives and is handled.
-    admission: Option<Admission>,
-    /// Whether the admission is for the frame that is arriving.
+    room: Option<Room>,
+    /// Whether the room is for the frame that is arriving.
     admitted: bool,
     pub output: Output,
     /// How many bytes came before `output`.
@@ -100,7 +138,7 @@ impl Wire {
             input_bytes: 0,
             lease,
             cramped: false,
-            admission: None,
+            room: None,
             admitted: false,
             output: Output::default(),
             sent: 0,
@@ -161,22 +199,34 @@ impl Wire {
         if self.admitted {
             return Ok(());
         }
-        self.admission = None;
-        let Some(length) = self.large_frame() else { return Ok(()) };
+        self.leave_room();
+        let Some(length) = self.large_frame().filter(|_| self.input.len() >= EARNEST_BYTES) else {
+            return Ok(());
+        };
         let missing = length - self.input.len();
         match Box::pin(admission_queue.enter(length * FRAME_COPIES)).await {
             Ok(admission) => {
-                (self.admission, self.admitted) = (Some(admission), true);
+                (self.room, self.admitted) = (Some(Room { admission, allowance: MAX_STALL }), true);
                 self.input.reserve(missing + READ_BYTES);
                 Ok(())
             }
-            Err(refusal) => {
-                self.input.clear();
-                let mut rest = (&mut self.socket).take(missing as u64);
-                let skipped = tokio::io::copy(&mut rest, &mut tokio::io::sink()).await;
-                Err(if skipped.is_ok_and(|n| n == missing as u64) { refusal } else { self.lose() })
-            }
+            Err(refusal) => Err(self.skip_frame(refusal).await),
         }
+    }
+
+    /// Gives up the room of a frame that has been handled.
+    pub(crate) fn leave_room(&mut self) {
+        self.room.take_if(|_| !self.admitted);
+    }
+
+    /// Drops the large frame that is arriving, and gives the error to answer it with.
+    async fn skip_frame(&mut self, refusal: Error) -> Error {
+        let missing = self.large_frame().expect("one is arriving") - self.input.len();
+        (self.input, self.input_bytes, self.room, self.admitted) =
+            (BytesMut::new(), 0, None, false);
+        let mut rest = (&mut self.socket).take(missing as u64);
+        let skipped = tokio::io::copy(&mut rest, &mut tokio::io::sink()).await;
+        if skipped.is_ok_and(|n| n == missing as u64) { refusal } else { self.lose() }
     }
 
     /// Waits for more input.
@@ -187,9 +237,20 @@ impl Wire {
         self.input.reserve(READ_BYTES);
         self.input_bytes = self.input_bytes.max(self.input.capacity());
         self.count_buffers();
-        match self.socket.read_buf(&mut self.input).await {
-            Ok(1..) => Ok(()),
-            Ok(0) | Err(_) => Err(self.lose()),
+        let read = self.socket.read_buf(&mut self.input);
+        let read = match &mut self.room {
+            Some(room) => Box::pin(room.pace(read)).await,
+            None => Some(read.await),
+        };
+        match read {
+            Some(Ok(1..)) => Ok(()),
+            Some(Ok(0) | Err(_)) => Err(self.lose()),
+            None => {
+                let message =
+                    "a large message came too slowly, while others were waiting for its room";
+                Err(Box::pin(self.skip_frame(Error::new(SqlState::CANNOT_CONNECT_NOW, message)))
+                    .await)
+            }
         }
     }
 
@@ -224,9 +285,20 @@ impl Wire {
 
     pub(crate) async fn flush(&mut self) -> Result<()> {
         self.count_buffers();
-        let mut result = self.socket.write_all(&self.output.0).await;
-        if result.is_ok() {
-            result = self.socket.flush().await;
+        let (socket, output) = (&mut self.socket, &self.output.0[..]);
+        let result = match &mut self.room {
+            Some(room) => Box::pin(write_paced(socket, output, room)).await,
+            None => {
+                async {
+                    socket.write_all(output).await?;
+                    socket.flush().await
+                }
+                .await
+            }
+        };
+        if result.is_err() {
+            // Part of a message may have been sent, so nothing more can be.
+            self.socket = Box::new(tokio::io::empty());
         }
         self.sent = self.written();
         self.reply_waiting = false;
@@ -275,35 +347,48 @@ impl Wire {
         work: impl Future<Output = Result<T>>,
         interrupt: &Interrupt,
     ) -> (Result<T>, bool) {
-        let (mut work, known) = (pin!(work), self.input.len());
-        // The result is kept even if earlier replies cannot be sent, since finished work cannot be polled.
-        let mut early = None;
-        let start = async {
-            early = timeout(UNWATCHED, &mut work).await.ok();
-            Ok(())
-        };
-        let flushed = self.meanwhile(start).await;
-        if let Some(result) = early {
-            return (result, false);
-        }
-        if flushed.is_err() {
-            interrupt.cancel();
-        }
-        // The end of the input can be seen only by reading all that comes before it.
-        while !self.broken && self.input.len() < EARLY_BYTES {
-            self.input.reserve(READ_BYTES);
-            let read = tokio::select! {
-                biased;
-                result = &mut work => return (result, self.input.len() > known),
-                read = self.socket.read_buf(&mut self.input) => read,
+        let (mut work, known) = (pin!(maybe_done(work)), self.input.len());
+        if futures::poll!(&mut work).is_pending() {
+            let unwatched = Instant::now() + UNWATCHED;
+            // The work goes on while a slow client is written to, since others may depend on it.
+            let flushed = {
+                let mut flush = pin!(self.flush_replies());
+                tokio::select! {
+                    biased;
+                    flushed = &mut flush => flushed,
+                    () = &mut work => flush.await,
+                }
             };
-            if !matches!(read, Ok(1..)) {
-                self.lose();
-                interrupt.cancel();
+            if timeout_at(unwatched, &mut work).await.is_err() {
+                let has_left = flushed.is_err()
+                    || tokio::select! {
+                        biased;
+                        () = &mut work => false,
+                        () = self.departure() => true,
+                    };
+                if has_left {
+                    interrupt.cancel();
+                }
+                // A write that has gone to the log must be seen through, so the work is never just dropped.
+                work.as_mut().await;
             }
         }
-        // A write that has gone to the log must be seen through, so the work is never just dropped.
-        (work.await, self.input.len() > known)
+        (work.take_output().expect("it has ended"), self.input.len() > known)
+    }
+
+    /// Waits until the client has left, which can be seen only by reading all that it sent before.
+    async fn departure(&mut self) {
+        while !self.broken {
+            if self.input.len() >= if self.cramped { EARLY_BYTES } else { KEPT_BYTES } {
+                return std::future::pending().await;
+            }
+            self.input.reserve(READ_BYTES);
+            self.input_bytes = self.input_bytes.max(self.input.capacity());
+            self.count_buffers();
+            if !matches!(self.socket.read_buf(&mut self.input).await, Ok(1..)) {
+                self.lose();
+            }
+        }
     }
 
     /// Sends the output if the client could act on it.
@@ -332,6 +417,39 @@ impl Wire {
         self.broken = true;
         Error::new(SqlState::CONNECTION_FAILURE, "connection to client lost")
     }
+}
+
+/// Writes to a client that holds `room` until it has taken its reply.
+async fn write_paced(
+    socket: &mut Box<dyn Socket>,
+    mut output: &[u8],
+    room: &mut Room,
+) -> io::Result<()> {
+    while !output.is_empty() {
+        match room.pace(socket.write(output)).await.ok_or(io::ErrorKind::TimedOut)?? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            bytes => output = &output[bytes..],
+        }
+    }
+    let flush = async { socket.flush().await.map(|()| 0) };
+    room.pace(flush).await.ok_or(io::ErrorKind::TimedOut)?.map(drop)
+}
+
+/// Others may be waiting in line behind it.
+#[tokio::test(start_paused = true)]
+async fn work_goes_on_while_its_client_does_not_read() {
+    let (socket, _deaf) = tokio::io::duplex(4);
+    let mut wire = Wire::new(Box::new(socket), Budget::new(1 << 20).lease());
+    wire.output.0.extend_from_slice(b"a reply");
+    wire.reply_waiting = true;
+    let mut has_ended = false;
+    let work = async {
+        tokio::time::sleep(3 * UNWATCHED).await;
+        has_ended = true;
+        Ok(())
+    };
+    assert!(timeout(10 * UNWATCHED, wire.watching(work, &Interrupt::default())).await.is_err());
+    assert!(has_ended);
 }
 
 #[tokio::test]

@@ -78,7 +78,15 @@ pub struct AdmissionQueue {
 pub struct Admission {
     // Dropped first, so that whoever is next finds the bytes free.
     _lease: Lease,
-    _turn: OwnedSemaphorePermit,
+    turn: OwnedSemaphorePermit,
+}
+
+impl Admission {
+    /// Whether others are waiting for room.
+    pub fn is_wanted(&self) -> bool {
+        // Whoever is first in line takes all that is free, until it has enough.
+        self.turn.semaphore().available_permits() == 0
+    }
 }
 
 impl AdmissionQueue {
@@ -109,7 +117,7 @@ impl AdmissionQueue {
             while lease.resize(bytes).is_err() {
                 sleep(POLL).await;
             }
-            Admission { _lease: lease, _turn: turn.expect("the semaphore is never closed") }
+            Admission { _lease: lease, turn: turn.expect("the semaphore is never closed") }
         };
         timeout(PATIENCE, admission).await.map_err(|_| crowded())
     }

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -121,6 +122,26 @@ impl Claims {
         Ok(job)
     }
 
+    /// Waits for the verdict on a job that has joined a line, and takes it out again if `guard` stops it
+    /// before its turn. After that it may be at the log, and only whoever runs it can tell.
+    async fn wait(&self, mut turn: oneshot::Receiver<Verdict>, guard: &Guard) -> Verdict {
+        let stop = match guard.run(wait(&mut turn).map(Ok)).await {
+            Ok(verdict) => return verdict,
+            Err(stop) => stop,
+        };
+        // A session has one job at a time.
+        let is_own = |(job, _): &Waiter| job.guard.interrupt.is(&guard.interrupt);
+        let withdraw = |line: &mut VecDeque<Waiter>| line.remove(line.iter().position(is_own)?);
+        if self.0.lock().waiting.values_mut().find_map(withdraw).is_some() {
+            return Verdict::failed(stop);
+        }
+        // A request to cancel has been used up, and is meant for them.
+        if guard.deadline.is_none_or(|deadline| Instant::now() < deadline) {
+            guard.interrupt.cancel();
+        }
+        wait(&mut turn).await
+    }
+
     /// Adds the claim's line to `line`. If that leaves it empty, gives the claim up.
     fn gather(&self, rows: &[RowId], line: &mut VecDeque<Waiter>) {
         let Lines { claimed, waiting } = &mut *self.0.lock();
@@ -173,9 +194,10 @@ impl Worker {
                 !attempt.submission.amendments.is_empty() && losses.count() < LOSSES_BEFORE_A_LINE;
             let rows = if will_be_redone { Vec::new() } else { attempt.rows() };
             if !rows.is_empty() {
+                let guard = job.guard.clone();
                 job = match self.claims().claim(&rows, job) {
                     Ok(job) => job,
-                    Err(turn) => return wait(turn).await,
+                    Err(turn) => return self.claims().wait(turn, &guard).await,
                 };
             }
             let verdict =
@@ -187,9 +209,9 @@ impl Worker {
                         verdict
                     }
                     None => {
-                        let (sender, turn) = oneshot::channel();
+                        let (sender, mut turn) = oneshot::channel();
                         self.pass_on(rows, [(job, sender)].into(), Position::default());
-                        wait(turn).await
+                        wait(&mut turn).await
                     }
                 };
             }
@@ -389,7 +411,7 @@ impl Worker {
     }
 }
 
-async fn wait(turn: oneshot::Receiver<Verdict>) -> Verdict {
+async fn wait(turn: &mut oneshot::Receiver<Verdict>) -> Verdict {
     turn.await.unwrap_or_else(|_| Verdict::failed(Refusal::Unknown.into()))
 }
 

@@ -1,8 +1,11 @@
 //! A client can harm only itself: its work ends when it is cancelled, and what it keeps is counted.
 
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
 use weir_harness::{Cluster, Options, wait_for};
 
-use crate::client::{Client, Frame, bind, execute, parse, query, run, sync};
+use crate::client::{Client, Frame, bind, call, execute, parse, query, run, sync};
 
 const MEMORY_MIB: u64 = 256;
 
@@ -111,6 +114,79 @@ fn a_query_ends_when_its_client_leaves_and_its_memory_goes() {
 }
 
 #[test]
+fn endless_reads_in_a_pipeline_neither_shut_their_view_nor_outlive_their_client() {
+    let (cluster, mut other) = start(1);
+    other.must("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 99999), 1");
+    other.must("CREATE MATERIALIZED VIEW v WITH (key = 'id') AS SELECT * FROM t");
+    let mut reader = Client::connect(cluster.workers[0].sql());
+    let endless =
+        "SELECT sum(g + $1::int) FROM v, generate_series(1, n * 1000000000000) g WHERE id = 1";
+    reader.exchange(&[parse("s", endless), sync()], 1);
+    let fills = || metric(&cluster, "weir_view_misses_total");
+    let before = fills();
+    reader.send(&Vec::from_iter((0..260).map(|n| [call("s", &[&n.to_string()]), sync()].concat())));
+    // On a slow machine they may be given up before all have begun.
+    let sent = Instant::now();
+    while fills() < before + 256.0 && sent.elapsed() < Duration::from_secs(5) {
+        sleep(Duration::from_millis(50));
+    }
+    wait_for("a miss of the same view", || {
+        let reply = other.ask("SELECT n FROM v WHERE id = 2");
+        anyhow::ensure!(reply.starts_with("(1)"), "{reply}");
+        Ok(())
+    })
+    .unwrap();
+    drop(reader);
+    wait_for("the end of the reader's session", || {
+        anyhow::ensure!(metric(&cluster, "weir_connections") == 1.0);
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_large_message_that_stops_halfway_gives_up_its_room() {
+    let (cluster, _) = start(1);
+    let large = query(&format!("SELECT 1 -- {}", "x".repeat(7 << 20)));
+    let (start, rest) = large.split_at(100_000);
+    // They are more than there is room for, so some must wait for others that never go on.
+    let mut clients = [(); 4].map(|()| Client::connect(cluster.workers[0].sql()));
+    clients.iter_mut().for_each(|client| client.send(&[start.to_vec()]));
+    let mut other = Client::connect(cluster.workers[0].sql());
+    sleep(Duration::from_millis(200));
+    let length = parse("", "SELECT length($1::text)");
+    let reply = other.exchange(&[length, call("", &[&"x".repeat(7 << 20)]), sync()], 1);
+    assert_eq!(reply, "1; 2; (7340032); SELECT 1; ready I");
+    // One that has lost its room is refused, and keeps its connection.
+    for mut client in clients {
+        assert!(client.exchange(&[rest.to_vec()], 1).ends_with("ready I"));
+    }
+}
+
+#[test]
+fn a_write_that_waits_in_a_rows_line_can_time_out() {
+    let (cluster, mut first) = start(1);
+    let update = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
+    first.must("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)");
+    let mut second = Client::connect(cluster.workers[0].sql());
+    for client in [&mut first, &mut second] {
+        client.must("SELECT n FROM t FOR UPDATE");
+        client.must("SET statement_timeout = '1s'");
+    }
+    // Whichever claims the row is held at the log, where it must be seen through. The other is answered.
+    cluster.voters[0].pause().unwrap();
+    let (replies, received) = std::sync::mpsc::channel();
+    for mut client in [first, second] {
+        let replies = replies.clone();
+        std::thread::spawn(move || replies.send(client.ask(update)));
+    }
+    let reply = received.recv().unwrap();
+    cluster.voters[0].resume().unwrap();
+    assert_eq!(reply, "ERROR 57014; ready I");
+    received.recv().unwrap();
+}
+
+#[test]
 fn whatever_a_client_piles_up_is_refused_before_the_worker_outgrows_its_memory() {
     let (cluster, mut client) = start(1);
     client.must("CREATE TABLE t (id int PRIMARY KEY, s text); CREATE INDEX ON t (s, id)");
@@ -174,6 +250,20 @@ fn whatever_a_client_piles_up_is_refused_before_the_worker_outgrows_its_memory()
     }
     assert!(!client.exchange(&[sync()], 1).contains("53200"));
     assert_within_memory(&cluster, "statements of a batch");
+}
+
+#[test]
+fn idle_statements_do_not_keep_the_catalogs_that_they_were_prepared_for() {
+    let (cluster, mut client) = start(1);
+    client.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    client.must("CREATE MATERIALIZED VIEW v WITH (key = 'id') AS TABLE t");
+    let padding = "x".repeat(500_000);
+    for n in 0..400 {
+        client.must(&format!("CREATE OR REPLACE VIEW large AS SELECT '{n}{padding}'::text AS x"));
+        client.exchange(&[parse(&format!("s{n}"), &format!("SELECT id + {n} FROM v")), sync()], 1);
+    }
+    assert_within_memory(&cluster, "a statement for each version of the catalog");
+    assert_eq!(client.exchange(&[call("s7", &[]), sync()], 1), "2; (8); SELECT 1; ready I");
 }
 
 #[test]

@@ -6,11 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use futures::{future::BoxFuture, stream::FuturesUnordered};
 use smallvec::SmallVec;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use weir_types::{Error, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views};
 
@@ -22,6 +24,9 @@ const MAX_READS_AHEAD: usize = 256;
 const MAX_PARAMS_BYTES: usize = 4 << 10;
 /// A larger answer is fetched only when its turn comes, so a window's answers are bounded too.
 const MAX_ANSWER_BYTES: usize = 128 << 10;
+/// Reads are given up behind one that has waited this long. They may be as slow, and each holds one of its
+/// view's places for fills, all of which a single connection could otherwise keep for ever.
+const MAX_HOLDUP: Duration = Duration::from_secs(3);
 
 /// The reads that have been started, in the order of their turns.
 #[derive(Default)]
@@ -30,7 +35,7 @@ pub(super) struct ReadsAhead {
     /// How many have left the queue, and so the number of its first.
     served: usize,
     /// Those that are waiting, with their numbers. An answer wakes its own read, not the whole window.
-    running: FuturesUnordered<BoxFuture<'static, (usize, Result<Answer, ReadError>)>>,
+    running: FuturesUnordered<BoxFuture<'static, (usize, State)>>,
     /// Whether the last to have its turn was shed.
     has_refused: bool,
 }
@@ -48,9 +53,9 @@ impl Started {
 }
 
 enum State {
-    Waiting,
+    Waiting(AbortHandle),
     Done(Result<Answer, ReadError>),
-    /// Its answer was too large to keep, and is to be asked for again in its turn.
+    /// It was given up, or its answer was too large to keep. It is to be asked for again in its turn.
     Dropped,
 }
 
@@ -84,7 +89,7 @@ impl Session {
         ahead.queue.push_back(Started {
             query: query.clone(),
             params: params.into(),
-            state: State::Waiting,
+            state: State::Dropped,
         });
         ahead.start(ahead.queue.len() - 1, self.worker.views(), floor);
         true
@@ -109,9 +114,16 @@ impl Session {
     /// Drives those until the next, whose turn came at `since`, is done, or is stopped as any
     /// statement would be. Safe to cancel.
     pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
-        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting, .. })) {
+        if matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. })) {
             self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
-            self.guard.run(self.ahead.wait_for_next().map(Ok)).await?;
+            let wait = async {
+                if timeout_at(since + MAX_HOLDUP, self.ahead.wait_for_next()).await.is_err() {
+                    self.ahead.give_up_all_but_next();
+                    self.ahead.wait_for_next().await;
+                }
+                Ok(())
+            };
+            self.guard.run(wait).await?;
             self.worker.traffic().reads.record(since.elapsed());
         }
         Ok(())
@@ -191,23 +203,31 @@ impl ReadsAhead {
             *state = State::done(Ok(answer));
             return;
         }
-        *state = State::Waiting;
         let (views, query, params, number) =
             (views.clone(), query.clone(), params.clone(), self.served + index);
-        let read = async move { (number, views.read(&query, &params, floor).await) };
-        self.running.push(read.boxed());
+        let (read, handle) = abortable(async move { views.read(&query, &params, floor).await });
+        *state = State::Waiting(handle);
+        self.running
+            .push(read.map(move |read| (number, read.map_or(State::Dropped, State::done))).boxed());
+    }
+
+    fn give_up_all_but_next(&self) {
+        for started in self.queue.iter().skip(1) {
+            if let State::Waiting(handle) = &started.state {
+                handle.abort();
+            }
+        }
     }
 
     /// Drives every read until the next is done.
     async fn wait_for_next(&mut self) {
         std::future::poll_fn(|context| {
-            while let Poll::Ready(Some((number, result))) = self.running.poll_next_unpin(context) {
-                let read = &mut self.queue[number - self.served];
-                read.state = State::done(result);
+            while let Poll::Ready(Some((number, state))) = self.running.poll_next_unpin(context) {
+                self.queue[number - self.served].state = state;
             }
             match self.queue[0].state {
                 State::Done(_) | State::Dropped => Poll::Ready(()),
-                State::Waiting => Poll::Pending,
+                State::Waiting(_) => Poll::Pending,
             }
         })
         .await;
