@@ -11,6 +11,7 @@ figures. Its mechanisms (graphs, lanes, homes, feeds, mergers, bundles) are no l
 - [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals.
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
 - [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty.
+- [a-log-that-goes-back](a-log-that-goes-back.md): the log goes on from the workers, and epochs keep two histories apart.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.

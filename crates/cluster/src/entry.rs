@@ -5,7 +5,9 @@ use weir_net::Address;
 use weir_plan::{Amendment, Changes, Derived, Edit, Read, Upkeep};
 use weir_types::{Change, Error, IndexId, Position, SequenceId, TableId};
 
-use crate::{Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting};
+use crate::{
+    Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting, Stamp,
+};
 
 /// Everything that happens at one position: first the commands, then the changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -191,4 +193,6 @@ pub enum Command {
     Rival(Rival),
     /// Moves the window time on to this. It comes with the changes that follow for stored tables.
     MoveWindows(i64),
+    /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
+    Lead(Stamp),
 }

@@ -8,6 +8,7 @@
 mod controller;
 mod entry;
 mod layout;
+mod lineage;
 mod migration;
 mod placement;
 mod report;
@@ -20,6 +21,7 @@ mod tree;
 
 pub use controller::Controller;
 pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
+pub use lineage::{Lineage, Stamp, Term};
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, abridged,
 };

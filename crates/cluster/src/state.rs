@@ -13,8 +13,8 @@ use weir_plan::{Catalog, Constraint, Edit, ObjectId, Upkeep};
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Backfill, Command, Entry, MigrationId, Placement, Rivals, Roster, RunningMigration,
-    abridged,
+    Absorption, Backfill, Command, Entry, Lineage, MigrationId, Placement, Rivals, Roster,
+    RunningMigration, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -39,6 +39,8 @@ pub struct ClusterState {
     pub catalog: Arc<Catalog>,
     /// The nodes that keep the log.
     pub voters: Arc<Roster>,
+    /// The terms that the log was written in.
+    pub lineage: Arc<Lineage>,
     /// Members and shards.
     pub placement: Arc<Placement>,
     /// Migrations in progress.
@@ -128,6 +130,7 @@ impl ClusterState {
                 Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "a cluster needs a worker"))
             }
             Command::Init { .. } => Ok(()),
+            Command::Lead(_) => expect(false, "only an election begins a term"),
             _ if self.id.is_none() => Err(not_ready("the cluster has not been created")),
             Command::Adjust { base, .. } => {
                 expect(*base == self.placement.version, "the placement has changed")
@@ -262,6 +265,7 @@ impl ClusterState {
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
+            Command::Lead(start) => Arc::make_mut(&mut self.lineage).begin(*start),
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {

@@ -13,6 +13,7 @@ use weir_types::{Error, Position, Result, SqlState};
 use crate::advice::advise;
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
+use crate::voter::types::term;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,7 +48,7 @@ pub struct VoterStatus {
     pub role: VoterRole,
     /// Whether its log is waiting for space.
     pub disk_full: bool,
-    /// Its Raft term.
+    /// Its Raft term, counted from the start of the epoch.
     pub term: u64,
     /// The last position that it knows to be committed.
     pub position: Position,
@@ -131,7 +132,19 @@ async fn confirm_health(endpoint: &Endpoint, leader: &Address, status: &mut Stat
 type Answer = Result<Standing, CallError>;
 
 async fn inquire(endpoint: &Endpoint, voters: &[Address]) -> Vec<Answer> {
-    join_all(voters.iter().map(|voter| endpoint.call(voter, Inquire, CALL_TIMEOUT))).await
+    join_all(voters.iter().map(|voter| inquire_of(endpoint, voter))).await
+}
+
+/// An operator may spell an address in any way, but a seat's address must lead to its holder.
+async fn inquire_of(endpoint: &Endpoint, voter: &Address) -> Answer {
+    let standing = endpoint.call(voter, Inquire, CALL_TIMEOUT).await?;
+    if standing.address != *voter && standing.voters.mentions(voter) {
+        return Err(CallError::Refused(format!(
+            "that address leads to voter {}",
+            standing.address
+        )));
+    }
+    Ok(standing)
 }
 
 /// Like [`inquire`], once `listed` has been corrected for the voters that have been replaced.
@@ -180,7 +193,7 @@ async fn settle(
     let deadline = Instant::now() + CALL_TIMEOUT / 2;
     while is_behind(&answer, committed) && Instant::now() < deadline {
         sleep(POLL_INTERVAL / 5).await;
-        answer = endpoint.call(voter, Inquire, CALL_TIMEOUT).await;
+        answer = inquire_of(endpoint, voter).await;
     }
     answer
 }
@@ -206,7 +219,9 @@ fn describe(
         ),
     };
     let standing = answer.as_ref().ok();
-    let term = standing.and_then(|standing| standing.vote).map_or(0, |vote| vote.leader_id.term);
+    let term = standing
+        .and_then(|standing| standing.vote)
+        .map_or(0, |vote| term(vote.leader_id).elections());
     let position = standing.and_then(|standing| standing.applied).unwrap_or_default();
     let disk_full = standing.is_some_and(|standing| standing.disk_full);
     let status = VoterStatus { address: voter.clone(), role, disk_full, term, position };
@@ -322,6 +337,12 @@ pub async fn replace_voter(
                 let message = format!("voter {old} is running: stop it first");
                 return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
+            if let Ok(other) = endpoint.call(&heir, Inquire, CALL_TIMEOUT / 4).await
+                && other.address != heir
+            {
+                let message = format!("{heir} leads to voter {}", other.address);
+                return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
+            }
             let vacate = Command::Vacate { old: old.clone(), heir: heir.clone() };
             command(endpoint, &present, vacate).await?;
         }
@@ -334,7 +355,8 @@ pub async fn replace_voter(
 /// Tells `voter`, if it is recovering, to go ahead without the voters that do not answer.
 ///
 /// This is for when they are gone for good. If its own disk is not the one that it last ran with,
-/// acknowledged writes may be lost.
+/// acknowledged writes that no running worker has may be lost. A voter that is waiting for workers
+/// goes ahead without those instead.
 pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> {
     let unreachable = |error| Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{voter}: {error}"));
     endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)

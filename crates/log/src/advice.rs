@@ -3,6 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
+use crate::voter::NEEDS_WORKERS;
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -66,7 +67,13 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             list(&recovering)
         ));
     }
-    if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {
+    if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
+        advice.push(
+            "Start the workers, with their folders. Only if some shard has none left, run `weir \
+             force-recovery` on the voters that wait for them: read docs/operations.md first."
+                .into(),
+        );
+    } else if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {
         advice.push("If this is a new cluster, run `weir init`.".into());
     }
     advice

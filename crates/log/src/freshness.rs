@@ -67,6 +67,14 @@ impl Proofs {
         });
     }
 
+    /// Drops the proofs of positions from `lost` on, which the log no longer has.
+    pub fn forget_from(&self, lost: Position) {
+        self.recent.send_if_modified(|recent| {
+            recent.retain(|proof| proof.position < lost);
+            false
+        });
+    }
+
     pub fn newest(&self) -> Option<Proof> {
         self.recent.borrow().back().copied()
     }
@@ -111,14 +119,14 @@ impl Proofs {
         }
     }
 
-    /// Answers a request from below that has just arrived.
-    pub async fn answer(&self, urgent: bool) -> Confirmed {
-        let arrived = Instant::now();
+    /// Answers a request from below that has just arrived, at a node whose proofs are of `epoch`.
+    pub async fn answer(&self, urgent: bool, epoch: impl Fn() -> u64) -> Confirmed {
+        let (arrived, before) = (Instant::now(), epoch());
         match timeout_at(arrived + HOLD, self.begun_later(urgent)).await {
-            Ok(Proof { position, as_of, everywhere }) => {
-                Confirmed::Proof { position, waited: as_of - arrived, everywhere }
+            Ok(Proof { position, as_of, everywhere }) if epoch() == before => {
+                Confirmed::Proof { epoch: before, position, waited: as_of - arrived, everywhere }
             }
-            Err(_) => Confirmed::Pending,
+            _ => Confirmed::Pending,
         }
     }
 

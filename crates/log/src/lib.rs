@@ -22,6 +22,6 @@ pub use admin::{
     LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk};
-pub use protocol::{MAX_SUBMISSION_BYTES, Refusal};
+pub use protocol::{MAX_SUBMISSION_BYTES, Parting, Refusal};
 pub use stream::{Follower, Gap, Step, Stream, StreamConfig};
 pub use voter::Voter;

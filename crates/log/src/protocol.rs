@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use weir_cluster::{ClusterState, Report, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, Submission, SubmissionId};
 use weir_net::{Address, Request};
 use weir_types::{Error, Position, SqlState};
 
@@ -71,17 +71,18 @@ impl From<Refusal> for Error {
 /// What became of a submission.
 pub type Verdict = Result<Position, Refusal>;
 
-/// Asks for the entries after a position, waiting a little if there are none.
+/// Asks for the entries that follow one, waiting a little if there are none. This is the only way
+/// into another epoch.
 #[derive(Serialize, Deserialize)]
 pub struct Fetch {
-    pub after: Position,
+    pub after: Stamp,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Fetched {
     /// Consecutive entries, perhaps none, and the last position that the node has.
     Entries { entries: Vec<Encoded>, head: Position },
-    /// From a worker: they have left its window.
+    /// They have left this worker's window, or this node has another entry at that position.
     Forgotten,
     /// From a voter: they have left the log, which now starts here.
     Start { position: Position, time: i64, state: Arc<ClusterState> },
@@ -89,6 +90,7 @@ pub enum Fetched {
 
 impl Request for Fetch {
     const METHOD: &'static str = "log.fetch";
+    const ANY_NODE: bool = true;
     type Reply = Fetched;
 }
 
@@ -108,15 +110,16 @@ pub struct Confirm {
 pub struct Beat {
     pub report: Report,
     /// The head of its stream.
-    pub received: Position,
+    pub received: Stamp,
     /// The share of the time that its threads have lately had work.
     pub busy: f32,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Confirmed {
-    /// Nothing after `position` was committed by `waited` after the request arrived.
-    Proof { position: Position, waited: Duration, everywhere: Position },
+    /// Nothing after `position` was committed by `waited` after the request arrived. That means nothing
+    /// to a worker in another epoch.
+    Proof { epoch: u64, position: Position, waited: Duration, everywhere: Position },
     /// From a voter: this other one leads, and was heard from a moment ago.
     Redirect(Address),
     /// The node is alive, but no proof came.
@@ -125,8 +128,49 @@ pub enum Confirmed {
 
 impl Request for Confirm {
     const METHOD: &'static str = "log.confirm";
+    const ANY_NODE: bool = true;
     const CONTROL: bool = true;
     type Reply = Confirmed;
+}
+
+/// Tells a voter how far a worker has come that gets no proofs. A voter that is recovering learns from
+/// these whether its log is short, and a leader says whether the worker has entries that the log has lost.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CompareHead {
+    pub address: Address,
+    pub head: Stamp,
+    pub progress: Progress,
+    /// How many members and shards there are at its head.
+    pub members: usize,
+    pub shards: usize,
+    /// Whether it has been told so already.
+    pub has_parted: bool,
+}
+
+/// How a worker's entries differ from the log's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parting {
+    /// The worker's last position. The log has another entry there, or will have.
+    pub head: Position,
+    /// Whether other workers serve every shard, so that it may set its store aside and start empty.
+    pub may_start_over: bool,
+}
+
+impl Request for CompareHead {
+    const METHOD: &'static str = "log.compare_head";
+    const CONTROL: bool = true;
+    const ANY_NODE: bool = true;
+    /// With the voters that it knows of. A worker learns of new ones only from entries, and may have none yet.
+    type Reply = (Option<Parting>, Arc<Roster>);
+}
+
+/// Asks a worker for its head, with the log's time and the cluster's state there.
+#[derive(Serialize, Deserialize)]
+pub struct CopyHead;
+
+impl Request for CopyHead {
+    const METHOD: &'static str = "log.copy_head";
+    type Reply = (Stamp, i64, Arc<ClusterState>);
 }
 
 /// Asks a worker to call the roll, after this request arrives. The reply is a position that covers all
@@ -164,6 +208,7 @@ pub struct Submit(pub Vec<Envelope>);
 
 impl Request for Submit {
     const METHOD: &'static str = "log.submit";
+    const ANY_NODE: bool = true;
     type Reply = Vec<Option<Verdict>>;
 }
 
@@ -176,6 +221,8 @@ pub struct Envelope {
     /// Any verdict on it comes later than this. It moves on from `born` with each deferral, so that
     /// a long wait does not outlast what the leader remembers.
     pub unjudged: Position,
+    /// The head of the worker that made it, which is the history that it has read.
+    pub head: Option<Stamp>,
     pub has_commands: bool,
     pub submission: Encoded,
 }
@@ -184,7 +231,7 @@ impl Envelope {
     pub fn new(submission: &Submission, born: Position) -> Self {
         let has_commands = !submission.commands.is_empty();
         let (id, submission) = (submission.id, Encoded::of(submission));
-        Self { id, born, unjudged: born, has_commands, submission }
+        Self { id, born, unjudged: born, head: None, has_commands, submission }
     }
 }
 

@@ -15,6 +15,11 @@ impl Address {
         &self.0
     }
 
+    /// Stands for the address in a request.
+    pub(crate) fn checksum(&self) -> u32 {
+        crc32fast::hash(self.0.as_bytes())
+    }
+
     /// The name or IP address, without the port.
     pub(crate) fn host(&self) -> &str {
         self.0.rsplit_once(':').map_or(&*self.0, |(host, _)| host).trim_matches(['[', ']'])

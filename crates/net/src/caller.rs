@@ -12,7 +12,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
+use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{Address, CallError, Host, Request, Socket};
 use crate::{endpoint::method_id, outbox::Outbox, traffic::Traffic};
 
@@ -64,7 +64,7 @@ impl Caller {
         self.calls.lock().closed
     }
 
-    pub async fn call<R: Request>(&self, cluster: u64, request: R, traffic: &Traffic) -> Outcome {
+    pub async fn call<R: Request>(&self, to: Addressee, request: R, traffic: &Traffic) -> Outcome {
         if self.outbox.is_full() {
             return Err(CallError::Unsent("too much is queued for it".into()));
         }
@@ -73,7 +73,7 @@ impl Caller {
         self.called.notify_one();
         let _abandon = Abandon(self, call);
         let frame =
-            frame::encode(&Header::Request { call, method: method_id::<R>(), cluster }, &request);
+            frame::encode(&Header::Request { call, method: method_id::<R>(), to }, &request);
         drop(request);
         if frame.len() > MAX_FRAME_BYTES {
             return Err(CallError::Unsent("the request is too large".into()));

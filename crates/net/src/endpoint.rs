@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use weir_types::decode;
 
-use crate::{Address, Host, caller::Caller, server::Server};
+use crate::{Address, Host, caller::Caller, frame::Addressee, server::Server};
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -19,6 +19,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Whether it is small, and its delay would be taken for a failure. Such requests have a
     /// connection of their own, where they never wait behind a large frame.
     const CONTROL: bool = false;
+    /// Whether whichever node of the cluster gets it may answer, in any epoch. That is for callers which
+    /// know a node only by a name that an operator gave them, and which do not count the answers.
+    const ANY_NODE: bool = false;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -101,7 +104,7 @@ impl Endpoint {
     }
 
     fn new(host: Host, address: Address) -> Self {
-        let server = Arc::new(Server::new(host.traffic().clone()));
+        let server = Arc::new(Server::new(host.traffic().clone(), address.clone()));
         Self(Arc::new(Shared { host, address, server, callers: Mutex::default() }))
     }
 
@@ -118,6 +121,12 @@ impl Endpoint {
     /// From now on, calls to and from members of any other cluster are refused.
     pub fn join_cluster(&self, id: u64) {
         self.0.server.cluster.store(id, Ordering::Relaxed);
+    }
+
+    /// From now on, calls to and from nodes in any other epoch are refused, and those under way fail.
+    /// Nodes in different epochs may mean different things by one position of the log.
+    pub fn enter_epoch(&self, epoch: u64) {
+        self.0.server.epoch.set(epoch);
     }
 
     /// From now on, large requests take turns to arrive, so that together they hold at most `bytes` meanwhile.
@@ -148,9 +157,14 @@ impl Endpoint {
     ) -> Result<R::Reply, CallError> {
         let caller = self.caller(peer, R::CONTROL);
         let cluster = self.0.server.cluster.load(Ordering::Relaxed);
-        let reply =
-            tokio::time::timeout(timeout, caller.call(cluster, request, self.0.host.traffic()));
+        let epoch = || self.0.server.epoch.get().filter(|_| !R::ANY_NODE);
+        let to =
+            Addressee { cluster, node: (!R::ANY_NODE).then(|| peer.checksum()), epoch: epoch() };
+        let reply = tokio::time::timeout(timeout, caller.call(to, request, self.0.host.traffic()));
         let body = reply.await.map_err(|_| CallError::TimedOut)??;
+        if to.epoch.is_some() && to.epoch != epoch() {
+            return Err(CallError::Lost("this node has entered another epoch".into()));
+        }
         decode(&body).map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
     }
 

@@ -29,8 +29,8 @@ pub enum Header {
     /// The caller is not served at all, and the body says why. This variant stays first, so that
     /// nodes of every version can read it.
     Unwelcome,
-    /// The body is a request. `cluster` is zero until the caller has joined one.
-    Request { call: u64, method: u32, cluster: u64 },
+    /// The body is a request.
+    Request { call: u64, method: u32, to: Addressee },
     /// The body is the reply.
     Reply { call: u64 },
     /// The request was not acted on, and the body says why.
@@ -39,6 +39,17 @@ pub enum Header {
     Ping,
     /// A sign of life.
     Pong,
+}
+
+/// Whom a request is for. A name may lead to another node than it did, so a node checks this before it acts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Addressee {
+    /// Zero until the caller has joined one.
+    pub cluster: u64,
+    /// A checksum of the node's address, unless [any will do](crate::Request::ANY_NODE).
+    pub node: Option<u32>,
+    /// The caller's [epoch](crate::Endpoint::enter_epoch), if it has one and that matters.
+    pub epoch: Option<u64>,
 }
 
 /// Encodes one frame.

@@ -17,8 +17,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use weir_types::decode;
 
-use crate::frame::{self, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Listener, Method, Request, Socket, Tls, outbox::Outbox, traffic::Traffic};
+use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
+use crate::{Address, Listener, Method, Request, Socket, Tls, outbox::Outbox, traffic::Traffic};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -39,8 +39,28 @@ pub struct Server {
     handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
     /// Zero until this node has joined a cluster.
     pub cluster: Arc<AtomicU64>,
+    pub epoch: Epoch,
+    address: Address,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
+}
+
+/// A node's epoch, if it has one. Clones are the same.
+#[derive(Clone, Default)]
+pub struct Epoch(Arc<AtomicU64>);
+
+impl Epoch {
+    pub fn get(&self) -> Option<u64> {
+        self.0.load(Ordering::SeqCst).checked_sub(1)
+    }
+
+    pub fn set(&self, epoch: u64) {
+        self.0.store(epoch + 1, Ordering::SeqCst);
+    }
+
+    fn differs_from(&self, theirs: u64) -> bool {
+        self.get().is_some_and(|ours| ours != theirs)
+    }
 }
 
 /// Handlers usually hold the endpoint that holds them. Breaking that cycle when the runtime ends
@@ -55,11 +75,13 @@ impl Drop for DropHandlers {
 }
 
 impl Server {
-    pub fn new(traffic: Traffic) -> Self {
+    pub fn new(traffic: Traffic, address: Address) -> Self {
         Self {
             traffic,
             handlers: RwLock::default(),
             cluster: Arc::default(),
+            epoch: Epoch::default(),
+            address,
             arriving: OnceLock::new(),
         }
     }
@@ -169,9 +191,7 @@ impl Server {
                 room = None;
                 outbox.room().await;
                 let mut reply = match header {
-                    Header::Request { call, method, cluster } => {
-                        self.start(call, method, cluster, &body)
-                    }
+                    Header::Request { call, method, to } => self.start(call, method, to, &body),
                     Header::Ping => std::future::ready(frame::encode(&Header::Pong, &())).boxed(),
                     _ => return Err(frame::damaged("a caller sent a reply")),
                 };
@@ -198,7 +218,7 @@ impl Server {
         &self,
         call: u64,
         method: u32,
-        cluster: u64,
+        Addressee { cluster, node, epoch }: Addressee,
         body: &[u8],
     ) -> BoxFuture<'static, Vec<u8>> {
         let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
@@ -206,11 +226,24 @@ impl Server {
         if let Some(reason) = mismatch(ours, cluster) {
             return refuse(&reason);
         }
+        if node.is_some_and(|node| node != self.address.checksum()) {
+            return refuse(&format!("that address leads to another node, {}", self.address));
+        }
+        if epoch.is_some_and(|theirs| self.epoch.differs_from(theirs)) {
+            return refuse("it is in another epoch of the log");
+        }
         let Some((_, handler)) = self.handlers.read().get(&method).cloned() else {
             return refuse("it does not serve that request yet");
         };
         let mut reply = handler(call, body)
             .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")));
+        if let Some(theirs) = epoch {
+            // A request may wait for a position, and this node may get there by another history.
+            let ours = self.epoch.clone();
+            let void =
+                move |frame| if ours.differs_from(theirs) { void_frame(call) } else { frame };
+            reply = reply.map(void).boxed();
+        }
         if ours == cluster || cluster == 0 {
             return reply;
         }
@@ -234,8 +267,12 @@ fn mismatch(ours: u64, theirs: u64) -> Option<String> {
 
 fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Vec<u8> {
     let frame = frame::encode(&Header::Reply { call }, reply);
-    // An empty body fails to decode, so the caller learns that the request may have had its effect.
-    if frame.len() > MAX_FRAME_BYTES { frame::encode(&Header::Reply { call }, &()) } else { frame }
+    if frame.len() > MAX_FRAME_BYTES { void_frame(call) } else { frame }
+}
+
+/// An empty body fails to decode, so the caller learns that the request may have had its effect.
+fn void_frame(call: u64) -> Vec<u8> {
+    frame::encode(&Header::Reply { call }, &())
 }
 
 fn refusal_frame(call: u64, reason: &str) -> Vec<u8> {

@@ -113,6 +113,45 @@ fn a_node_of_another_cluster_is_refused() {
 }
 
 #[test]
+fn a_request_that_reaches_another_node_than_it_is_for_is_refused() {
+    simulate(async |endpoint| {
+        let alias = format!("{}:1", turmoil::lookup("server")).into();
+        let request = Echo { delay_ms: 0, payload: vec![1] };
+        let error = endpoint.call(&alias, request, PATIENCE).await.unwrap_err();
+        assert!(!error.may_have_arrived());
+        assert!(error.to_string().contains("leads to another node, server:1"), "{error}");
+    });
+}
+
+#[test]
+fn only_nodes_that_stay_in_one_epoch_get_answers() {
+    let mut simulation = turmoil::Builder::new().build();
+    simulation.host("server", || async {
+        let endpoint = Endpoint::bind(sim::host(1), &server(), server()).await?;
+        endpoint.enter_epoch(0);
+        let moving = endpoint.clone();
+        endpoint.serve(move |echo: Echo| {
+            moving.enter_epoch(echo.payload[0].into());
+            std::future::ready(echo.payload)
+        });
+        std::future::pending().await
+    });
+    simulation.client("client", async {
+        let endpoint = Endpoint::client(sim::host(2));
+        endpoint.enter_epoch(0);
+        assert_eq!(echo(&endpoint, 0, &[0]).await, Ok(vec![0]));
+        assert!(matches!(echo(&endpoint, 0, &[1]).await, Err(CallError::Lost(_))));
+        assert!(matches!(echo(&endpoint, 0, &[1]).await, Err(CallError::Refused(_))));
+        endpoint.enter_epoch(1);
+        assert_eq!(echo(&endpoint, 0, &[1]).await, Ok(vec![1]));
+        let moves_on = async { endpoint.enter_epoch(2) };
+        assert!(tokio::join!(biased; echo(&endpoint, 0, &[1]), moves_on).0.is_err());
+        Ok(())
+    });
+    simulation.run().unwrap();
+}
+
+#[test]
 fn a_request_that_waits_while_a_blank_node_joins_a_cluster_is_for_members_only() {
     for (cluster, is_served) in [(1, true), (2, false)] {
         let mut simulation = turmoil::Builder::new().build();

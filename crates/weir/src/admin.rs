@@ -149,7 +149,7 @@ impl ForceRecovery {
         let client = self.voters.client()?;
         ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
         weir_log::force_recovery(&client.endpoint, &self.voter).await?;
-        out!("{} will go ahead with the voters that answer", self.voter)?;
+        out!("{} will go ahead with the nodes that answer", self.voter)?;
         Ok(())
     }
 }

@@ -23,7 +23,12 @@ impl Folder {
     /// Locks the folder, creating it if need be.
     pub fn lock(path: &Path) -> Result<Folder> {
         let open = || {
-            fs::create_dir_all(path)?;
+            let path = std::path::absolute(path)?;
+            let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+            fs::create_dir_all(&path)?;
+            // A new folder can be lost with all that is in it, until the one that names it is synced.
+            let mut parents = path.ancestors().skip(1).take(missing);
+            parents.try_for_each(|parent| File::open(parent)?.sync_all())?;
             File::options().create(true).append(true).open(path.join(LOCK))
         };
         let mut lock = open().with_context(|| format!("cannot use {}", path.display()))?;

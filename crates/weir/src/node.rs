@@ -3,6 +3,7 @@
 //! A node exits only when it is told to, when it cannot start, or when an invariant breaks: a panic on
 //! any thread ends the whole process, so that no half of a node goes on answering.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
@@ -28,6 +29,8 @@ pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 const LOG_FOLDER: &str = "log";
 const STORE_FOLDER: &str = "store";
+/// A file that has the next start set the store aside, under the name that it holds.
+const SET_ASIDE: &str = "set-aside";
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -126,8 +129,12 @@ impl Node {
 
         let run = async {
             let started = self.start(host, endpoint, folder, memory).await?;
-            role.get_or_init(|| started);
-            std::future::pending().await
+            match role.get_or_init(|| started) {
+                Role::Worker(worker) => {
+                    start_over(folder, worker.stream().until_superseded().await.0)
+                }
+                Role::Voter(_) => std::future::pending().await,
+            }
         };
         tokio::select! {
             failure = run => return failure,
@@ -166,6 +173,7 @@ impl Node {
         tracing::info!(%address, sql = %self.sql, %dir, threads, ?memory, "starting a worker");
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
+        set_store_aside(folder).context("cannot set the store aside")?;
         let engine = RocksEngine::open(store, memory.engine).context("cannot open the store")?;
         let config = Config {
             voters,
@@ -184,6 +192,28 @@ impl Node {
         tokio::spawn(weir_postgres::serve(sql, worker.clone(), self.max_connections));
         Ok(Role::Worker(worker))
     }
+}
+
+/// Runs this program again in the same process, for a worker with entries up to `head` that the log has
+/// lost. Nothing in its memory can be trusted, since the log gives the same positions and versions to others.
+fn start_over(folder: &Folder, head: u64) -> Result<()> {
+    let mut names = (0..).map(|n| format!("parted-at-{head}-{n}"));
+    let name = names.find(|name| !folder.join(name).exists()).expect("there is no end of names");
+    tracing::warn!("starting empty; the rows that the log has lost stay in {name}");
+    folder.write(SET_ASIDE, name.as_bytes())?;
+    let mut again = std::process::Command::new(std::env::current_exe()?);
+    Err(again.args(std::env::args_os().skip(1)).exec()).context("cannot start over")
+}
+
+fn set_store_aside(folder: &Folder) -> std::io::Result<()> {
+    let Ok(name) = std::fs::read_to_string(folder.join(SET_ASIDE)) else { return Ok(()) };
+    let (store, aside) = (folder.join(STORE_FOLDER), folder.join(&name));
+    // The last start may have got this far.
+    if store.exists() && !aside.exists() {
+        std::fs::rename(store, aside)?;
+        std::fs::File::open(folder.join("."))?.sync_all()?;
+    }
+    std::fs::remove_file(folder.join(SET_ASIDE))
 }
 
 /// The way of keeping keys that a test has forced on every node that it starts, if it has.

@@ -1,7 +1,9 @@
 //! What an operator does about a voter that is gone for good.
 
+use std::{fs, process::Command};
+
 use anyhow::{Context, ensure};
-use weir_harness::{Cluster, Options, wait_for};
+use weir_harness::{Cluster, Node, Options, wait_for};
 
 fn cluster_with_a_table() -> Cluster {
     let cluster = Cluster::start(Options::new(env!("CARGO_BIN_EXE_weir"))).unwrap();
@@ -51,7 +53,7 @@ fn voters_are_replaced_at_other_addresses_and_nobody_else_is_told() {
     write(&cluster, 2);
 
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| drop(node.kill()));
-    std::fs::remove_dir_all(cluster.voters[0].dir()).unwrap();
+    fs::remove_dir_all(cluster.voters[0].dir()).unwrap();
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
     cluster.wait_healthy().unwrap();
     write(&cluster, 3);
@@ -78,6 +80,43 @@ fn a_forced_recovery_loses_nothing_of_intact_disks_and_lets_the_lost_voter_be_re
     operate(&cluster, "replace-voter", &[&old, &cluster.voters[0].listen().to_string()]).unwrap();
     cluster.wait_healthy().unwrap();
     write(&cluster, 3);
+}
+
+#[test]
+fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
+    let mut cluster = cluster_with_a_table();
+    let mut parted = cluster.workers.pop().unwrap();
+    let old = |node: &Node| node.dir().with_extension("old");
+    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
+        node.kill().unwrap();
+        let copy = Command::new("cp").arg("-r").arg(node.dir()).arg(old(node)).status();
+        assert!(copy.unwrap().success());
+    }
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    write(&cluster, 2);
+    let written = cluster.status().unwrap()["cluster"]["position"].as_u64().unwrap();
+    wait_for("every store to flush", || {
+        let status = cluster.status()?;
+        let workers = status["cluster"]["workers"].as_array().context("there is no leader")?;
+        ensure!(workers.iter().all(|worker| worker["durable"].as_u64() >= Some(written)));
+        Ok(())
+    })
+    .unwrap();
+
+    parted.kill().unwrap();
+    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
+        node.kill().unwrap();
+        fs::remove_dir_all(node.dir()).unwrap();
+        fs::rename(old(node), node.dir()).unwrap();
+    }
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    write(&cluster, 1);
+    parted.start().unwrap();
+    cluster.workers.push(parted);
+    cluster.wait_healthy().unwrap();
+    write(&cluster, 1);
+    let mut kept = fs::read_dir(cluster.workers[2].dir()).unwrap().flatten();
+    assert!(kept.any(|file| file.file_name().to_string_lossy().starts_with("parted-at-")));
 }
 
 #[test]

@@ -43,6 +43,9 @@ const SEEDS_PER_METHOD: usize = 12;
 const REQUEST: u8 = 1;
 const REPLY: u8 = 2;
 
+/// Whom a request is for: a cluster, a node and an epoch.
+type Addressee = (u64, Option<u32>, Option<u64>);
+
 #[derive(Serialize, Deserialize)]
 struct Echo(String);
 
@@ -169,7 +172,8 @@ fn frame(content: &[u8]) -> Vec<u8> {
 
 /// All that a caller sends for one request.
 fn request(method: u32, cluster: u64, body: &[u8]) -> Vec<u8> {
-    let header = postcard::to_stdvec(&(REQUEST, 1_u64, method, cluster)).expect("it encodes");
+    let to: Addressee = (cluster, None, None);
+    let header = postcard::to_stdvec(&(REQUEST, 1_u64, method, to)).expect("it encodes");
     [&GREETING[..], &frame(&[&header, body].concat())].concat()
 }
 
@@ -208,7 +212,7 @@ fn traffic() -> Vec<(u32, bool, Vec<u8>)> {
         let mut methods = BTreeMap::new();
         for content in frames(sent.strip_prefix(GREETING).unwrap_or_default()) {
             if let Ok(((REQUEST, call, method, _), body)) =
-                postcard::take_from_bytes::<(u8, u64, u32, u64)>(content)
+                postcard::take_from_bytes::<(u8, u64, u32, Addressee)>(content)
             {
                 methods.insert(call, method);
                 bodies.push((method, true, body.to_vec()));

@@ -15,6 +15,7 @@ mod faults;
 mod network;
 mod node;
 mod process;
+mod rollback;
 mod run;
 mod scene;
 mod shape;

@@ -55,6 +55,10 @@ pub enum Scene {
     RaisedBound,
     /// The checker's views are read in every way in which an answer can be made.
     EveryWayToAnswer,
+    /// Every voter comes back on an old disk, and the log goes on from the workers.
+    RolledBackLog,
+    /// A worker returns with rows that the log has lost, after the log has grown past it.
+    PartedWorker,
 }
 
 impl Scene {
@@ -84,16 +88,18 @@ impl Scene {
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
             Scene::RaisedBound => raised_bound(world),
             Scene::EveryWayToAnswer => every_way_to_answer(world),
+            Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
+            Scene::PartedWorker => crate::rollback::parted_worker(world),
         }
     }
 }
 
-fn execute(world: &mut World, worker: usize, text: &str) -> Result<()> {
+pub fn execute(world: &mut World, worker: usize, text: &str) -> Result<()> {
     let call = sql::execute(world.network.clone(), Name::Worker(worker), text.to_owned());
     world.perform(text, call)?.context(text.to_owned())
 }
 
-fn expect_refusal(world: &mut World, worker: usize, text: &str) -> Result<()> {
+pub fn expect_refusal(world: &mut World, worker: usize, text: &str) -> Result<()> {
     let error = execute(world, worker, text).err().with_context(|| format!("{text} succeeded"))?;
     let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
     ensure!(code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");

@@ -46,6 +46,8 @@ fn every_scene_passes() {
         "change-while-cut-off",
         "raised-bound",
         "every-way-to-answer",
+        "rolled-back-log",
+        "parted-worker",
     ] {
         simulate(&["0..2", "--scene", scene]);
     }

@@ -129,6 +129,12 @@ impl Batch<'_> {
 
     fn judge(&mut self, envelope: &Envelope) -> Option<Verdict> {
         let id = envelope.id;
+        // It has seen entries that the log has lost, so neither its reads nor its fate can be checked.
+        if envelope.head.is_some_and(|head| !self.checker.state.lineage.has(head))
+            || envelope.unjudged >= self.span.last
+        {
+            return Some(Err(Refusal::Unknown));
+        }
         if let Some(earlier) = self.after(envelope.unjudged).find_map(|span| span.verdicts.get(&id))
         {
             return Some(earlier.clone());

@@ -1,7 +1,8 @@
 //! What comes down the tree: committed entries, in order, each checked against its checksum.
 //!
-//! Any node's copy of a position is as good as any other's, so a worker leaves a parent that lacks
-//! what it needs, or lags, with no more ado than asking someone else.
+//! A node gives only entries that follow from the asker's head. Then any node's copy is as good as any
+//! other's, so a worker leaves a parent that lacks what it needs, or lags, with no more ado than asking
+//! someone else.
 
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -46,7 +47,7 @@ impl Shared {
     pub(super) async fn level_with_peers(self: Arc<Self>) {
         loop {
             sleep(LEVELLING_PAUSE).await;
-            if self.proofs.any_within(IN_TOUCH) {
+            if self.proofs.any_within(IN_TOUCH) || self.has_parted() {
                 continue;
             }
             self.window.make_room().await;
@@ -56,7 +57,7 @@ impl Shared {
             let Some(chosen) = (self.host.random() as usize).checked_rem(peers.len()) else {
                 continue;
             };
-            let request = Fetch { after: head.position };
+            let request = Fetch { after: head.stamp() };
             let reply =
                 self.endpoint.call(&peers[chosen].address, request, LEVELLING_TIMEOUT).await;
             if let Ok(Fetched::Entries { entries, .. }) = reply {
@@ -69,14 +70,16 @@ impl Shared {
     async fn fetch(&self, parent: &Address) -> bool {
         let head = self.window.head();
         let overdue = self.proofs.committed_before(LAGGING);
-        let request = Fetch { after: head.position };
+        let request = Fetch { after: head.stamp() };
         let of_use = match self.endpoint.call(parent, request, FETCH_TIMEOUT).await {
             Ok(Fetched::Entries { entries, head: theirs }) => {
                 self.receive(head, entries).await && theirs >= overdue
             }
             Ok(Fetched::Start { position, time, state }) => {
                 tracing::info!("the log now starts at {position}; skipping from {}", head.position);
-                self.move_head(&state.clone(), || self.window.restart(position, time, state));
+                self.move_head(position, &state.clone(), || {
+                    self.window.restart(position, time, state)
+                });
                 true
             }
             Ok(Fetched::Forgotten) => false,
@@ -101,8 +104,9 @@ impl Shared {
             return false;
         };
         self.received_bytes.inc_by(bytes as u64);
-        let state = slots.last().expect("there were entries").step.state.clone();
-        if self.move_head(&state, || self.window.extend(slots)).state.catalog.version() != catalog {
+        let last = slots.last().expect("there were entries").step.clone();
+        let head = self.move_head(last.position, &last.state, || self.window.extend(slots));
+        if head.state.catalog.version() != catalog {
             // A DDL statement is waiting to hear that every worker has this.
             self.news.lock().last_sent = None;
             self.proofs.demand();
@@ -110,11 +114,30 @@ impl Shared {
         true
     }
 
-    /// Has `advance` bring the head to `state`, unless it is further already. Gives the new head.
-    fn move_head(&self, state: &ClusterState, advance: impl FnOnce()) -> Arc<Step> {
+    /// Has `advance` bring the head to `state` at `position`, if that follows from it. Gives the new head.
+    fn move_head(
+        &self,
+        position: Position,
+        state: &ClusterState,
+        advance: impl FnOnce(),
+    ) -> Arc<Step> {
         let _one_at_a_time = self.moving_head.lock();
+        // Another fetch may have moved the head meanwhile, and even along another history.
+        let head = self.window.head();
+        if position <= head.position || !state.lineage.has(head.stamp()) {
+            return head;
+        }
         self.is_marked_down.fetch_or(self.is_down_in(state), Ordering::SeqCst);
+        let ended = state.lineage.end_of(head.stamp().term.epoch());
+        if let Some(end) = ended {
+            // Before the store can apply anything that would mislead a worker of the old epoch.
+            self.endpoint.enter_epoch(state.lineage.term().epoch());
+            self.proofs.forget_from(end);
+        }
         advance();
+        if ended.is_some() {
+            self.proofs.demand();
+        }
         self.note_head()
     }
 
@@ -127,6 +150,7 @@ impl Shared {
         let head = self.window.head();
         self.is_marked_down.store(self.is_down_in(&head.state), Ordering::SeqCst);
         self.position.set(head.position.0 as i64);
+        self.endpoint.enter_epoch(head.stamp().term.epoch());
         head.state.id.inspect(|&id| self.endpoint.join_cluster(id));
         head
     }

@@ -4,6 +4,7 @@
 //! serves the workers below it in the tree, exactly as a voter serves those at the top.
 
 mod downlink;
+mod parting;
 mod probes;
 mod roll_call;
 mod route;
@@ -28,7 +29,8 @@ use crate::encoded::process;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{
-    Beat, Confirm, Envelope, Fetch, HOLD, MAX_SUBMISSION_BYTES, Refusal, Submit, Ticket, Verdict,
+    Beat, Confirm, Envelope, Fetch, Fetched, HOLD, MAX_SUBMISSION_BYTES, Parting, Refusal, Submit,
+    Ticket, Verdict,
 };
 use route::Route;
 use window::Window;
@@ -82,6 +84,8 @@ struct Shared {
     rolls: Proofs,
     /// Covers all the news that its clients have been told of. Only a proof can cover its earlier lives.
     told: Mutex<Option<Position>>,
+    /// Set for good once it is known to have entries that the log has lost.
+    parting: watch::Sender<Option<Parting>>,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
@@ -138,6 +142,7 @@ impl Stream {
             proofs: Proofs::default(),
             rolls: Proofs::default(),
             told: Mutex::default(),
+            parting: watch::Sender::new(None),
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
@@ -155,6 +160,8 @@ impl Stream {
         shared.serve_children();
         shared.serve_roll_calls();
         shared.serve_probes();
+        shared.serve_head();
+        tokio::spawn(shared.clone().compare_with_voters());
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
         tokio::spawn(shared.clone().fetch_entries());
@@ -294,6 +301,18 @@ impl Stream {
         self.0.news.lock().own.connectivity == Connectivity::CutOff
     }
 
+    /// Whether this worker has entries that the log has lost. If so, it serves nothing.
+    pub fn parting(&self) -> Option<Parting> {
+        *self.0.parting.borrow()
+    }
+
+    /// Waits until this worker has parted from the log, and may start over. Gives its last position.
+    pub async fn until_superseded(&self) -> Position {
+        let mut parting = self.0.parting.subscribe();
+        let parting = parting.wait_for(|parting| parting.is_some_and(|it| it.may_start_over)).await;
+        parting.ok().and_then(|parting| *parting).expect("the stream holds the sender").head
+    }
+
     /// Has this worker marked down, so that its lookups and children move to others. Waits,
     /// without limit, until the log says so.
     pub async fn withdraw(&self) {
@@ -321,9 +340,11 @@ impl Stream {
             timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
         }
         let proved = shared.proofs.newest().map(|proof| proof.position);
-        let born = self.head().position.max(proved.unwrap_or_default());
+        let head = self.head().stamp();
+        let born = head.position.max(proved.unwrap_or_default());
         let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
         let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;
+        let envelope = Envelope { head: Some(head), ..envelope };
         if envelope.submission.size() > MAX_SUBMISSION_BYTES {
             return Err(Refusal::Rejected(too_large(envelope.submission.size())));
         }
@@ -336,6 +357,10 @@ impl Stream {
 }
 
 impl Shared {
+    fn epoch(&self) -> u64 {
+        self.window.head().stamp().term.epoch()
+    }
+
     async fn insist(&self, mut envelope: Envelope) -> Verdict {
         let mut pause = MIN_DEFERRAL;
         loop {
@@ -363,10 +388,10 @@ impl Shared {
     fn serve_children(self: &Arc<Self>) {
         let shared = self.clone();
         self.endpoint.serve(move |Fetch { after }| {
-            let window = shared.window.clone();
+            let shared = shared.clone();
             async move {
-                let _ = timeout(HOLD, window.wait_for(after.next())).await;
-                window.relay(after)
+                let _ = timeout(HOLD, shared.window.wait_for(after.position.next())).await;
+                if shared.has_parted() { Fetched::Forgotten } else { shared.window.relay(after) }
             }
         });
         let shared = self.clone();
@@ -374,7 +399,7 @@ impl Shared {
             let by_address = beats.into_iter().map(|beat| (beat.report.address.clone(), beat));
             shared.news.lock().from_below.extend(by_address);
             let shared = shared.clone();
-            async move { shared.proofs.answer(urgent).await }
+            async move { shared.proofs.answer(urgent, || shared.epoch()).await }
         });
         let queue = self.submissions.clone();
         self.endpoint.serve(move |request: Submit| {

@@ -57,7 +57,7 @@ impl Shared {
     }
 
     fn present(&self) -> Option<Present> {
-        let (told, head) = ((*self.told.lock())?, self.window.head());
+        let (told, head) = (self.told.lock().filter(|_| !self.has_parted())?, self.window.head());
         Some(Present { position: told.max(head.position), placement: head.state.placement.version })
     }
 

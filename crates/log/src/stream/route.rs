@@ -27,6 +27,10 @@ impl Route {
         self.voters.contains(peer)
     }
 
+    pub fn voters(&self) -> Vec<Address> {
+        self.voters.clone()
+    }
+
     pub fn choose(&mut self, state: &ClusterState) -> Address {
         let (placement, now) = (&state.placement, Instant::now());
         state.voters.amend(&mut self.voters);

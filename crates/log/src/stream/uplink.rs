@@ -28,7 +28,7 @@ const MAX_SLACK: Duration = Duration::from_secs(2);
 
 /// A live parent is left when proofs have stopped for this long. An election takes less, so it
 /// does not send the whole tree to the voters.
-const STARVING: Duration = Duration::from_millis(650);
+pub(super) const STARVING: Duration = Duration::from_millis(650);
 
 /// With this many calls awaiting verdicts, further submissions gather into a batch.
 const SUBMITS_IN_FLIGHT: usize = 4;
@@ -102,7 +102,11 @@ impl Shared {
         let request = Confirm { urgent, beats: self.take_beats(), unreachable };
         let sent = Instant::now();
         let reply = self.endpoint.call(peer, request, timeout).await?;
-        if let Confirmed::Proof { position, waited, everywhere } = reply {
+        let _same_epoch_throughout = self.moving_head.lock();
+        // A node of another epoch may still be the parent whose entries lead there.
+        if let Confirmed::Proof { epoch, position, waited, everywhere } = reply
+            && epoch == self.epoch()
+        {
             self.told.lock().get_or_insert(position);
             self.proofs.add(Proof {
                 position,
@@ -120,13 +124,14 @@ impl Shared {
 
     fn take_beats(&self) -> Vec<Beat> {
         let head = self.window.head();
-        let (received, placement) = (head.position, &head.state.placement);
+        let (received, placement) = (head.stamp(), &head.state.placement);
         let mut news = self.news.lock();
         // What is replayed after a restart may be about an earlier life.
-        news.own.drained |= self.proofs.newest().is_some_and(|proof| proof.position <= received)
-            && placement
-                .worker_at(self.endpoint.address())
-                .is_some_and(|me| placement.workers[&me].draining);
+        news.own.drained |=
+            self.proofs.newest().is_some_and(|proof| proof.position <= head.position)
+                && placement
+                    .worker_at(self.endpoint.address())
+                    .is_some_and(|me| placement.workers[&me].draining);
         let mut beats: Vec<Beat> = std::mem::take(&mut news.from_below).into_values().collect();
         if news.last_sent.is_none_or(|sent| sent.elapsed() >= MIN_INTERVAL) {
             news.last_sent = Some(Instant::now());

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use tokio::sync::watch;
-use weir_cluster::{ClusterState, Entry};
+use weir_cluster::{ClusterState, Entry, Stamp};
 use weir_types::Position;
 
 use crate::encoded::Encoded;
@@ -27,6 +27,13 @@ pub struct Step {
     pub entry: Entry,
     /// The state after the entry.
     pub state: Arc<ClusterState>,
+}
+
+impl Step {
+    /// Names this step, and the history that leads to it.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { term: self.state.lineage.term(), position: self.position }
+    }
 }
 
 /// The steps that were asked for are no longer held.
@@ -121,9 +128,12 @@ impl Window {
         Ok(self.steps.borrow().after(position)?.map(|slot| slot.step.clone()).collect())
     }
 
-    /// What to tell a child that has everything up to `position`.
-    pub fn relay(&self, position: Position) -> Fetched {
-        let steps = self.steps.borrow();
+    /// What to tell a child that has everything up to `after`.
+    pub fn relay(&self, after: Stamp) -> Fetched {
+        let (steps, position) = (self.steps.borrow(), after.position);
+        if position <= steps.head().position && !steps.head().state.lineage.has(after) {
+            return Fetched::Forgotten;
+        }
         steps.after(position).map_or(Fetched::Forgotten, |slots| Fetched::Entries {
             entries: slots.map(|slot| slot.encoded.clone()).collect(),
             head: steps.head().position,

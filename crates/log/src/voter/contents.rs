@@ -167,6 +167,11 @@ impl Contents {
         held.map(|slot| self.slots[slot].id).or(self.purged.filter(|purged| *purged <= id))
     }
 
+    /// Whether the log has the entry `id`, or has dropped all up to a later one.
+    pub fn covers(&self, id: LogId) -> bool {
+        self.at_most(id).map_or(self.purged.is_some(), |found| found == id)
+    }
+
     /// The segments before this one hold nothing that is still needed.
     pub fn first_needed_segment(&self) -> u64 {
         self.slots

@@ -15,10 +15,12 @@ use super::Member;
 use super::admission::Admission;
 use super::intake::Intake;
 use super::sequencer::{Queues, Sequencer};
-use super::types::LeaderId;
+use super::types::{LeaderId, term};
 use crate::freshness::{Proof, Proofs, SPREAD};
 use crate::pace;
-use crate::protocol::{Confirm, Confirmed, Envelope, Submit, Ticket, Verdict};
+use crate::protocol::{
+    CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, Submit, Ticket, Verdict,
+};
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +39,9 @@ const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
+
+/// A worker that has parted is a problem of the cluster's for this long after it last spoke.
+const PARTING_SHOWN: Duration = Duration::from_secs(2);
 
 /// A worker's last word.
 struct Heard {
@@ -69,6 +74,8 @@ pub struct Leadership {
     controller: Mutex<Controller>,
     policy: Mutex<Policy>,
     heard: Mutex<BTreeMap<Address, Heard>>,
+    /// The workers that have entries which the log has lost: how far each has come, and when it said so.
+    parted: Mutex<BTreeMap<Address, (Position, Instant)>>,
     /// The placement's version, and a time by which that was committed.
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
@@ -91,6 +98,7 @@ impl Leadership {
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
             heard: Mutex::default(),
+            parted: Mutex::default(),
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             intake: Intake::new(intake_bytes),
@@ -115,24 +123,57 @@ impl Leadership {
     }
 
     pub async fn confirm(&self, request: Confirm) -> Confirmed {
-        for beat in request.beats {
-            let (received, applied) = (beat.received, beat.report.progress.applied);
+        // What a worker holds of another history must not count toward dropping entries, or replicas.
+        let lineage = self.member.ledger.applied().state.lineage.clone();
+        let is_current = lineage.term() == term(self.id);
+        for beat in request.beats.into_iter().filter(|b| is_current && lineage.has(b.received)) {
+            let (received, applied) = (beat.received.position, beat.report.progress.applied);
             let heard = Heard { at: Instant::now(), received, applied, busy: beat.busy };
             self.heard.lock().insert(beat.report.address.clone(), heard);
             self.controller.lock().observe(beat.report, self.elected.elapsed());
         }
-        self.proofs.answer(request.urgent).await
+        self.proofs.answer(request.urgent, || term(self.id).epoch()).await
+    }
+
+    /// Whether a worker has entries that the log has lost.
+    pub async fn compare(&self, CompareHead { address, head, .. }: CompareHead) -> Option<Parting> {
+        // After this, the worker's head cannot be from a later leader, and this term has begun in the state.
+        timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
+        let applied = self.member.ledger.applied();
+        if applied.id.leader_id != self.id || applied.state.lineage.has(head) {
+            return None;
+        }
+        let (placement, heard) = (&applied.state.placement, self.heard.lock());
+        let reports = |worker| {
+            let heard = heard.get(placement.address(worker));
+            placement.is_up(worker) && heard.is_some_and(|heard| heard.at.elapsed() < REPORTING)
+        };
+        let mut shards = placement.shards().map(|(_, replicas)| replicas);
+        let may_start_over = placement.is_placed()
+            && shards.all(|replicas| replicas.iter().any(|r| r.serving && reports(r.worker)));
+        let mut parted = self.parted.lock();
+        parted.retain(|_, (_, at)| at.elapsed() < PARTING_SHOWN);
+        if parted.insert(address.clone(), (head.position, Instant::now())).is_none() {
+            tracing::error!("{}", describe_parting(&address, head.position));
+        }
+        Some(Parting { head: head.position, may_start_over })
     }
 
     pub fn status(&self) -> Option<Status> {
         let applied = self.member.ledger.applied();
         let is_sure = self.proofs.any_within(IN_TOUCH) && applied.id.leader_id == self.id;
-        is_sure.then(|| {
+        let mut status = is_sure.then(|| {
             let released = self.member.ledger.released();
             let mut controller = self.controller.lock();
             controller.observe_cut(released);
             controller.status(&applied.state, applied.position(), self.elected.elapsed())
-        })
+        })?;
+        for (worker, (head, at)) in &*self.parted.lock() {
+            if at.elapsed() < PARTING_SHOWN {
+                status.add_problem(describe_parting(worker, *head));
+            }
+        }
+        Some(status)
     }
 
     async fn sequence(&self, mut queues: Queues) {
@@ -223,8 +264,13 @@ impl Leadership {
 
     /// Renews the policy, and gives what the controller wants appended.
     fn tick(&self) -> Option<Submission> {
-        let applied = Some(self.member.ledger.applied()).filter(|a| a.id.leader_id == self.id)?;
+        let applied = self.member.ledger.applied();
         let (state, now) = (&applied.state, self.elected.elapsed());
+        if applied.id.leader_id != self.id {
+            // No report counts yet, so neither does silence.
+            *self.controller.lock() = Controller::new(now);
+            return None;
+        }
         let (busy, released) = (self.mean_busy(), self.member.ledger.released());
         let mut controller = self.controller.lock();
         controller.observe_cut(released);
@@ -240,4 +286,11 @@ impl Leadership {
         let id = SubmissionId { origin: self.host.random(), sequence: 0 };
         Some(Submission { commands, ..Submission::new(id, applied.position()) })
     }
+}
+
+fn describe_parting(worker: &Address, head: Position) -> String {
+    format!(
+        "worker {worker} has entries up to position {head} of which the log has lost some; \
+         it sets its store aside once other workers serve every shard"
+    )
 }

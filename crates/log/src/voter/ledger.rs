@@ -14,12 +14,12 @@ use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout};
-use weir_cluster::Entry;
+use weir_cluster::{Command, Entry, Stamp};
 use weir_net::Host;
 use weir_types::Position;
 
 use super::storage::Storage;
-use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types};
+use super::types::{Checkpoint, LogId, RaftEntry, Snapshot, Types, stamp};
 use crate::conflict::{History, Proposal};
 use crate::encoded::{Encoded, process};
 use crate::protocol::{Fetched, HOLD};
@@ -55,7 +55,7 @@ struct Notes {
 }
 
 /// The proposal in `entry`, unless it is Raft's own blank or has slipped to another position.
-fn proposal_of(entry: RaftEntry) -> Option<Proposal> {
+pub fn proposal_of(entry: RaftEntry) -> Option<Proposal> {
     match entry.payload {
         EntryPayload::Normal(proposal) if proposal.position.0 == entry.log_id.index => {
             Some(proposal)
@@ -91,14 +91,17 @@ impl Ledger {
         self.0.history.clone().lock_owned().await
     }
 
-    /// What to tell a worker that has everything up to `after`.
-    pub async fn fetch(&self, after: Position) -> Fetched {
-        let mut applied = self.0.applied.subscribe();
+    /// What to tell a worker that has everything up to `last`.
+    pub async fn fetch(&self, last: Stamp) -> Fetched {
+        let (after, mut applied) = (last.position, self.0.applied.subscribe());
         let _ = timeout(HOLD, applied.wait_for(|applied| applied.position() > after)).await.is_ok();
         let head = applied.borrow().position();
         // A read that fails, or starts late, has lost a race with truncation.
         let read = self.0.storage.read(after.0 + 1..head.0 + 1).await.unwrap_or_default();
         let notes = self.0.notes.lock();
+        if applied.borrow().contradicts(last) {
+            return Fetched::Forgotten;
+        }
         let contents = self.0.storage.contents();
         if let (Some(purged), Some(base)) = (contents.purged, &contents.base)
             && after.0 < purged.index
@@ -131,9 +134,14 @@ impl Ledger {
     fn record(&self, history: &mut History, id: LogId, proposal: Option<Proposal>) {
         let before = self.applied();
         assert_eq!(id.index, before.id.index + 1, "entries are applied in order");
+        let begins_term = id.leader_id != before.id.leader_id;
+        assert!(!begins_term || proposal.is_none(), "a leader's first entry is Raft's blank");
         let entry = match &proposal {
             Some(proposal) => proposal.entry.decode().expect("a committed entry is intact"),
-            None => Entry { time: before.time, ..Entry::default() },
+            None => {
+                let commands = Vec::from_iter(begins_term.then(|| Command::Lead(stamp(id))));
+                Entry { time: before.time, commands, ..Entry::default() }
+            }
         };
         let mut after = Checkpoint { id, time: entry.time, ..before.clone() };
         if entry.alters_state() {

@@ -11,14 +11,16 @@ mod ledger;
 mod peers;
 mod record;
 mod recovery;
+mod rollback;
 mod sequencer;
 pub(crate) mod standing;
 mod storage;
 #[cfg(test)]
 mod tests;
-mod types;
+pub(crate) mod types;
 
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{io, time::Duration};
 
 use openraft::async_runtime::WatchReceiver;
@@ -34,6 +36,8 @@ use crate::protocol::{Confirm, Confirmed, Fetch, Fetched, HOLD, SUBMIT_TIMEOUT, 
 use leadership::Leadership;
 use ledger::Ledger;
 use peers::Peers;
+use rollback::Heads;
+pub(crate) use rollback::NEEDS_WORKERS;
 use storage::Storage;
 use types::{LeaderId, Raft, Runtime};
 
@@ -63,6 +67,9 @@ struct Shared {
     /// Why recovery has not ended yet.
     obstacle: Mutex<String>,
     forced: AtomicBool,
+    /// Whether it has committed entries that the log has gone on without.
+    parted: AtomicBool,
+    heads: Mutex<Heads>,
     founding: Mutex<()>,
     /// Set when recovery ends.
     member: OnceLock<Member>,
@@ -96,7 +103,7 @@ impl Metrics {
         Self {
             position: host.metric("log_position", "The last position known to be committed"),
             truncated: host.metric("log_truncated_position", "The last position dropped"),
-            term: host.metric("log_term", "The Raft term, which grows with each election"),
+            term: host.metric("log_term", "The Raft term, counted within the epoch"),
             leading: host.metric("log_leading", "1 while this voter leads"),
             slowing_writers: host.metric("log_slowing_writers", "1 while writes wait for workers"),
             entries: host.metric("log_entries", "Entries proposed by this voter"),
@@ -132,6 +139,8 @@ impl Voter {
             storage,
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
+            parted: AtomicBool::new(false),
+            heads: Mutex::default(),
             founding: Mutex::new(()),
             member: OnceLock::new(),
             leadership: Mutex::default(),
@@ -139,6 +148,7 @@ impl Voter {
         });
         shared.serve_standing();
         shared.serve_recovery();
+        shared.serve_heads();
         shared.serve_raft();
         shared.serve_workers();
         tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));
@@ -206,6 +216,15 @@ impl Shared {
         }
     }
 
+    /// Its parts, while it takes part.
+    fn member(&self) -> Option<&Member> {
+        self.member.get().filter(|_| !self.has_parted())
+    }
+
+    fn has_parted(&self) -> bool {
+        self.parted.load(Ordering::Relaxed)
+    }
+
     /// The voters by its own log, or else as it was started.
     fn voters(&self) -> Arc<Roster> {
         self.storage.contents().voters().unwrap_or(&self.listed).clone()
@@ -227,7 +246,7 @@ impl Shared {
 
     fn serve_workers(self: &Arc<Self>) {
         self.serve(|voter, Fetch { after }| async move {
-            match voter.member.get() {
+            match voter.member() {
                 Some(member) => member.ledger.fetch(after).await,
                 None => Fetched::Entries { entries: Vec::new(), head: Position(0) },
             }
@@ -317,7 +336,7 @@ impl Member {
             let applied = self.ledger.applied().id;
             self.metrics.position.set(applied.index as i64);
             self.metrics.truncated.set(self.ledger.truncated().0 as i64);
-            self.metrics.term.set(applied.leader_id.term as i64);
+            self.metrics.term.set(types::term(applied.leader_id).elections() as i64);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Raft's messages between voters.
 //!
 //! A voter that has not caught up answers none of them, so it neither votes nor counts. Heartbeats
-//! and votes have a connection of their own, where no large entry can hold them up.
+//! and votes have a connection of their own, where no large entry can hold them up. Each message says
+//! which voter it is for, and no other answers, so no voter counts twice however names resolve.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -84,20 +85,23 @@ impl Shared {
         });
         self.serve(|voter, Heartbeat(request)| async move { voter.append(request).await });
         self.serve(|voter, Canvass { request, is_pre_vote }| async move {
-            let raft = &voter.member.get()?.raft;
+            let raft = &voter.member()?.raft;
             if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await }.ok()
         });
         self.serve(|voter, Install(vote, base)| async move {
-            voter.member.get()?.raft.install_full_snapshot(vote, base.into_snapshot()).await.ok()
+            let member = voter.member_unless_parted(vote, [base.id])?;
+            member.raft.install_full_snapshot(vote, base.into_snapshot()).await.ok()
         });
         self.serve(|voter, HandOver(request)| async move {
-            voter.member.get()?.raft.handle_transfer_leader(request).await.ok()
+            voter.member()?.raft.handle_transfer_leader(request).await.ok()
         });
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
         let leader = request.vote.leader_id.node_id;
-        let appended = self.member.get()?.raft.append_entries(request).await.ok()?;
+        let ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|e| e.log_id));
+        let member = self.member_unless_parted(request.vote, ids)?;
+        let appended = member.raft.append_entries(request).await.ok()?;
         if appended.is_ok() {
             *self.leader_heard.lock() = Some((leader, Instant::now()));
         }

@@ -23,6 +23,9 @@
 //!
 //! Either way, what the earlier life promised is true again, or void, before the new one speaks.
 //!
+//! All that holds while a majority keep their disks. Where the survey cannot show that they have, the
+//! voter also guards against a [rollback](super::rollback).
+//!
 //! Whom to survey is itself in the log (see [`Roster`]). A voter that finds a better log with other
 //! voters copies it and starts again. While a seat is vacant it cannot tell whether it made promises
 //! to the old holder or to the heir, so its survey must be enough with either in the seat.
@@ -39,6 +42,7 @@ use weir_planted::Bug;
 use super::Shared;
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
+use super::rollback::REPLACE_FOLDER;
 use super::standing::{Inquire, Standing};
 use super::types::{Checkpoint, LogId, RaftEntry};
 
@@ -50,12 +54,14 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Asks a voter for what follows an entry in its log.
 #[derive(Serialize, Deserialize)]
-struct CopyLog {
-    after: Option<LogId>,
+pub(super) struct CopyLog {
+    pub after: Option<LogId>,
+    /// The end of its log when it was surveyed. It gives nothing unless it still has that.
+    pub target: LogId,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Copied {
+pub(super) enum Copied {
     Entries(Vec<RaftEntry>),
     /// It does not have that entry. This is the greatest that it has below it.
     Diverged(LogId),
@@ -84,7 +90,7 @@ pub(super) fn suffices(answers: &[Standing], seats: &[Address], quarantined: boo
 
 impl Shared {
     pub(super) fn serve_recovery(self: &Arc<Self>) {
-        self.serve(|voter, CopyLog { after }| async move { voter.copy_out(after).await });
+        self.serve(|voter, request: CopyLog| async move { voter.copy_out(request).await });
     }
 
     /// Returns this voter's seat, once it may take part.
@@ -96,10 +102,10 @@ impl Shared {
             return seat;
         }
         let started = Instant::now();
-        loop {
+        while !self.has_parted() {
             match self.try_to_recover(started.elapsed() >= QUARANTINE).await {
                 Ok(seat) => return seat,
-                Err(obstacle) if *self.obstacle.lock() == obstacle => {}
+                Err(obstacle) if self.has_parted() || *self.obstacle.lock() == obstacle => {}
                 Err(obstacle) => {
                     tracing::info!("this voter takes no part yet: {obstacle}");
                     *self.obstacle.lock() = obstacle;
@@ -107,13 +113,15 @@ impl Shared {
             }
             sleep(SURVEY_PAUSE).await;
         }
+        std::future::pending().await
     }
 
     async fn try_to_recover(&self, quarantined: bool) -> Result<u64, String> {
         let voters = self.voters();
         let (answers, missing) = self.survey(&voters).await;
         let enough = |seats: &[Address]| suffices(&answers, seats, quarantined);
-        let is_sure = enough(voters.seats()) && enough(&voters.next_seats()) || self.is_forced();
+        let is_enough = enough(voters.seats()) && enough(&voters.next_seats());
+        let is_sure = is_enough || self.is_forced();
         let ours = self.standing();
         let best = answers.iter().max_by_key(|answer| answer.last).filter(|b| b.last > ours.last);
         if !is_sure && best.is_none_or(|best| best.voters == voters) {
@@ -126,13 +134,21 @@ impl Shared {
         if clusters.any(|other| other != cluster) {
             return Err("the other voters belong to different clusters".into());
         }
+        let members =
+            answers.iter().filter(|a| a.applied.is_some() && voters.seats().contains(&a.address));
+        let is_vouched_for = is_enough && members.clone().count() > voters.seats().len() / 2;
+        // A majority that has kept its promises knows of every term in which anything was written.
+        let known = members.filter_map(|member| member.vote).map(|vote| vote.leader_id).max();
+        if is_vouched_for && ours.last.map(|last| last.leader_id) > known {
+            return Err(self.part(REPLACE_FOLDER));
+        }
         // The vote comes first: no log may be ahead of its voter's vote.
         for vote in answers.iter().filter_map(|answer| answer.vote) {
             if self.storage.contents().vote < Some(vote) {
                 self.storage.write(Record::Vote(vote));
             }
         }
-        if let Some(Standing { address: source, last, .. }) = best {
+        if let Some(Standing { address: source, last: Some(last), .. }) = best {
             *self.obstacle.lock() = format!("it is copying the log from {source}");
             self.copy_in(source, *last)
                 .await
@@ -143,7 +159,11 @@ impl Shared {
         if !is_sure || self.voters() != voters {
             return Err("it has just learned who the voters are".into());
         }
-        self.seat(&voters)
+        let seat = self.seat(&voters)?;
+        if !is_vouched_for {
+            self.guard_against_rollback(seat).await?;
+        }
+        Ok(seat)
     }
 
     fn seat(&self, voters: &Roster) -> Result<u64, String> {
@@ -187,29 +207,42 @@ impl Shared {
 
     /// Makes this log a copy of the one at `source`, at least up to `target`.
     ///
-    /// The entries taken back on the way conflict with a more up-to-date log, so they were never
-    /// committed, and a crash halfway loses nothing.
-    async fn copy_in(&self, source: &Address, target: Option<LogId>) -> Option<()> {
+    /// The source may restart on an old disk at any moment, so each reply vouches anew that its log has
+    /// `target`. The entries taken back on the way then conflict with a more up-to-date log, so they were
+    /// never committed, and a crash halfway loses nothing.
+    async fn copy_in(&self, source: &Address, target: LogId) -> Option<()> {
         let mut after = self.storage.contents().last();
-        while after < target {
-            match self.endpoint.call(source, CopyLog { after }, COPY_TIMEOUT).await.ok()?? {
+        while after < Some(target) {
+            let request = CopyLog { after, target };
+            after = match self.endpoint.call(source, request, COPY_TIMEOUT).await.ok()?? {
                 Copied::Diverged(theirs) => {
-                    after = Some(self.storage.contents().at_most(theirs)?);
-                    continue;
+                    let common = self.storage.contents().at_most(theirs);
+                    // Otherwise the logs differ before this one's base, which was committed.
+                    common.is_none().then(|| self.part(REPLACE_FOLDER));
+                    Some(common?)
                 }
-                Copied::Base(base) => self.storage.start_from(&base),
-                Copied::Entries(entries) => {
-                    self.storage.write(Record::Truncate(entries.first()?.log_id.index));
+                Copied::Base(base) => {
+                    self.storage.start_from(&base);
+                    self.storage.contents().last()
+                }
+                Copied::Entries(mut entries) => {
+                    let last = entries.last()?.log_id;
+                    entries.retain(|entry| !self.storage.contents().covers(entry.log_id));
+                    if let Some(first) = entries.first() {
+                        self.storage.write(Record::Truncate(first.log_id.index));
+                    }
                     entries.into_iter().for_each(|entry| self.storage.write(Record::Entry(entry)));
+                    Some(last)
                 }
-            }
+            };
             self.storage.flush().await;
-            after = self.storage.contents().last();
         }
         Some(())
     }
 
-    async fn copy_out(&self, after: Option<LogId>) -> Option<Copied> {
+    async fn copy_out(&self, CopyLog { after, target }: CopyLog) -> Option<Copied> {
+        let has_target = || !self.has_parted() && self.storage.contents().covers(target);
+        has_target().then_some(())?;
         let nearest = || after.and_then(|after| self.storage.contents().at_most(after));
         let Some(id) = nearest() else {
             return self.storage.contents().base.clone().map(Copied::Base);
@@ -221,6 +254,6 @@ impl Shared {
         // The log may have been truncated meanwhile, from either end.
         let last = entries.last()?.log_id;
         let unchanged = nearest() == after && self.storage.contents().at_most(last) == Some(last);
-        unchanged.then_some(Copied::Entries(entries))
+        (unchanged && has_target()).then_some(Copied::Entries(entries))
     }
 }

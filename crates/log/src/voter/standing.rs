@@ -35,6 +35,7 @@ pub struct Standing {
 
 impl Request for Inquire {
     const METHOD: &'static str = "log.inquire";
+    const ANY_NODE: bool = true;
     const CONTROL: bool = true;
     type Reply = Standing;
 }
@@ -45,6 +46,7 @@ pub struct Inspect;
 
 impl Request for Inspect {
     const METHOD: &'static str = "log.inspect";
+    const ANY_NODE: bool = true;
     type Reply = Option<Status>;
 }
 
@@ -57,15 +59,17 @@ pub struct Found {
 
 impl Request for Found {
     const METHOD: &'static str = "log.found";
+    const ANY_NODE: bool = true;
     type Reply = ();
 }
 
-/// Tells a recovering voter to make do with the voters that answer.
+/// Tells a recovering voter to make do with the voters that answer, or with the workers if it is waiting for those.
 #[derive(Serialize, Deserialize)]
 pub struct Force;
 
 impl Request for Force {
     const METHOD: &'static str = "log.force";
+    const ANY_NODE: bool = true;
     type Reply = ();
 }
 
@@ -73,7 +77,10 @@ impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
         self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
-        self.serve(|voter, Force| async move { voter.forced.store(true, Ordering::Relaxed) });
+        self.serve(|voter, Force| async move {
+            voter.heads.lock().force();
+            voter.forced.store(true, Ordering::Relaxed);
+        });
         self.serve(|voter, Found { cluster }| async move {
             let _one_at_a_time = voter.founding.lock();
             if voter.storage.contents().base.is_none() {
@@ -87,16 +94,17 @@ impl Shared {
     }
 
     pub(super) fn standing(&self) -> Standing {
-        let applied = self.member.get().map(|member| member.ledger.applied().position());
+        let applied = self.member().map(|member| member.ledger.applied().position());
         let obstacle = self.obstacle.lock().clone();
         let (disk_full, follows) = (self.storage.is_full(), self.live_leader());
-        let contents = self.storage.contents();
+        // Nobody may copy a log that has parted.
+        let (contents, is_sound) = (self.storage.contents(), !self.has_parted());
         Standing {
             address: self.endpoint.address().clone(),
             voters: contents.voters().unwrap_or(&self.listed).clone(),
             cluster: contents.base.as_ref().map(|base| base.cluster),
-            vote: contents.vote,
-            last: contents.last(),
+            vote: contents.vote.filter(|_| is_sound),
+            last: contents.last().filter(|_| is_sound),
             applied,
             obstacle,
             disk_full,

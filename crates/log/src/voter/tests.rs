@@ -132,7 +132,7 @@ async fn damage_before_the_tail_and_unknown_formats_are_refused() {
     assert!(refusal(headless).await.contains("segment 0 of the log is damaged"));
 
     disk.wipe();
-    disk.append(0, 0, "weirlog9".into()).await.unwrap();
+    disk.append(0, 0, "weirlog0".into()).await.unwrap();
     assert!(refusal(disk).await.contains("format"));
 }
 

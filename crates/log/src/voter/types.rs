@@ -9,7 +9,7 @@ use openraft::type_config::alias;
 use openraft::{Config, Membership, SnapshotPolicy, StoredMembership};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Roster};
+use weir_cluster::{ClusterState, Roster, Stamp, Term};
 use weir_types::Position;
 
 use crate::conflict::Proposal;
@@ -52,6 +52,19 @@ pub fn config() -> Arc<Config> {
     Arc::new(config.validate().expect("the timing is consistent"))
 }
 
+/// Raft's name for an entry, in the words that workers know.
+pub fn stamp(id: LogId) -> Stamp {
+    Stamp { term: term(id.leader_id), position: Position(id.index) }
+}
+
+pub fn term(LeaderId { term, node_id }: LeaderId) -> Term {
+    Term { number: term, seat: node_id }
+}
+
+pub fn log_id(Stamp { term, position }: Stamp) -> LogId {
+    LogId::new(LeaderId { term: term.number, node_id: term.seat }, position.0)
+}
+
 /// What the log adds up to at one position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -73,6 +86,11 @@ impl Checkpoint {
 
     pub fn position(&self) -> Position {
         Position(self.id.index)
+    }
+
+    /// Whether this has come past the position of `stamp`, by way of another entry.
+    pub fn contradicts(&self, stamp: Stamp) -> bool {
+        stamp.position <= self.position() && !self.state.lineage.has(stamp)
     }
 
     pub fn membership(&self) -> alias::StoredMembershipOf<Types> {

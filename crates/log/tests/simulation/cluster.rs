@@ -209,6 +209,11 @@ impl Cluster {
             .for_each(|other| self.sim.hold(node, &**other));
     }
 
+    /// Holds the messages between two nodes, or delivers them.
+    pub fn hold(&mut self, a: &str, b: &str, is_held: bool) {
+        if is_held { self.sim.hold(a, b) } else { self.sim.release(a, b) }
+    }
+
     pub fn cut(&mut self, from: &str, to: &str, one_way: bool) {
         match (from == to, one_way) {
             (true, _) => {}

@@ -5,6 +5,7 @@
 
 mod cluster;
 mod record;
+mod rollback;
 mod worker;
 
 use std::{io, ops::Range, time::Duration};

@@ -48,6 +48,7 @@ pub async fn run(
 impl Worker {
     async fn follow(&self) {
         let mut follower = self.stream.follower();
+        self.save(&self.stream.head());
         loop {
             let last = match follower.next().await {
                 Ok(mut steps) => {

@@ -1,0 +1,76 @@
+//! How a worker that gets no proofs compares its history with the voters'.
+//!
+//! It may be ahead of a log that has gone back, and then a voter that [recovers](crate::voter) starts from its
+//! head. Or the log may have gone on without its last entries. Then it has *parted*: it is in an epoch that
+//! has ended, so no proof counts for it and no worker of the present epoch deals with it. That keeps it
+//! harmless before it knows. Once the leader has told it, it also stops passing its entries on.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until};
+use weir_types::Position;
+
+use super::Shared;
+use super::uplink::STARVING;
+use crate::protocol::{CompareHead, CopyHead, Parting};
+
+const COMPARE_INTERVAL: Duration = Duration::from_millis(100);
+const COMPARE_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Shared {
+    pub(super) fn has_parted(&self) -> bool {
+        self.parting.borrow().is_some()
+    }
+
+    pub(super) fn serve_head(&self) {
+        let window = self.window.clone();
+        self.endpoint.serve(move |CopyHead| {
+            let head = window.head();
+            std::future::ready((head.stamp(), head.entry.time, head.state.clone()))
+        });
+    }
+
+    pub(super) async fn compare_with_voters(self: Arc<Self>) {
+        let mut named = BTreeSet::new();
+        loop {
+            let due = Instant::now() + COMPARE_INTERVAL;
+            if !self.proofs.any_within(STARVING) {
+                let (request, mut voters) = (self.describe_head(), std::mem::take(&mut named));
+                voters.extend(self.route.lock().voters());
+                let ask = |voter| self.endpoint.call(voter, request.clone(), COMPARE_TIMEOUT);
+                let replies = join_all(voters.iter().map(ask)).await;
+                for (parting, roster) in replies.into_iter().flatten() {
+                    named.extend(roster.seats().iter().cloned());
+                    parting.into_iter().for_each(|parting| self.part(parting));
+                }
+            }
+            sleep_until(due).await;
+        }
+    }
+
+    fn describe_head(&self) -> CompareHead {
+        let progress = self.news.lock().own.progress.clone();
+        let head = self.window.head();
+        CompareHead {
+            address: self.endpoint.address().clone(),
+            head: head.stamp(),
+            progress,
+            members: head.state.placement.workers.len(),
+            shards: head.state.placement.shards().count(),
+            has_parted: self.has_parted(),
+        }
+    }
+
+    fn part(&self, parting: Parting) {
+        // A raised bound must not keep it serving.
+        self.proofs.forget_from(Position(0));
+        if self.parting.send_replace(Some(parting)).is_none() {
+            tracing::error!(
+                "this worker has entries up to position {} of which the log has lost some: \
+                 it serves nothing, and leaves its store as it is",
+                parting.head
+            );
+        }
+    }
+}

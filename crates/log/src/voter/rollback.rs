@@ -1,0 +1,280 @@
+//! What a voter does when the log may have lost entries that were committed.
+//!
+//! That is whenever it recovers with no majority that has been running meanwhile: it is the only voter, or
+//! most have restarted, or it was forced. Their disks may all be old, and only the workers can tell.
+//!
+//! **It asks the workers.** A worker's head is committed, so it is a log that may be more up to date than any
+//! voter's. A store cannot go back, so if one is ahead, the log starts anew from there. That is done only at a
+//! head where every shard is durable, since the log will have nothing from before it. Workers that are behind
+//! copy their shards, as after any long absence. If some shard is held by no worker that has spoken, the
+//! voter waits: going on could leave every copy of that shard in a history that has ended.
+//!
+//! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
+//! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
+//! done so, and so whatever is written from now on can be told from what an absent worker or voter may have.
+//! Such a node has *parted*. It takes no part, and its disk is left as it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_cluster::{ClusterState, Placement, Stamp, Term};
+use weir_net::Address;
+use weir_types::ShardId;
+
+use super::ledger::proposal_of;
+use super::record::Record;
+use super::types::{Checkpoint, LogId, Vote, log_id, stamp, term};
+use super::{Member, Shared};
+use crate::protocol::{CompareHead, CopyHead};
+
+/// Every worker that is running speaks within this long of the first, and goes on doing so.
+const LISTENING: Duration = Duration::from_millis(1500);
+/// Workers that are ahead get this long to come to one position, and to flush their stores there.
+const LEVELLING: Duration = Duration::from_secs(30);
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub const NEEDS_WORKERS: &str =
+    "to be sure that the workers are not ahead of its log, it needs a replica of every shard";
+pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
+
+/// What the workers have told a voter that is recovering.
+#[derive(Default)]
+pub struct Heads {
+    latest: BTreeMap<Address, (CompareHead, Instant)>,
+    /// The start of the present unbroken run of words.
+    heard_since: Option<Instant>,
+    /// The last placement looked up in the log, and the log's end then.
+    placement: Option<(LogId, Arc<Placement>)>,
+    /// Whether it waits for workers that have not spoken, and whether it has been told not to.
+    is_stuck: bool,
+    is_forced: bool,
+}
+
+/// Where the log is to go on from.
+#[derive(Debug, PartialEq)]
+enum Start {
+    OwnEnd,
+    HeadOf(Address, Stamp),
+}
+
+impl Heads {
+    fn hear(&mut self, head: CompareHead, now: Instant) {
+        self.forget_silent(now);
+        self.heard_since.get_or_insert(now);
+        self.latest.insert(head.address.clone(), (head, now));
+    }
+
+    fn forget_silent(&mut self, now: Instant) {
+        self.latest.retain(|_, (_, at)| now - *at < LISTENING);
+        self.heard_since.take_if(|_| self.latest.is_empty());
+    }
+
+    /// An operator who forces past missing voters has not yet been told of missing workers.
+    pub fn force(&mut self) {
+        self.is_forced |= self.is_stuck;
+    }
+
+    /// Chooses, for a log that ends at `last`, has had `placement`, and holds the entries that `has` says.
+    fn choose(
+        &mut self,
+        (last, placement): (Stamp, &Placement),
+        has: impl Fn(Stamp) -> bool,
+        now: Instant,
+    ) -> Result<Start, String> {
+        self.forget_silent(now);
+        let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
+        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
+        let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
+        let covers = |held: BTreeSet<&ShardId>| held.len() >= shards;
+        let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
+        let all_spoke = heads().all(|head| head.members <= self.latest.len())
+            && placement.workers.values().all(|member| self.latest.contains_key(&member.address));
+        let has_listened = all_spoke || listened >= LISTENING;
+
+        let mut ahead = Vec::from_iter(heads().filter(|head| head.head > last));
+        ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
+        let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
+        let is_settled = (is_level && has_listened) || listened >= LEVELLING;
+        if !ahead.is_empty() && !is_settled {
+            return Err("its log is behind the workers, which are saving what they have".into());
+        }
+        let is_whole = |at: &&&CompareHead| {
+            let level = ahead.iter().filter(|head| head.head == at.head && is_saved(head));
+            covers(level.flat_map(|head| &head.progress.saved).collect())
+        };
+        if let Some(best) = ahead.iter().find(is_whole).or(ahead.first().filter(|_| self.is_forced))
+        {
+            return Ok(Start::HeadOf(best.address.clone(), best.head));
+        }
+        let within = heads().filter(|head| has(head.head));
+        let is_served = covers(within.flat_map(|head| &head.progress.serving).collect());
+        if (ahead.is_empty() && all_spoke) || (is_served && has_listened) || self.is_forced {
+            return Ok(Start::OwnEnd);
+        }
+        self.is_stuck = true;
+        Err(NEEDS_WORKERS.into())
+    }
+}
+
+impl Shared {
+    pub(super) fn serve_heads(self: &Arc<Self>) {
+        self.serve(|voter, head: CompareHead| async move {
+            if voter.member.get().is_none() {
+                voter.heads.lock().hear(head, Instant::now());
+                return (None, voter.voters());
+            }
+            let parting = async { voter.leadership()?.compare(head).await };
+            (parting.await, voter.voters())
+        });
+    }
+
+    /// Makes this log reach the workers, and begins an epoch. Or says what is in the way.
+    pub(super) async fn guard_against_rollback(&self, seat: u64) -> Result<(), String> {
+        let last = self.storage.contents().last().expect("the log has a base");
+        let placement = self.placement_up_to(last).await.ok_or("it cannot read its log")?;
+        let has = |stamp| self.storage.contents().covers(log_id(stamp));
+        let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
+        let base = match start {
+            Start::OwnEnd => None,
+            Start::HeadOf(worker, head) => Some(self.copy_head(&worker, head).await?),
+        };
+        let vote = self.storage.contents().vote.map(|vote| term(vote.leader_id));
+        let known = vote.max(base.as_ref().map(|base| stamp(base.id).term)).unwrap_or_default();
+        let Term { number, .. } =
+            known.in_new_epoch(self.host.wall_clock_micros(), self.host.random());
+        self.storage.write(Record::Vote(Vote::new(number, seat)));
+        let voters = self.voters();
+        if let Some(base) = base {
+            tracing::warn!(
+                "the log ended at position {}, and goes on from the workers' position {}: \
+                 only writes that were acknowledged after that, if any, are lost",
+                last.index,
+                base.position()
+            );
+            self.storage.start_from(&base);
+        }
+        self.storage.flush().await;
+        if self.voters() == voters {
+            Ok(())
+        } else {
+            Err("it has just learned who the voters are".into())
+        }
+    }
+
+    async fn copy_head(&self, worker: &Address, wanted: Stamp) -> Result<Checkpoint, String> {
+        let reply = self.endpoint.call(worker, CopyHead, COPY_TIMEOUT).await;
+        let (head, time, state) =
+            reply.map_err(|error| format!("its log is behind worker {worker}: {error}"))?;
+        let ours = self.storage.contents().base.as_ref().map(|base| base.cluster);
+        let cluster = state.id.filter(|_| state.id == ours && head == wanted);
+        let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
+        Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
+    }
+
+    /// The first placement in the log that has shards, or else its last. That tells whom to expect without
+    /// replaying it all, and the workers know of any later members.
+    async fn placement_up_to(&self, last: LogId) -> Option<Arc<Placement>> {
+        if let Some((_, known)) = self.heads.lock().placement.clone().filter(|(at, _)| *at == last)
+        {
+            return Some(known);
+        }
+        let base = self.storage.contents().base.clone()?;
+        let (mut state, mut next) = (ClusterState::clone(&base.state), base.id.index + 1);
+        while !state.placement.is_placed() && next <= last.index {
+            let entries = self.storage.read(next..last.index + 1).await.ok()?;
+            next = entries.last()?.log_id.index + 1;
+            for proposal in entries.into_iter().filter_map(proposal_of) {
+                state.apply(&proposal.entry.decode()?);
+            }
+        }
+        // Until there are shards, no worker has anything to lose.
+        let placement = Some(state.placement).filter(|it| it.is_placed()).unwrap_or_default();
+        self.heads.lock().placement = Some((last, placement.clone()));
+        Some(placement)
+    }
+
+    /// This voter's parts, unless a message shows that it has parted: `ids` are in the log of a later
+    /// leader than any that it has applied, which would have all that is committed. Raft takes that for granted.
+    pub(super) fn member_unless_parted(
+        &self,
+        leader: Vote,
+        ids: impl IntoIterator<Item = LogId>,
+    ) -> Option<&Member> {
+        let member = self.member()?;
+        let applied = member.ledger.applied();
+        if leader.leader_id > applied.id.leader_id
+            && ids.into_iter().any(|id| applied.contradicts(stamp(id)))
+        {
+            member.raft.runtime_config().elect(false);
+            self.part("restart it");
+        }
+        self.member()
+    }
+
+    /// Takes no part for the rest of this life, and says why.
+    pub(super) fn part(&self, remedy: &str) -> String {
+        let obstacle =
+            format!("it has entries that the log has lost and gone on without: {remedy}");
+        tracing::error!("this voter takes no part: {obstacle}");
+        self.parted.store(true, Ordering::Relaxed);
+        self.obstacle.lock().clone_from(&obstacle);
+        obstacle
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_cluster::Progress;
+    use weir_types::Position;
+
+    use super::*;
+
+    const LOG_END: u64 = 10;
+
+    fn at(position: u64) -> Stamp {
+        Stamp { term: Term::default(), position: Position(position) }
+    }
+
+    /// The choice after `seconds` of words from some of four workers. Each has a head, a position that
+    /// it has flushed, and some of two shards.
+    fn choice(workers: &[(u64, u64, &[u16])], seconds: u64) -> Option<u64> {
+        let (mut heads, began) = (Heads::default(), Instant::now());
+        for now in (0..=seconds).map(|second| began + Duration::from_secs(second)) {
+            for (number, &(head, durable, shards)) in workers.iter().enumerate() {
+                let saved = Vec::from_iter(shards.iter().copied().map(ShardId));
+                let (durable, serving) = (Position(durable), saved.clone());
+                let progress = Progress { durable, serving, saved, ..Progress::default() };
+                let (address, head) = (format!("w{number}").into(), at(head));
+                let word = CompareHead {
+                    address,
+                    head,
+                    progress,
+                    members: 4,
+                    shards: 2,
+                    has_parted: false,
+                };
+                heads.hear(word, now);
+            }
+        }
+        let (log, now) =
+            ((at(LOG_END), &Placement::default()), began + Duration::from_secs(seconds));
+        match heads.choose(log, |stamp| stamp <= at(LOG_END), now).ok()? {
+            Start::OwnEnd => Some(LOG_END),
+            Start::HeadOf(_, head) => Some(head.position.0),
+        }
+    }
+
+    #[test]
+    fn the_log_goes_on_only_from_a_position_at_which_every_shard_is_held() {
+        assert_eq!(choice(&[(9, 9, &[0, 1])], 0), None, "another may be about to speak");
+        assert_eq!(choice(&[(9, 9, &[0, 1])], 2), Some(LOG_END));
+        assert_eq!(choice(&[(9, 9, &[0])], 60), None);
+        assert_eq!(choice(&[(20, 15, &[0, 1])], 60), None, "a crash would leave it behind the log");
+        assert_eq!(choice(&[(20, 20, &[0]), (20, 20, &[1]), (9, 9, &[0, 1])], 2), Some(20));
+        let uneven: [(_, _, &[_]); 2] = [(30, 30, &[0]), (20, 20, &[0, 1])];
+        assert_eq!((choice(&uneven, 2), choice(&uneven, 60)), (None, Some(20)));
+        assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[1])], 60), None);
+    }
+}

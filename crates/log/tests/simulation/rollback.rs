@@ -1,0 +1,136 @@
+//! Voters that come back on old disks, or under each other's names.
+
+use weir_log::VoterRole;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, address};
+
+fn force(cluster: &mut Cluster, voters: &[&str]) {
+    for voter in voters.iter().map(|voter| address(voter)) {
+        let force = async move |endpoint, _| weir_log::force_recovery(&endpoint, &voter).await;
+        cluster.operate(force).unwrap();
+    }
+}
+
+/// The record checks that no position gets a second entry, so nothing that a worker had is lost.
+#[test]
+fn a_log_that_has_gone_back_goes_on_from_the_workers() {
+    for (voters, old) in [(1, &["v0"][..]), (3, &["v0", "v1", "v2"]), (3, &["v0", "v1"])] {
+        let mut cluster = Cluster::running(20, voters, 10);
+        let disks = Vec::from_iter(old.iter().map(|voter| cluster.disk(voter).copy()));
+        cluster.crash("w9");
+        cluster.run_for(3 * SECOND);
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        for (voter, disk) in old.iter().zip(&disks) {
+            cluster.disk(voter).restore(disk);
+            cluster.restart(voter);
+        }
+        cluster.restart("w9");
+        if old.len() < voters {
+            cluster.run_for(SECOND);
+            force(&mut cluster, old);
+        }
+        cluster.wait_for_writes();
+        cluster.converge();
+    }
+}
+
+#[test]
+fn a_log_that_may_have_gone_back_waits_for_a_replica_of_every_shard() {
+    let mut cluster = Cluster::running(21, 1, 2);
+    let old = cluster.disk("v0").copy();
+    cluster.run_for(2 * SECOND);
+    cluster.nodes().iter().for_each(|node| cluster.crash(node));
+    cluster.disk("v0").restore(&old);
+    cluster.restart("v0");
+    cluster.run_for(20 * SECOND);
+    let status = cluster.status();
+    assert!(
+        status.leader.is_none() && status.advice[0].starts_with("Start the workers"),
+        "{status:?}"
+    );
+    cluster.converge();
+}
+
+#[test]
+fn a_running_voter_with_entries_that_the_log_has_lost_takes_no_part() {
+    let mut cluster = Cluster::running(22, 3, 1);
+    let old = ["v0", "v1"].map(|voter| (voter, cluster.disk(voter).copy()));
+    cluster.run_for(3 * SECOND);
+    cluster.crash("w0");
+    for (voter, disk) in old {
+        cluster.cut(voter, "v2", false);
+        cluster.crash(voter);
+        cluster.disk(voter).restore(&disk);
+        cluster.restart(voter);
+    }
+    // Once past the voter that is missing, and once past the worker.
+    for _ in 0..2 {
+        cluster.run_for(4 * SECOND);
+        force(&mut cluster, &["v0", "v1"]);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.heal();
+    cluster.run_for(5 * SECOND);
+    let status = cluster.status();
+    assert!(
+        status.leader.is_some() && status.voters[2].role == VoterRole::Recovering,
+        "{status:?}"
+    );
+    assert!(status.problems[0].contains("entries that the log has lost"), "{status:?}");
+    cluster.restart("v2");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.status().voters[2].role, VoterRole::Follower);
+}
+
+#[test]
+fn recovery_copies_nothing_from_a_log_that_has_gone_back_since_the_survey() {
+    let mut cluster = Cluster::running(23, 3, 1);
+    let source = cluster.leader();
+    let others = Vec::from_iter(cluster.voters().into_iter().filter(|voter| *voter != source));
+    let (victim, laggard) = (&others[0], &others[1]);
+    // Its old disk ends in entries that were never committed.
+    cluster.freeze(&source);
+    cluster.run_for(2 * SECOND);
+    let old = cluster.disk(&source).copy();
+    cluster.converge();
+    // It leads again, since the only other candidate lags.
+    let leader = cluster.leader();
+    let third = if leader == *victim { laggard } else { victim };
+    cluster.hold(third, &leader, true);
+    cluster.run_for(SECOND / 4);
+    cluster.freeze(&leader);
+    cluster.run_for(2 * SECOND);
+    cluster.converge();
+    assert_eq!(cluster.leader(), source);
+    cluster.crash(laggard);
+    cluster.run_for(2 * SECOND);
+    cluster.crash("w0");
+    cluster.crash(victim);
+    cluster.run_for(SECOND / 4);
+
+    // The victim's survey has the source's answer at once, and waits for the other.
+    [&source, victim].iter().for_each(|voter| cluster.hold(voter, laggard, true));
+    [laggard, victim].iter().for_each(|voter| cluster.restart(voter));
+    cluster.run_for(SECOND / 4);
+    cluster.crash(&source);
+    cluster.disk(&source).restore(&old);
+    cluster.restart(&source);
+    cluster.run_for(SECOND / 4);
+    cluster.hold(victim, laggard, false);
+    cluster.run_for(SECOND / 4);
+    // The worker starts empty, so it has nothing to give back, and compares the whole log with the record.
+    cluster.record().saved.clear();
+    cluster.converge();
+}
+
+#[test]
+fn a_voter_cannot_be_seated_again_under_another_name() {
+    let mut cluster = Cluster::running(24, 3, 1);
+    cluster.crash("v0");
+    let replace = async |endpoint, voters: Vec<_>| {
+        let alias = format!("{}:1", turmoil::lookup("v1")).into();
+        weir_log::replace_voter(&endpoint, &voters, address("v0"), alias).await
+    };
+    assert!(cluster.operate(replace).unwrap_err().to_string().contains("leads to voter v1:1"));
+}

@@ -1,0 +1,95 @@
+//! Scenes in which the log loses entries that were committed.
+
+use anyhow::{Context, Result, ensure};
+
+use crate::convergence::{await_equal_replicas, await_health};
+use crate::network::{Millis, Name};
+use crate::node::Disk;
+use crate::scene::{execute, expect_refusal};
+use crate::world::World;
+
+/// Every store flushes within this time.
+const FLUSHING: Millis = 16_000;
+const ROWS: usize = 50;
+
+/// Adds rows whose `n` is `batch`.
+fn insert(world: &mut World, batch: usize) -> Result<()> {
+    let rows = format!("SELECT {batch} * 100 + g, {batch} FROM generate_series(1, {ROWS}) g");
+    execute(world, 0, &format!("INSERT INTO quiet {rows}"))
+}
+
+/// A statement that fails unless the table has just these batches.
+fn has_only(batches: &[usize]) -> String {
+    let (count, sum) = (batches.len() * ROWS, batches.iter().sum::<usize>() * ROWS);
+    let check = format!("SELECT 1 / (count(*) = {count} AND sum(n) = {sum})::int FROM quiet");
+    format!("SET weir.consistency = 'strict'; {check}")
+}
+
+fn back_up(world: &World, names: Vec<Name>) -> Vec<(Name, Disk)> {
+    names.into_iter().map(|name| (name, world.nodes[&name].disk.backup())).collect()
+}
+
+fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
+    disks.iter().for_each(|(name, _)| world.node(*name).kill());
+    for (name, disk) in disks {
+        world.node(name).disk = disk;
+        world.start(name);
+    }
+}
+
+pub fn rolled_back_log(world: &mut World) -> Result<String> {
+    world.node(Name::Worker(3)).kill();
+    world.run_for(2000);
+    let old = back_up(world, world.voters());
+    insert(world, 1)?;
+    world.run_for(3000);
+    restore(world, old);
+    world.start(Name::Worker(3));
+    await_health(world)?;
+    insert(world, 2)?;
+    (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2])))?;
+    await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+pub fn parted_worker(world: &mut World) -> Result<String> {
+    let parted = Name::Worker(3);
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
+    let old = back_up(world, world.nodes.keys().copied().filter(|&name| name != parted).collect());
+    insert(world, 1)?;
+    world.run_for(FLUSHING);
+    world.node(parted).kill();
+    restore(world, old);
+    world.run_for(5000);
+    insert(world, 2)?;
+    world.run_for(FLUSHING);
+
+    // At first it reaches only the workers, one of which has every reason to copy from it.
+    let links = world.voters().into_iter().flat_map(|voter| [(voter, parted), (parted, voter)]);
+    let links = Vec::from_iter(links);
+    links.iter().for_each(|&link| world.network.cut(link));
+    world.start(parted);
+    restore(world, vec![(Name::Worker(2), Disk::empty(Name::Worker(2), 0))]);
+    world.run_for(FLUSHING);
+    let stream = world.nodes[&parted].worker().context("it has started")?.stream().clone();
+    let head = stream.head().position;
+    (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[2])))?;
+    expect_refusal(world, 3, "SELECT * FROM quiet")?;
+
+    links.iter().for_each(|&link| world.network.mend(link));
+    world.run_for(5000);
+    expect_refusal(world, 3, "SELECT * FROM quiet")?;
+    expect_refusal(world, 3, "INSERT INTO quiet VALUES (0, 0)")?;
+    let parting = stream.parting().context("it has not noticed")?;
+    ensure!(parting.head == head && parting.may_start_over, "{parting:?}");
+    let problems = world.status_since(0).context("there is no status")?.problems;
+    ensure!(problems.iter().any(|it| it.contains("the log has lost")), "{problems:?}");
+    let metrics = world.nodes[&parted].metrics();
+    ensure!(metrics.contains("store_rebuilds_total 0"), "it has emptied its store");
+
+    // What `weir node` does then.
+    drop(stream);
+    restore(world, vec![(parted, Disk::empty(parted, 0))]);
+    await_health(world)?;
+    execute(world, 3, &has_only(&[2]))?;
+    await_equal_replicas(world).map(|()| format!("it had parted by position {head}"))
+}
