@@ -47,6 +47,13 @@ pub enum Refusal {
     Deferred,
 }
 
+impl Refusal {
+    /// That of a submission which its sender has withdrawn.
+    pub(crate) fn withdrawn() -> Refusal {
+        Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
+    }
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
@@ -224,6 +231,9 @@ pub struct Envelope {
     /// The head of the worker that made it, which is the history that it has read.
     pub head: Option<Stamp>,
     pub has_commands: bool,
+    /// Whether it is to be refused, unless an earlier copy has been judged. The refusal is recorded like
+    /// any other, so that no copy which is still on its way can take effect afterwards.
+    pub is_withdrawn: bool,
     pub submission: Encoded,
 }
 
@@ -231,7 +241,7 @@ impl Envelope {
     pub fn new(submission: &Submission, born: Position) -> Self {
         let has_commands = !submission.commands.is_empty();
         let (id, submission) = (submission.id, Encoded::of(submission));
-        Self { id, born, unjudged: born, head: None, has_commands, submission }
+        Self { id, born, unjudged: born, head: None, has_commands, is_withdrawn: false, submission }
     }
 }
 

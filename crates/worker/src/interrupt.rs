@@ -1,7 +1,7 @@
 //! Ways to stop a statement: a client's cancel request, and `statement_timeout`.
 //!
 //! A statement is stopped only where that is known to leave no effect. A write that has gone to the
-//! log is always seen through to its outcome.
+//! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,6 +25,11 @@ impl Interrupt {
     pub fn cancel(&self) {
         self.0.raised.store(true, Ordering::SeqCst);
         self.0.changed.notify_waiters();
+    }
+
+    /// Whether the two are of one session.
+    pub(crate) fn is_same(&self, other: &Interrupt) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// Forgets a request that found nothing to stop.
@@ -70,6 +75,12 @@ impl Guard {
             Some(deadline) if Instant::now() >= deadline => Err(canceled("statement timeout")),
             _ => self.interrupt.check(),
         }
+    }
+
+    /// Ends when the statement should stop, with its error.
+    pub(crate) async fn stopped(&self) -> Error {
+        let Err(error) = self.run(std::future::pending::<Result<std::convert::Infallible>>()).await;
+        error
     }
 
     /// Awaits `work`, or drops it if the statement should stop.

@@ -2,6 +2,9 @@
 //!
 //! Running again is enough among equals. But a statement that reads a whole table loses to any
 //! write of it, and under steady traffic would never commit.
+//!
+//! No client may use that to stop others. Its own pace adds little to their wait, and they wait long only
+//! for a role that could write to those tables itself.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ const NARROW_READS: usize = 64;
 const SLACK: Duration = Duration::from_millis(100);
 /// The longest that they wait for a client, who may never come back.
 const MAX_FOR_CLIENTS: Duration = Duration::from_secs(2);
+/// The most that a batch's sleeps, and its waits for its client, add to the length of its run.
+pub(crate) const MAX_IDLE: Duration = Duration::from_secs(1);
 
 /// Who runs a transaction again.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +39,8 @@ pub(crate) enum Retry {
 #[derive(Default)]
 pub(crate) struct Losses {
     count: u32,
+    /// Whether its latest run named a table that its role may only read. Rivals then wait no longer than for a client.
+    pub only_reads_some: bool,
     /// Its first submission that asked for precedence, by which the log knows it.
     holder: Option<SubmissionId>,
     /// The task that keeps its precedence from lapsing during a long run. Dropping this ends it.
@@ -89,6 +96,7 @@ impl Losses {
             Retry::Clients if is_wide => (WIDE_LOSSES, MAX_FOR_CLIENTS),
             Retry::Clients => (u32::MAX, Duration::ZERO),
         };
+        let longest = if self.only_reads_some { longest.min(MAX_FOR_CLIENTS) } else { longest };
         // No one waits for a run that they could not wait out.
         let duration = if run < longest { (2 * run + SLACK).min(longest) } else { Duration::ZERO };
         if self.has_asked() || self.count >= due {

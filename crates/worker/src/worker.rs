@@ -12,6 +12,7 @@ use weir_store::{Engine, EngineError, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, SqlState};
 use weir_views::{AsideThreads, Views};
 
+use crate::interrupt::Guard;
 use crate::losses::{Losses, Retry};
 use crate::memory::Shares;
 use crate::metrics::Metrics;
@@ -352,25 +353,32 @@ impl Worker {
     }
 
     /// Submits a transaction that took `run` to make and has had `losses`. After a conflict, the head
-    /// is fit for running it again.
+    /// is fit for running it again. `guard` can stop it while it waits for a rival that has precedence.
     pub(crate) async fn contend(
         &self,
         mut submission: Submission,
-        run: Duration,
-        retry: Retry,
+        (run, retry): (Duration, Retry),
         losses: &mut Losses,
+        guard: &Guard,
     ) -> Result<Position, Refusal> {
         suspend_if_outrun(&mut submission, (losses, run), &self.stream().head().state.catalog);
-        losses
-            .contend(submission, (run, retry), self.stream(), |submission| self.submit(submission))
-            .await
+        let submit = |submission| self.submit_until(submission, guard.stopped());
+        losses.contend(submission, (run, retry), self.stream(), submit).await
     }
 
     /// Takes a submission to the log. It is in doubt after a loss of contact, unless it could have no effect.
     pub(crate) async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
+        self.submit_until(submission, std::future::pending()).await
+    }
+
+    async fn submit_until(
+        &self,
+        submission: Submission,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Position, Refusal> {
         let changes_nothing = submission.only_validates();
         let sent = Instant::now();
-        let verdict = self.stream().submit(submission).await;
+        let verdict = self.stream().submit_until(submission, stop).await;
         self.traffic().commits.record(sent.elapsed());
         match verdict {
             Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),

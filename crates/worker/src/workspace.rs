@@ -10,7 +10,9 @@ use weir_cluster::Submission;
 use weir_exec::{Page, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, Lookup, Prefix, Premise, Range, Read, Table, Target};
+use weir_plan::{
+    Catalog, Lookup, ObjectId, Prefix, Premise, Privilege, Range, Read, RoleId, Table, Target,
+};
 use weir_sql::Statement;
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -78,6 +80,27 @@ impl Workspace {
     /// The tables of `known` that the transaction has used.
     fn tables(&self, known: &Catalog) -> Vec<Arc<Table>> {
         self.transaction.tables().into_iter().filter_map(|id| known.table(id).cloned()).collect()
+    }
+
+    /// Whether its statements have named a table that `role` may not write, or a view of one.
+    pub(crate) fn only_reads_some(&self, role: RoleId) -> bool {
+        let catalog = &self.step().state.catalog;
+        let Some(role) = catalog.roles().get(role) else { return true };
+        if role.superuser {
+            return false;
+        }
+        let is_only_read = |object: &ObjectId| {
+            let writes = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+            matches!(object, ObjectId::Table(id) if catalog.table(*id).is_some())
+                && !writes.into_iter().any(|write| catalog.roles().allow(role, *object, write))
+        };
+        self.transaction.premises().into_iter().any(|premise| match premise {
+            Premise::Name(object) => is_only_read(&object),
+            Premise::View(id) => {
+                catalog.view(id).is_some_and(|it| it.uses.iter().any(is_only_read))
+            }
+            _ => false,
+        })
     }
 
     /// Computes a query, in its turn if memory is short.

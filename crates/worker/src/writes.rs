@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{MigrationId, Submission};
 use weir_log::{Refusal, Step};
-use weir_plan::Catalog;
+use weir_plan::{Catalog, RoleId};
 use weir_sql::Statement;
 use weir_types::{Error, HashMap, Key, Position, Result, SqlState, TableId};
 
@@ -64,6 +64,7 @@ pub(crate) enum Recency {
 pub(crate) struct Job {
     pub binding: Arc<Binding>,
     pub input: Input,
+    pub role: RoleId,
     pub guard: Guard,
     pub grant: MemoryGrant,
     pub last_values: weir_exec::LastValues,
@@ -158,6 +159,10 @@ struct Attempt {
     submission: Submission,
     /// How long it took.
     run: Duration,
+    /// Whether it named a table that none of the jobs' roles may write.
+    only_reads_some: bool,
+    /// What may withdraw it from the log. One session cannot take back what it shares with another.
+    guard: Guard,
     /// For each job, its verdict if the log accepts the submission, less the position.
     verdicts: Vec<Verdict>,
 }
@@ -243,12 +248,19 @@ impl Worker {
         if attempt.verdicts.iter().any(must_wait) {
             return Some(Vec::new());
         }
-        let too_large = |verdict: &Verdict| {
-            matches!(verdict, Verdict::Settled { result: Err(error), .. }
-                if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED)
+        let mut verdicts = self.settle(attempt, &mut Losses::default()).await?;
+        let all_failed_with = |code| {
+            verdicts.iter().all(|verdict| {
+                matches!(verdict, Verdict::Settled { result: Err(error), .. } if error.code == code)
+            })
         };
-        let verdicts = self.settle(attempt, &mut Losses::default()).await?;
-        Some(if verdicts.iter().all(too_large) { Vec::new() } else { verdicts })
+        if all_failed_with(SqlState::PROGRAM_LIMIT_EXCEEDED) {
+            verdicts.clear();
+        } else if all_failed_with(SqlState::QUERY_CANCELED) {
+            // They were withdrawn together, but a cancel or a timeout is for one statement.
+            verdicts.truncate(1);
+        }
+        Some(verdicts)
     }
 
     /// Leaves a claim to a task of its own, so that no client waits for those behind it.
@@ -360,6 +372,11 @@ impl Worker {
             }
         }
         let position = workspace.step().position;
+        let ran = &jobs[..verdicts.len()];
+        let only_reads_some = ran.iter().all(|job| workspace.only_reads_some(job.role));
+        let is_shared =
+            ran.iter().any(|job| !job.guard.interrupt.is_same(&jobs[0].guard.interrupt));
+        let guard = if is_shared { Guard::default() } else { jobs[0].guard.clone() };
         let submission =
             match Committing::new(workspace, self.now(), Retry::Ours).prepare(None).await? {
                 Readiness::Ready(submission) => submission,
@@ -373,12 +390,19 @@ impl Worker {
                     Submission::new(self.stream().next_id(), position)
                 }
             };
-        Ok(Attempt { catalog, submission, run: started.elapsed(), verdicts })
+        Ok(Attempt {
+            catalog,
+            submission,
+            run: started.elapsed(),
+            only_reads_some,
+            guard,
+            verdicts,
+        })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
     async fn settle(&self, attempt: Attempt, losses: &mut Losses) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, verdicts, .. } = attempt;
+        let Attempt { submission, run, only_reads_some, guard, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
@@ -390,7 +414,8 @@ impl Worker {
         let outcome = if moot {
             Ok(Position::default())
         } else {
-            self.contend(submission, run, Retry::Ours, losses).await
+            losses.only_reads_some = only_reads_some;
+            self.contend(submission, (run, Retry::Ours), losses, &guard).await
         };
         if let Err(Refusal::Conflict { .. }) = outcome {
             return None;

@@ -1,6 +1,7 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
 mod commits;
+mod precedence;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -45,6 +46,10 @@ pub enum Scene {
     FailureAmongMany,
     /// The check of a new constraint misses no row, though an index is dropped meanwhile.
     CheckWhileAnIndexGoes,
+    /// Neither a batch that sleeps nor a role that may only read a table holds its writers back for long.
+    GreedyPrecedence,
+    /// A write that is held back for another heeds its timeout, and then has no effect.
+    TimeoutWhileHeldBack,
     /// A schema change does not wait for a worker that is down.
     ChangeWhileDown,
     /// Nor does that worker serve the old schema when it returns, before it knows that it was down.
@@ -83,6 +88,8 @@ impl Scene {
             Scene::TimeoutWhileCutOff => commits::timeout_while_cut_off(world),
             Scene::FailureAmongMany => commits::failure_among_many(world),
             Scene::CheckWhileAnIndexGoes => commits::check_while_an_index_goes(world),
+            Scene::GreedyPrecedence => precedence::greedy(world),
+            Scene::TimeoutWhileHeldBack => precedence::timeout_while_held_back(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),

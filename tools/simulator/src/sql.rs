@@ -20,9 +20,13 @@ const TABLES: [(&str, &str, &[&str]); 3] = [
 ];
 
 pub async fn connect(network: &Network, worker: Name) -> Result<Client> {
+    connect_as(network, worker, "weir").await
+}
+
+pub async fn connect_as(network: &Network, worker: Name, role: &str) -> Result<Client> {
     let socket = network.connect(Name::Outside, &worker.sql_address()).await?;
     let mut login = tokio_postgres::Config::new();
-    let (client, driver) = login.user("weir").dbname("weir").connect_raw(socket, NoTls).await?;
+    let (client, driver) = login.user(role).dbname("weir").connect_raw(socket, NoTls).await?;
     tokio::spawn(driver);
     Ok(client)
 }

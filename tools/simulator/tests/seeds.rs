@@ -69,6 +69,13 @@ fn what_a_client_is_told_of_its_commit_is_true() {
 }
 
 #[test]
+fn precedence_stops_no_other_client() {
+    for scene in ["greedy-precedence", "timeout-while-held-back"] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let entries = include_str!("../failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<_> = entries.filter_map(|line| line.split_whitespace().next()).collect();

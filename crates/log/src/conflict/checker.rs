@@ -142,8 +142,12 @@ impl Batch<'_> {
         if envelope.unjudged < self.history.verdicts_known_after() {
             return Some(Err(Refusal::Unknown));
         }
-        let verdict =
-            self.admit(envelope.submission.decode()?, envelope.born).map(|()| self.span.last);
+        let verdict = match envelope.is_withdrawn {
+            true => Err(Refusal::withdrawn()),
+            false => {
+                self.admit(envelope.submission.decode()?, envelope.born).map(|()| self.span.last)
+            }
+        };
         match &verdict {
             Ok(_) => self.entry.ids.push(id),
             Err(Refusal::Deferred) => return Some(verdict),

@@ -447,6 +447,25 @@ fn only_those_who_would_defeat_a_transaction_with_precedence_wait_for_it() {
 }
 
 #[test]
+fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
+    let mut log = Log::new(1 << 20);
+    let withdraw = |log: &mut Log, it: &Submission| {
+        let envelope = Envelope { is_withdrawn: true, ..Envelope::new(it, it.snapshot) };
+        let (proposal, mut verdicts) =
+            log.checker.propose(&log.history, &[envelope], log.time, Position(0));
+        log.uncommitted.push(proposal);
+        log.commit();
+        verdicts.remove(0).unwrap()
+    };
+    let [first, second] = [1, 2].map(|n| log.begin(vec![], vec![insert(VOTES, [n, 7, 0])]));
+    assert_eq!(withdraw(&mut log, &first), Err(Refusal::withdrawn()));
+    log.fail_over();
+    assert_eq!(log.submit(&first), Err(Refusal::withdrawn()), "a late copy took effect");
+    let position = log.submit(&second).unwrap();
+    assert_eq!(withdraw(&mut log, &second), Ok(position));
+}
+
+#[test]
 fn of_two_with_precedence_the_first_goes_first() {
     let mut log = Log::new(1 << 20);
     let scan = || vec![Read::Table(VOTES)];

@@ -335,6 +335,16 @@ impl Stream {
     /// Appends `submission` to the log at most once, through any change of leader, and gives its
     /// position. It waits for as long as there is a leader, however loaded.
     pub async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
+        self.submit_until(submission, std::future::pending()).await
+    }
+
+    /// Like [`submit`](Self::submit), but if `stop` ends while another's precedence holds the submission
+    /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
+    pub async fn submit_until(
+        &self,
+        submission: Submission,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Position, Refusal> {
         let shared = &self.0;
         if !shared.proofs.any_within(IN_TOUCH) {
             timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
@@ -350,7 +360,7 @@ impl Stream {
         }
         tokio::select! {
             biased;
-            verdict = shared.insist(envelope) => verdict,
+            verdict = shared.insist(envelope, stop) => verdict,
             () = shared.out_of_touch() => Err(Refusal::Unknown),
         }
     }
@@ -361,15 +371,22 @@ impl Shared {
         self.window.head().stamp().term.epoch()
     }
 
-    async fn insist(&self, mut envelope: Envelope) -> Verdict {
-        let mut pause = MIN_DEFERRAL;
+    async fn insist(&self, mut envelope: Envelope, stop: impl Future<Output = Error>) -> Verdict {
+        let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
         loop {
             let sent_after = self.window.head().position;
             match Ticket::take(envelope.clone(), &self.submissions).await.await {
                 Ok(Err(Refusal::Deferred)) => {
                     envelope.unjudged = envelope.unjudged.max(sent_after);
-                    sleep(pause).await;
+                    match reason {
+                        None => reason = timeout(pause, &mut stop).await.ok(),
+                        Some(_) => sleep(pause).await,
+                    }
+                    envelope.is_withdrawn = reason.is_some();
                     pause = (pause * 2).min(MAX_DEFERRAL);
+                }
+                Ok(Err(refusal)) if refusal == Refusal::withdrawn() => {
+                    return Err(reason.map_or(refusal, Refusal::Rejected));
                 }
                 Ok(verdict) => return verdict,
                 Err(_) if self.submissions.is_closed() => return Err(Refusal::Unknown),

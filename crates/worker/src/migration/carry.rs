@@ -131,7 +131,7 @@ impl Committing {
                         true => (run, self.retry),
                         false => (started.elapsed(), Retry::Ours),
                     };
-                    match worker.contend(submission, run, retry, losses).await {
+                    match worker.contend(submission, (run, retry), losses, guard).await {
                         Err(Refusal::Conflict { .. })
                             if self.may_be_outdated() && attempts.next().is_some() => {}
                         verdict => return Ok(verdict?),

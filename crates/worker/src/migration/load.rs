@@ -307,7 +307,7 @@ impl Load {
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
             let run = started.elapsed();
-            match self.worker.contend(submission, run, Retry::Ours, &mut losses).await {
+            match self.worker.contend(submission, (run, Retry::Ours), &mut losses, guard).await {
                 Ok(position) => return Ok((draft, position)),
                 Err(Refusal::Conflict { .. }) => {}
                 Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {

@@ -303,7 +303,9 @@ impl Session {
 
     /// Gets the next batch of a result that streams.
     pub async fn fetch(&mut self, rows: &mut Rows) -> Result<()> {
+        let began = Instant::now();
         let result = self.guard.run(rows.fetch()).await;
+        self.note_work(began);
         if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
     }
 

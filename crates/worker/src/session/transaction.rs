@@ -22,7 +22,7 @@ use weir_types::{Error, Position, Result, SqlState, TableId, Value};
 use super::control::outside_block;
 use super::view_reads::ViewReads;
 use super::{Input, Session, TransactionStatus};
-use crate::losses::Retry;
+use crate::losses::{MAX_IDLE, Retry};
 use crate::migration::{Committing, Draft, Load, Provisional, Request};
 use crate::outcome::{Outcome, Rows};
 use crate::settings::Settings;
@@ -56,6 +56,8 @@ pub(super) struct Transaction {
 struct Data {
     workspace: Workspace,
     pinned: Instant,
+    /// How long its statements have taken since, without their sleeps and their waits for the client.
+    worked: Duration,
     /// The workspace before any write.
     origin: weir_exec::Savepoint,
     /// Changes to the catalog, which take effect at the commit.
@@ -102,6 +104,7 @@ impl Data {
             origin: workspace.transaction.savepoint(),
             workspace,
             pinned: Instant::now(),
+            worked: Duration::ZERO,
             draft: None,
             provisional: Provisional::default(),
             view_reads: ViewReads::default(),
@@ -114,6 +117,15 @@ impl Data {
 
     fn catalog(&self) -> &Arc<Catalog> {
         self.draft.as_ref().map_or(&self.workspace.step().state.catalog, Draft::catalog)
+    }
+
+    /// How long rivals should expect it to take if it is run again.
+    fn run(&self, retry: Retry) -> Duration {
+        match retry {
+            Retry::Ours => self.pinned.elapsed().min(self.worked + MAX_IDLE),
+            // Their wait for a client has a bound of its own.
+            Retry::Clients => self.pinned.elapsed(),
+        }
     }
 
     fn has_written(&self) -> bool {
@@ -229,6 +241,13 @@ impl Session {
     fn data(&mut self) -> &mut Data {
         let open = self.transaction.as_mut().expect("a transaction is open");
         open.data.as_mut().expect("it has a snapshot")
+    }
+
+    /// Counts the time since `began` as work of the transaction, if there is one.
+    pub(super) fn note_work(&mut self, began: Instant) {
+        if let Some(data) = self.transaction.as_mut().and_then(|open| open.data.as_mut()) {
+            data.worked += began.elapsed();
+        }
     }
 
     pub(super) fn has_changed_catalog(&self) -> bool {
@@ -370,7 +389,7 @@ impl Session {
         self.ensure_snapshot().await?;
         let binding = self.binding_of_write(statement, input).await?;
         let (guard, now) = (self.guard.clone(), self.now());
-        let mut turn = self.grant.turn_to_write();
+        let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
@@ -385,6 +404,7 @@ impl Session {
             }
         };
         let result = guard.run(write).await;
+        self.note_work(began);
         self.confirm(result).await
     }
 
@@ -400,8 +420,9 @@ impl Session {
 
     /// Checks the deferred foreign keys that are `due`.
     async fn check_references(&mut self, due: Due) -> Result<()> {
-        let guard = self.guard.clone();
+        let (guard, began) = (self.guard.clone(), Instant::now());
         let result = guard.run(self.data().workspace.transaction.check_references(due)).await;
+        self.note_work(began);
         self.confirm(result).await
     }
 
@@ -411,12 +432,15 @@ impl Session {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) => {
                 let data = self.data();
-                let (validation, run) = (data.workspace.validation(), data.pinned.elapsed());
+                let (validation, run) = (data.workspace.validation(), data.run(Retry::Ours));
+                let role = self.role;
+                self.losses.only_reads_some = self.data().workspace.only_reads_some(role);
                 // A batch is run again until this holds, which on a busy table takes precedence.
                 let refusal = match self.in_block() {
                     true => self.worker.submit(validation).await,
                     false => {
-                        self.worker.contend(validation, run, Retry::Ours, &mut self.losses).await
+                        let (losses, guard) = (&mut self.losses, &self.guard);
+                        self.worker.contend(validation, (run, Retry::Ours), losses, guard).await
                     }
                 }
                 .err();
@@ -516,10 +540,12 @@ impl Session {
         let position = if let Some(load) = data.load {
             load.commit(guard, data.workspace.observed()).await?
         } else {
+            let run = data.run(retry);
+            self.losses.only_reads_some = data.workspace.only_reads_some(self.role);
             let transaction = Committing::new(data.workspace, self.now(), retry);
             let committed = match data.draft {
                 Some(draft) => self.worker.migrations().commit(draft, transaction, guard).await,
-                None => transaction.commit(data.pinned.elapsed(), &mut self.losses, &guard).await,
+                None => transaction.commit(run, &mut self.losses, &guard).await,
             };
             committed.map_err(expired)?
         };

@@ -132,7 +132,7 @@ impl Session {
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {
         let (guard, grant) = (self.guard.clone(), self.grant.clone());
         let (last_values, values_before) = (self.last_values.clone(), saved.clone());
-        Job { binding, input, guard, grant, last_values, values_before }
+        Job { binding, input, role: self.role, guard, grant, last_values, values_before }
     }
 
     /// The result of a job, unless it is to be run again.
