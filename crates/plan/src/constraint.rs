@@ -111,7 +111,8 @@ impl Constraint {
             return before.table(self.table()).is_none();
         };
         let is_null = |column: usize| {
-            (column >= old.columns.len()).then(|| new.columns[column].missing.is_null())
+            let is_added = old.columns.get(column).is_none_or(|old| old.dropped);
+            is_added.then(|| new.columns[column].missing.is_null())
         };
         match self {
             Constraint::NotNull(_, column) => is_null(*column) == Some(false),

@@ -120,6 +120,19 @@ impl Column {
     pub fn placeholder(&self) -> Column {
         Column { missing: self.missing.clone(), dropped: true, ..Column::new("", self.ty.clone()) }
     }
+
+    /// What holds its place until it is published, and for good if it never is. The name tells this from
+    /// a [placeholder](Self::placeholder), beneath which rows may still have the values that they were given.
+    pub fn unpublished(&self) -> Column {
+        Column { name: self.name.clone(), ..self.placeholder() }
+    }
+
+    /// Whether `new` can have its place: it was never published, and every row reads there as `new` needs.
+    pub fn can_become(&self, new: &Column) -> bool {
+        self.dropped
+            && !self.name.is_empty()
+            && (&self.ty, &self.missing) == (&new.ty, &new.missing)
+    }
 }
 
 /// When an identity column generates its value.

@@ -13,6 +13,7 @@ use super::constraint::Declared;
 use super::dependents::views_on_column;
 use super::drop::{Dependent, kind_named};
 use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
+use super::table::check_width;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
 
@@ -77,15 +78,34 @@ impl Editor {
         if let Err(taken) = check_free(table, &column.colname) {
             return self.skip(if_not_exists, taken);
         }
-        let constraints = self.add_column(table.id, column)?;
-        let number = table.columns.len();
+        let end = table.columns.len();
+        let mut constraints = self.add_to_old_rows(table, end, column)?;
+        // A failed migration leaves its places behind. Were they not used again, retries would use up all.
+        let first = table.visible_columns().last().map_or(0, |(last, _)| last + 1);
+        let new = &self.table(table.id).columns[end];
+        if let Some(free) = (first..end).find(|&place| table.columns[place].can_become(new)) {
+            self.edit_table(table.id, |table| table.columns.truncate(end));
+            constraints = self.add_to_old_rows(table, free, column)?;
+        }
+        check_width(&self.table(table.id))?;
+        self.check_whole_rows(table)?;
+        self.add_constraints(table.id, constraints)
+    }
+
+    /// Puts `column` in the place `number`, and returns its constraints.
+    fn add_to_old_rows<'a>(
+        &mut self,
+        table: &Table,
+        number: usize,
+        column: &'a ColumnDef,
+    ) -> Result<Vec<Declared<'a>>> {
+        let constraints = self.add_column((table.id, number), column)?;
         if let Some(default) = &self.table(table.id).columns[number].default {
             refuse(default.is_volatile(), "adding a column whose default differs for each row")?;
             let missing = default.eval(&[], &Context { now: self.now, ..Context::default() })?;
             self.edit_table(table.id, |table| table.columns[number].missing = missing);
         }
-        self.check_whole_rows(table)?;
-        self.add_constraints(table.id, constraints)
+        Ok(constraints)
     }
 
     /// Fails if a view makes documents of whole rows of `table`, whose columns have just changed.

@@ -40,7 +40,11 @@ impl Editor {
         let mut constraints = Vec::new();
         for element in &create.table_elts {
             match ast::node(element)? {
-                NodeEnum::ColumnDef(column) => constraints.extend(self.add_column(id, column)?),
+                NodeEnum::ColumnDef(column) => {
+                    let end = self.table(id).columns.len();
+                    constraints.extend(self.add_column((id, end), column)?);
+                    check_width(&self.table(id))?;
+                }
                 NodeEnum::Constraint(constraint) => {
                     constraints.push(Declared::on_table(constraint))
                 }
@@ -56,15 +60,14 @@ impl Editor {
         Ok(())
     }
 
-    /// Appends a column, and returns those of its constraints that may name other columns.
+    /// Puts a column in the place `number`, which is free or the next, and returns those of its constraints that may name other columns.
     pub(super) fn add_column<'a>(
         &mut self,
-        id: TableId,
+        (id, number): (TableId, usize),
         definition: &'a ColumnDef,
     ) -> Result<Vec<Declared<'a>>> {
         let table = self.table(id);
-        check_room_for(&table, definition)?;
-        let number = table.columns.len();
+        check_new_column(&table, definition)?;
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
         let ty = serial.clone().map_or_else(|| column_type(type_name, &self.catalog), Ok)?;
@@ -111,12 +114,15 @@ impl Editor {
         if nullable && column.not_null {
             return Err(contradiction("conflicting NULL/NOT NULL declarations", &table, &column));
         }
-        self.edit_table(id, |table| table.columns.push(column));
+        self.edit_table(id, |table| match table.columns.get_mut(number) {
+            Some(free) => *free = column,
+            None => table.columns.push(column),
+        });
         Ok(others)
     }
 }
 
-fn check_room_for(table: &Table, definition: &ColumnDef) -> Result<()> {
+fn check_new_column(table: &Table, definition: &ColumnDef) -> Result<()> {
     check_collation(definition)?;
     refuse(!definition.compression.is_empty(), "COMPRESSION")?;
     refuse(!definition.storage_name.is_empty(), "STORAGE")?;
@@ -124,7 +130,11 @@ fn check_room_for(table: &Table, definition: &ColumnDef) -> Result<()> {
     if table.column_named(&definition.colname).is_some() {
         return Err(duplicate_column(&definition.colname));
     }
-    if table.columns.len() == MAX_COLUMNS {
+    Ok(())
+}
+
+pub(super) fn check_width(table: &Table) -> Result<()> {
+    if table.columns.len() > MAX_COLUMNS {
         let message = format!("tables can have at most {MAX_COLUMNS} columns");
         return Err(Error::new(SqlState::TOO_MANY_COLUMNS, message));
     }

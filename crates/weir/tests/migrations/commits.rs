@@ -154,3 +154,27 @@ fn a_failed_migration_keeps_no_whole_value() -> Result<()> {
     assert!(error.message().len() < 1100, "the cluster keeps {} bytes", error.message().len());
     Ok(())
 }
+
+#[test]
+fn a_migration_that_is_tried_again_takes_the_places_of_the_columns_that_failed() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE t (id int PRIMARY KEY, gone int); INSERT INTO t VALUES (1, 9)",
+    )?;
+    client.batch_execute("ALTER TABLE t DROP gone")?;
+    let many = String::from_iter((0..600).map(|n| format!("ADD c{n} int, ")));
+    let failing = format!("ALTER TABLE t ADD a int DEFAULT 7, {many} ADD b int NOT NULL");
+    for id in 2..6 {
+        assert_eq!(codes(&mut client, &failing), "23502");
+        client.batch_execute(&format!("INSERT INTO t VALUES ({id})"))?;
+    }
+    // No row shows what a place held for another column, and the columns are in the order of their making.
+    client.batch_execute("ALTER TABLE t ADD x int DEFAULT 7 NOT NULL, ADD y int")?;
+    client.batch_execute(
+        "ALTER TABLE t ADD z int DEFAULT 8, ADD w int; INSERT INTO t VALUES (6, 1, 2, 3, 4)",
+    )?;
+    let all = rows(&mut client, "SELECT * FROM t WHERE id IN (1, 5, 6) ORDER BY id")?;
+    assert_eq!(all, "1,7,null,8,null 5,7,null,8,null 6,1,2,3,4");
+    Ok(())
+}

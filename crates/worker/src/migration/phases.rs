@@ -61,10 +61,8 @@ impl<'a> Declared<'a> {
     fn new(base: &'a Catalog, target: &'a Catalog) -> Declared<'a> {
         let mut tables = BTreeMap::new();
         for (old, new) in base.tables().filter_map(|old| Some((old, target.table(old.id)?))) {
-            let hidden =
-                |column: &Column| Column { name: column.name.clone(), ..column.placeholder() };
             let mut table = Table::clone(old);
-            table.columns.extend(new.columns[old.columns.len()..].iter().map(hidden));
+            table.columns.extend(new.columns[old.columns.len()..].iter().map(Column::unpublished));
             tables.insert(table.id, table);
         }
         let (edits, migration) = (vec![Edit::Take(target.ids())], Migration::default());
@@ -116,10 +114,8 @@ impl<'a> Declared<'a> {
         for table in self.tables.into_values() {
             let mut undone = Table::clone(self.base.table(table.id).expect("the table is old"));
             if undone != table {
-                // Rows may have been written with the hidden columns, so their places stay taken.
-                undone
-                    .columns
-                    .extend(table.columns[undone.columns.len()..].iter().map(Column::placeholder));
+                // Rows may have been written with the hidden columns, so their places stay, for a retry to take.
+                undone.columns.extend_from_slice(&table.columns[undone.columns.len()..]);
                 self.migration.undo.push(undone.into());
                 self.edits.push(table.into());
             }
