@@ -86,13 +86,7 @@ impl Source {
             lease: None,
             timed_read: view_read.take_if(|read| read.program.calls_now()),
             view_read,
-            reads_data: query.is_some_and(|query| {
-                needs.names_a_relation()
-                    || query
-                        .plan
-                        .operators()
-                        .any(|plan| matches!(plan, Plan::Table { .. } | Plan::View { .. }))
-            }),
+            reads_data: reads_data(&statement, &needs),
             catalog,
             since,
             zone,
@@ -184,6 +178,17 @@ impl Binding {
             ..*self
         }
     }
+}
+
+fn reads_data(statement: &Statement, needs: &Needs) -> bool {
+    let (Statement::Query { query, shared, .. } | Statement::CopyOut { query, shared, .. }) =
+        statement
+    else {
+        return false;
+    };
+    let mut operators = shared.iter().chain([query]).flat_map(|query| query.plan.operators());
+    needs.names_a_relation()
+        || operators.any(|plan| matches!(plan, Plan::Table { .. } | Plan::View { .. }))
 }
 
 /// The query of a statement that is no more than that, and so may have its answers cached.

@@ -115,6 +115,7 @@ fn transactions_and_savepoints() {
          SAVEPOINT a
          INSERT INTO t VALUES (7, 2, 'g')
          SELECT id FROM v WHERE grp = 2 ORDER BY id
+         WITH once AS (SELECT id, random() AS r FROM t) SELECT count(*) FROM once, once other WHERE once.r = other.r
          SAVEPOINT b
          INSERT INTO t VALUES (8, 2, 'h'), (7, 2, 'again')
          SELECT 1
