@@ -428,7 +428,12 @@ impl Connection {
             Outcome::CopyOut(copy) => Box::pin(self.copy_out(*copy)).await?,
         }
         if self.session.in_implicit_transaction() || self.session.in_reads() {
-            self.transcript.record(request, &self.session, (&self.wire, start), rest.is_none());
+            self.transcript.record(
+                request,
+                &self.session,
+                (&self.wire, start),
+                (rest.is_none(), max_rows),
+            );
         } else {
             self.transcript.clear();
         }

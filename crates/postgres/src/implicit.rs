@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use weir_types::{Error, Result, SqlState, Value};
 use weir_worker::{
-    Company, Formats, Input, Lease, Outcome, Params, Prepared, Repetition, SavedValues, Session,
+    Formats, Input, Lease, Outcome, Params, Prepared, Repetition, SavedValues, Session,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -56,6 +56,8 @@ struct Step {
     formats: Formats,
     /// Whether the reply has the description of its rows, so that its columns may change with it.
     describes: bool,
+    /// The most rows that were asked for, which were more than there were.
+    max_rows: Option<usize>,
     /// Where the reply starts, among all the bytes of the connection.
     start: usize,
     reply: Digest,
@@ -107,7 +109,7 @@ impl Transcript {
         request: Request,
         session: &Session,
         (wire, start): (&Wire, usize),
-        whole: bool,
+        (whole, max_rows): (bool, Option<usize>),
     ) {
         let Request { statement, params, formats, describes } = request;
         let repetition = if session.in_reads() {
@@ -150,6 +152,7 @@ impl Transcript {
                 lines,
                 formats,
                 describes,
+                max_rows,
                 start,
                 reply,
             });
@@ -240,11 +243,11 @@ impl Connection {
             &mut self.transcript.steps[index];
         let input = &lines.clone().unwrap_or_else(|| Input::Params(params.as_slice().into()));
         let is_outdated = |result: &Result<_>| result.as_ref().err() == Some(&Prepared::outdated());
-        let mut result = self.session.execute(statement, input, Company::Batch).await;
+        let mut result = self.session.repeat(statement, input).await;
         // The transaction has a snapshot by now, so the columns can change only once.
         if is_outdated(&result) && *describes && formats.count.is_none() {
             *statement = self.session.bind_again(statement).await?;
-            result = self.session.execute(statement, input, Company::Batch).await;
+            result = self.session.repeat(statement, input).await;
         }
         if is_outdated(&result) {
             return Err(self.transcript.give_up("whose columns have changed"));
@@ -254,7 +257,7 @@ impl Connection {
 
     async fn rerun(&mut self, index: usize) -> Result<BytesMut> {
         let outcome = self.run_step(index).await?;
-        let Step { statement, formats, describes, .. } = &self.transcript.steps[index];
+        let Step { statement, formats, describes, max_rows, .. } = &self.transcript.steps[index];
         let mut reply = Output::default();
         match outcome {
             Outcome::Empty => reply.signal(Signal::EmptyQuery),
@@ -266,7 +269,8 @@ impl Connection {
                 }
                 let (mut count, mut delivery) = (0, Delivery::default());
                 while !rows.is_finished() {
-                    if reply.0.len() > REPLY_BYTES {
+                    if reply.0.len() > REPLY_BYTES || max_rows.is_some_and(|max| count > max as u64)
+                    {
                         return Err(self.transcript.give_up("whose results have grown"));
                     } else if let Some(row) = rows.next_row() {
                         delivery.admit(row, columns, self.session.budget())?;

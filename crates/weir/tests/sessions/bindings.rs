@@ -39,6 +39,24 @@ fn a_batch_that_is_run_again_beside_a_new_column_commits_whole() {
 }
 
 #[test]
+fn a_batch_is_not_run_again_if_that_would_repeat_a_part_of_a_portal() {
+    let (_cluster, mut rival, mut client) = start();
+    let open = [parse("", "SELECT id FROM t ORDER BY id"), bind("p", "", &[], 0)].concat();
+    let update = "UPDATE t SET n = n * 2 WHERE id = 1";
+    for (uses, rows) in
+        [([execute("p", 0), execute("p", 0)], 2), ([run("MOVE 1 IN p"), run("FETCH 1 FROM p")], 1)]
+    {
+        // Nothing is sent back until the conflict has been met.
+        client.send(&[open.clone(), uses.concat(), run(update), run("SELECT pg_sleep(1)"), sync()]);
+        sleep(Duration::from_millis(300));
+        rival.must("UPDATE t SET n = n + 1");
+        let reply = client.receive(1);
+        let ids = reply.matches("(1)").count() + reply.matches("(2)").count();
+        assert!(ids == rows && (reply.contains("57P03") || !reply.contains("ERROR")), "{reply}");
+    }
+}
+
+#[test]
 fn a_prepared_copy_has_the_columns_that_its_table_has_now() {
     let (_cluster, mut admin, mut client) = start();
     let copy = "COPY t TO STDOUT (FORMAT csv, HEADER)";

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use weir_sql::Parsed;
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
-use super::{Company, Session};
+use super::{Company, Input, Session};
 use crate::formats::Formats;
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::statement::{Binding, Prepared, Source};
@@ -60,8 +60,8 @@ pub(super) struct Portals {
     named: HashMap<String, Portal>,
     /// Counts the ends of transactions, so that a portal which ends its own is not kept.
     epoch: u64,
-    /// Whether one has been started before its turn.
-    has_early_start: bool,
+    /// Whether any has been used otherwise than by being run once, in its turn.
+    is_interleaved: bool,
 }
 
 impl Portals {
@@ -108,7 +108,7 @@ impl Portals {
     pub(super) fn end_transaction(&mut self) {
         self.unnamed = None;
         self.named.clear();
-        (self.epoch, self.has_early_start) = (self.epoch + 1, false);
+        (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
 }
 
@@ -172,6 +172,7 @@ impl Session {
     /// The rest of a portal's rows, unless its statement is still to be run. Each part of them is
     /// timed, and must be allowed, as a statement is.
     pub async fn resume_portal(&mut self, name: &str, portal: &mut Portal) -> Result<Option<Rows>> {
+        self.portals.is_interleaved |= !matches!(portal.progress, Progress::Unstarted);
         match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Unstarted => Ok(None),
             Progress::Started(rows, binding) => {
@@ -237,15 +238,23 @@ impl Session {
                 progress.as_ref().err().filter(|e| e.code == SqlState::QUERY_CANCELED).cloned();
             portal.progress = progress.unwrap_or_else(Progress::Failed);
             self.portals.put(&name, portal);
-            self.portals.has_early_start = true;
+            self.portals.is_interleaved = true;
             stop.map_or(Ok(()), Err)?;
         }
         Ok(())
     }
 
-    /// Whether the statements of the batch were run in the order of their replies, and so can be again.
+    /// Whether each reply of the batch came from one run of one statement, so that they can be made again.
     pub fn has_run_in_order(&self) -> bool {
-        !self.portals.has_early_start
+        !self.portals.is_interleaved
+    }
+
+    /// Runs an earlier statement of the batch again. The portals that are open were bound after it.
+    pub async fn repeat(&mut self, statement: &Arc<Prepared>, input: &Input) -> Result<Outcome> {
+        let later = std::mem::take(&mut self.portals);
+        let result = self.execute(statement, input, Company::Batch).await;
+        self.portals = later;
+        result
     }
 
     /// Charges for the unnamed portal's parameters, before a wait for the client. Until then they are
@@ -324,6 +333,7 @@ impl Session {
         } else if statement.columns().is_some_and(|columns| Some(columns) != source.columns()) {
             return Err(Prepared::outdated());
         }
+        self.portals.is_interleaved = true;
         let mut portal = self.take_portal(name)?;
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         let width = portal.statement.columns().map_or(0, <[_]>::len);
@@ -353,6 +363,8 @@ impl Session {
 
     /// `CLOSE` of one cursor, or of all.
     pub(super) fn close_cursor(&mut self, name: Option<&str>) -> Result<()> {
+        // `CLOSE ALL` cannot fail, so it may as well be run again.
+        self.portals.is_interleaved |= name.is_some();
         match name {
             Some(name) => drop(self.portals.take(name).ok_or_else(|| no_such_portal(name))?),
             None => self.portals.close_from(0),
