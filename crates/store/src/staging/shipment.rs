@@ -94,10 +94,14 @@ impl Shipment {
         for row in rows {
             packed.clear();
             PackedRow::append(row, &mut packed);
-            self.board(row, &packed);
-            if self.boarding.bytes() >= self.flight_bytes {
-                self.take_off().await?;
+            // Each record holds the whole row, so those of one wide row may not fit in one message.
+            for slot in 0..self.manifest.slots.len() {
+                self.board(slot, row, &packed);
+                if self.boarding.bytes() >= self.flight_bytes {
+                    self.take_off().await?;
+                }
             }
+            self.lines += 1;
         }
         Ok(())
     }
@@ -166,22 +170,20 @@ impl Shipment {
         }
     }
 
-    fn board(&mut self, row: &Row, packed: &[u8]) {
-        let line = self.lines.to_be_bytes();
-        self.lines += 1;
-        for slot in &self.manifest.slots {
-            let key = slot.key(row);
-            if slot.is_reference()
-                && (key.has_null() || !self.referred.insert((slot.number, key.clone())))
-            {
-                continue;
-            }
-            let (shard, (length, bytes)) =
-                (key.shard(self.manifest.shard_count), keys::stored_form(&key));
-            let header = self.manifest.header(slot, shard);
-            self.boarding.push(shard, &[&header, &[length], &bytes, &line], packed);
-            self.records[usize::from(shard.0)] += 1;
+    /// Makes the record of the current line for the `nth` slot, if it needs one.
+    fn board(&mut self, nth: usize, row: &Row, packed: &[u8]) {
+        let (slot, line) = (&self.manifest.slots[nth], self.lines.to_be_bytes());
+        let key = slot.key(row);
+        if slot.is_reference()
+            && (key.has_null() || !self.referred.insert((slot.number, key.clone())))
+        {
+            return;
         }
+        let (shard, (length, bytes)) =
+            (key.shard(self.manifest.shard_count), keys::stored_form(&key));
+        let header = self.manifest.header(slot, shard);
+        self.boarding.push(shard, &[&header, &[length], &bytes, &line], packed);
+        self.records[usize::from(shard.0)] += 1;
     }
 
     async fn take_off(&mut self) -> Result<()> {
