@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
 use crate::client::{Gateway, LOCAL_URL, explain};
@@ -59,9 +60,12 @@ impl Migrate {
             ensure!(!interrupted, "interrupted");
         }
         // Only a transaction can have a savepoint.
-        let left_open = client.batch_execute("SAVEPOINT unfinished").await.is_ok();
-        ensure!(!left_open, "{file} ends in a transaction, which has been rolled back");
-        Ok(())
+        match client.batch_execute("SAVEPOINT unfinished").await {
+            Ok(()) => bail!("{file} ends in a transaction, which has been rolled back"),
+            Err(error) if error.code() == Some(&SqlState::NO_ACTIVE_SQL_TRANSACTION) => Ok(()),
+            Err(error) => Err(explain(error))
+                .with_context(|| format!("cannot tell whether {file} ended in a transaction")),
+        }
     }
 }
 
