@@ -3,8 +3,9 @@
 //! The lock is the kernel's, so it ends with its holder, however that ends, and a copy of the folder
 //! is not locked. The file names the holder.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,10 @@ use anyhow::{Context, Result, bail};
 const LOCK: &str = "lock";
 /// A process that was killed a moment ago may still be letting go of its files.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
+
+/// The bits of a mode that are for the group and for everybody else.
+const OTHERS: u32 = 0o077;
+const STICKY: u32 = 0o1000;
 
 pub struct Folder {
     path: PathBuf,
@@ -46,6 +51,23 @@ impl Folder {
         // The name is a courtesy, and a full disk is no reason not to start.
         let _ = lock.set_len(0).and_then(|()| write!(lock, "{}", std::process::id()));
         Ok(Folder { path: path.canonicalize()?, _lock: lock })
+    }
+
+    /// Shuts other users out of the folder, whoever made it, and out of the `parts` that it has.
+    pub fn keep_private(&self, parts: &[&str]) {
+        let parts = parts.iter().map(|name| self.join(name));
+        for path in parts.chain([self.path.clone()]) {
+            let mode = fs::metadata(&path).map_or(0, |it| it.permissions().mode());
+            // A sticky folder, such as /tmp, is everybody's. And a volume may belong to root, and be
+            // open to this user only by its group. In both cases it is the parts that are private.
+            if mode & OTHERS != 0
+                && mode & STICKY == 0
+                && let Err(error) =
+                    fs::set_permissions(&path, Permissions::from_mode(mode & !OTHERS))
+            {
+                tracing::warn!(%error, path = %path.display(), "cannot shut other users out");
+            }
+        }
     }
 
     /// The process that has locked the folder at `path`, if one has.

@@ -10,7 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
 use weir_log::{FileDisk, Voter};
 use weir_net::{Address, Endpoint, Host};
@@ -92,6 +93,9 @@ impl Node {
         let (address, memory) = (self.address()?, self.limits.memory()?);
         let folder = Folder::lock(&self.dir)?;
         crate::logging::start()?;
+        // Its files hold the rows and the passwords' verifiers.
+        umask(Mode::RWXG | Mode::RWXO);
+        folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
         prepare_process(&memory);
         crate::block_on(self.limits.threads(1), self.serve(address, &folder, memory))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.

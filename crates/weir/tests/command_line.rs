@@ -1,8 +1,9 @@
 //! The command line, as scripts rely on it.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::net::{SocketAddr, TcpStream};
+use std::fs::{File, Permissions};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -225,4 +226,47 @@ fn the_binary_has_no_planted_bug() {
     let binary = std::fs::read(WEIR).unwrap();
     let names = |variable: &[u8]| binary.windows(variable.len()).any(|bytes| bytes == variable);
     assert!(names(b"WEIR_LOG") && !names(b"WEIR_PLANTED_BUG"));
+}
+
+#[test]
+fn a_nodes_folder_is_its_owners_alone_even_if_it_was_not() {
+    let mut cluster =
+        Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap();
+    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
+        let mode = |path: &Path| std::fs::metadata(path).unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode(node.dir()), 0o700);
+        node.kill().unwrap();
+        std::fs::set_permissions(node.dir(), Permissions::from_mode(0o755)).unwrap();
+        node.start().unwrap();
+        let is_private = || (mode(node.dir()) == 0o700).then_some(()).context("it is open");
+        wait_for("the folder to be private", is_private).unwrap();
+    }
+}
+
+#[test]
+fn migrate_fails_if_it_cannot_tell_that_its_transaction_has_ended() {
+    let cluster = Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap();
+    let (listener, worker) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.workers[0].sql());
+    let url = format!("--url=postgresql://weir@{}/weir", listener.local_addr().unwrap());
+    // The connection is lost after the file's last statement.
+    let relay = |mut from: TcpStream, mut to: TcpStream| {
+        let mut buffer = [0; 4096];
+        while let Ok(length @ 1..) = from.read(&mut buffer)
+            && !String::from_utf8_lossy(&buffer[..length]).contains("SAVEPOINT")
+            && to.write_all(&buffer[..length]).is_ok()
+        {}
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(worker).unwrap();
+            for (from, to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                std::thread::spawn(move || relay(from, to));
+            }
+        }
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "BEGIN; CREATE TABLE t (id int PRIMARY KEY);").unwrap();
+    let said = refusal(Command::new(WEIR).arg("migrate").arg(file.path()).arg(url));
+    assert!(said.contains("cannot tell whether"), "{said}");
 }
