@@ -6,6 +6,10 @@
 // Those macros panic if the reader has left: see `output`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+// LZ4 and PostgreSQL's parser each bring a copy of xxHash. They link together only if the parser's is
+// found first, and so only if the store is named here before anything that uses the parser.
+extern crate weir_store as _;
+
 mod admin;
 mod backup;
 mod certs;

@@ -328,7 +328,7 @@ fn only_a_whole_backup_is_restored_and_only_into_a_new_cluster() -> Result<()> {
     let empty = contents(client)?;
     fails(weir("restore", &lost, &to).output(), "not a complete backup");
     assert_damage_is_found(&dir, &to)?;
-    assert_eq!(code(client, "CALL weir_begin_restore('5:0:AAAA')"), "22023");
+    assert_eq!(code(client, "CALL weir_begin_restore('5:0:AAAA', 1, 0)"), "22023");
     assert_holds(client, &empty)?;
 
     let (mut restore, resume) = held_midway("restore", &dir, to[0])?;
@@ -363,4 +363,151 @@ fn assert_damage_is_found(dir: &Path, to: &[SocketAddr]) -> Result<()> {
     fs::rename(dir.join("000001.copy"), dir.join("aside"))?;
     fails(weir("restore", dir, to).output(), "cannot read 000001.copy");
     Ok(fs::rename(dir.join("aside"), dir.join("000001.copy"))?)
+}
+
+/// Starts a restore that stops just before it sends `word`, and returns then. It goes on when the
+/// sender is dropped.
+fn held_at(
+    word: &'static str,
+    dir: &Path,
+    worker: SocketAddr,
+) -> Result<(Child, mpsc::Sender<()>)> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let child = weir("restore", dir, &[listener.local_addr()?]).spawn()?;
+    let (stopped, stops) = mpsc::channel();
+    let relay = move |mut from: TcpStream, mut to: TcpStream, stopped: Option<mpsc::Sender<_>>| {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from.read(&mut buffer) {
+            let has_word = String::from_utf8_lossy(&buffer[..length]).contains(word);
+            if let Some(stopped) = stopped.as_ref().filter(|_| has_word) {
+                let (resume, resumed) = mpsc::channel::<()>();
+                drop(stopped.send(resume));
+                let _ = resumed.recv();
+            }
+            let _ = to.write_all(&buffer[..length]);
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (near, far) = (listener.accept()?.0, TcpStream::connect(worker)?);
+            let (from, to, stopped) = (near.try_clone()?, far.try_clone()?, stopped.clone());
+            thread::spawn(move || relay(from, to, Some(stopped)));
+            thread::spawn(move || relay(far, near, None));
+        }
+    });
+    Ok((child, stops.recv_timeout(weir_harness::PATIENCE)?))
+}
+
+/// A backup of what `statements` make, and its contents.
+fn backup_of(statements: &[&str]) -> Result<(tempfile::TempDir, Contents)> {
+    let (source, dir) = (cluster(1)?, tempfile::tempdir()?);
+    let client = &mut source.workers[0].connect()?;
+    run_all(client, statements);
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    Ok((dir, contents(client)?))
+}
+
+const ORDERS: &[&str] = &[
+    "CREATE TABLE orders (id serial PRIMARY KEY, note text)",
+    "INSERT INTO orders (note) VALUES ('first order')",
+    "CREATE TABLE refunds (id int PRIMARY KEY)",
+    "INSERT INTO refunds VALUES (1)",
+];
+
+/// Something that is sent in each step of a restore of [`ORDERS`].
+const STEPS: [&str; 7] = [
+    "weir_begin_restore",
+    "TRUNCATE",
+    "first order",
+    "COPY public.refunds",
+    "setval",
+    "give_up_after",
+    "weir_finish_restore",
+];
+
+#[test]
+fn a_late_step_of_an_earlier_run_leaves_a_restored_cluster_alone() -> Result<()> {
+    let (dir, _) = backup_of(ORDERS)?;
+    for step in STEPS {
+        let target = cluster(1)?;
+        let (client, to) = (&mut target.workers[0].connect()?, addresses(&target));
+        let (first, resume) = held_at(step, dir.path(), to[0])?;
+        succeeds(weir("restore", dir.path(), &to).output());
+        let life = [
+            "DELETE FROM orders",
+            "SELECT setval('orders_id_seq', 500)",
+            "ALTER SYSTEM SET weir.give_up_after = '9min'",
+        ];
+        run_all(client, &life);
+        let expected = contents(client)?;
+        drop(resume);
+        fails(first.wait_with_output(), "");
+        run_all(client, &["SET weir.consistency = 'strict'", "SELECT FROM orders", "RESET ALL"]);
+        assert_holds(client, &expected)?;
+        assert_eq!(value(client, "SELECT nextval('orders_id_seq')"), "501", "{step}");
+    }
+    Ok(())
+}
+
+#[test]
+fn of_two_runs_that_overlap_only_the_later_goes_on() -> Result<()> {
+    let (dir, expected) = backup_of(ORDERS)?;
+    for step in STEPS {
+        let target = cluster(1)?;
+        let to = target.workers[0].sql();
+        let (first, resume_first) = held_at(step, dir.path(), to)?;
+        let (second, resume_second) = held_at("COPY public.refunds", dir.path(), to)?;
+        drop(resume_first);
+        fails(first.wait_with_output(), "");
+        drop(resume_second);
+        succeeds(second.wait_with_output());
+        assert_holds(&mut target.workers[0].connect()?, &expected)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restore_loads_nothing_into_another_cluster() -> Result<()> {
+    let (dir, _) = backup_of(ORDERS)?;
+    let (target, other) = (cluster(1)?, cluster(1)?);
+    let client = &mut other.workers[0].connect()?;
+    run_all(client, &[ORDERS[0], ORDERS[2]]);
+    let expected = contents(client)?;
+    let both = [target.workers[0].sql(), other.workers[0].sql()];
+    fails(weir("restore", dir.path(), &both).output(), "--url number 2");
+    assert_holds(client, &expected)
+}
+
+#[test]
+fn rows_that_a_check_on_the_clock_would_now_refuse_are_restored() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE TABLE tokens (id int PRIMARY KEY CHECK (id > 0),
+           made timestamptz CHECK (made = now()))",
+        "INSERT INTO tokens VALUES (1, now())",
+        "CREATE TABLE few (id int PRIMARY KEY CHECK (clock_timestamp() IS NOT NULL))",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_holds(client, &expected)?;
+    assert_eq!(code(client, "INSERT INTO tokens VALUES (2, '2001-01-01')"), "23514");
+    Ok(())
+}
+
+#[test]
+fn a_row_whose_copies_in_its_indexes_outgrow_a_message_is_restored() -> Result<()> {
+    let roomy = Options { voters: 1, workers: 1, memory: "2GiB".into(), ..Options::new(WEIR) };
+    let (source, dir) = (Cluster::start(roomy.clone())?, tempfile::tempdir()?);
+    let client = &mut source.workers[0].connect()?;
+    run_all(client, &["CREATE TABLE t (id int PRIMARY KEY, n int, body text)"]);
+    run_all(client, &["INSERT INTO t VALUES (1, 1, repeat('x', 14000000))"]);
+    run_all(client, &["CREATE INDEX ON t (n)"; 19]);
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    drop(source);
+    let target = Cluster::start(roomy)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_eq!(value(client, "SELECT length(body) FROM t WHERE n = 1"), "14000000");
+    Ok(())
 }

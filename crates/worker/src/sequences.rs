@@ -55,11 +55,9 @@ impl Worker {
         }
     }
 
-    /// Makes `next` the next draw, and returns once no worker uses an older block.
-    pub(crate) async fn restart_sequence(&self, sequence: SequenceId, next: u64) -> Result<()> {
+    /// Submits a [`Command::Restart`], and returns once no worker uses an older block.
+    pub(crate) async fn restart_sequence(&self, submission: Submission) -> Result<()> {
         let stream = self.stream();
-        let mut submission = Submission::new(stream.next_id(), stream.head().position);
-        submission.commands.push(Command::Restart { sequence, next });
         let position = self.submit(submission).await?;
         stream.everywhere(position).await;
         // It has taken effect, so nothing may fail now. A draw waits for the news by itself.

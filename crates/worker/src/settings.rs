@@ -24,6 +24,8 @@ pub(crate) const MAX_STALENESS: &str = "weir.max_staleness";
 pub(crate) const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 pub(crate) const GIVE_UP_AFTER: &str = "weir.give_up_after";
 const COPY: &str = "weir.copy";
+/// The run of a restore that the session's `setval` and `ALTER SYSTEM` are steps of, if any.
+pub(crate) const RESTORE_RUN: &str = "weir.restore_run";
 pub(crate) const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// These two belong to the transaction, which overrides what is held here.
@@ -121,6 +123,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
     quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
+    quiet(RESTORE_RUN, "", Domain::Text),
 ];
 
 fn definition(name: &str) -> Option<&'static Definition> {

@@ -33,7 +33,7 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
-pub use self::restore::image;
+pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, superseded};
 pub use self::view::learn;
 pub use self::widen::widens;
 
@@ -93,6 +93,11 @@ impl Ddl {
     /// The command tag that reports its success.
     pub fn tag(&self) -> &'static str {
         self.tag
+    }
+
+    /// Whether it is a call of a restore. The rows passed its checks in the cluster that they came from.
+    pub fn is_restore(&self) -> bool {
+        matches!(*self.node, NodeEnum::CallStmt(_))
     }
 
     /// The role whose password it sets, if it does nothing else.

@@ -5,6 +5,10 @@
 //!
 //! `weir_begin_restore` makes what rows need: tables, indexes and sequences. `weir_finish_restore`
 //! adds what needs the rows, or would let others at them: foreign keys, views and roles.
+//!
+//! Each attempt is a *run*, with a number. A run owns an empty table, which is its fencing token: a
+//! later run drops it, and so does the finish. Every step of a run reads or names that table, so the
+//! log refuses a step that comes late.
 
 use std::sync::Arc;
 
@@ -12,9 +16,10 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use pg_query::protobuf::CallStmt;
 use serde::{Deserialize, Serialize};
 use weir_plan::{
-    Catalog, Edit, ForeignKey, Ids, Index, Object, ObjectId, Role, Sequence, Table, View,
+    Catalog, Check, Column, Edit, ForeignKey, Ids, Index, Object, ObjectId, Role, Sequence, Table,
+    View,
 };
-use weir_types::{Error, Result, SequenceId, SqlState, Type};
+use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type};
 
 use super::editor::Editor;
 use crate::ast::{self, bail};
@@ -24,8 +29,20 @@ use crate::ast::{self, bail};
 const FORMAT: u32 = 5;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
-/// A sequence that exists from the first call to the second.
-const MARKER: &str = "weir_unfinished_restore";
+/// A sequence that exists from the first call to the second. It starts at the current run's number.
+pub const MARKER: &str = "weir_unfinished_restore";
+/// The marker, and the current run's table with its index.
+const OWN_OBJECTS: usize = 3;
+
+/// The name of the table that exists for as long as `run` is the current run of a restore.
+pub fn fence_of(run: i64) -> String {
+    format!("weir_restore_{run}")
+}
+
+/// The error for a step of a run that is not the current one.
+pub fn superseded() -> Error {
+    out_of_turn("this is not the current run of a restore into this cluster")
+}
 
 /// All that users have made. Stored tables and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
@@ -90,7 +107,7 @@ impl Image {
     fn is_begun_in(&self, catalog: &Catalog) -> bool {
         let is_there = |object: &Object| match (object, catalog.named(object.name())) {
             (Object::Table(old), Some(Object::Table(new))) => {
-                Table { primary: new.primary, ..unlinked(old) } == **new
+                Table { primary: new.primary, ..loadable(old) } == **new
             }
             (Object::Index(old), Some(Object::Index(new))) => {
                 Index { id: new.id, heir_of: new.heir_of, ..Index::clone(old) } == **new
@@ -99,7 +116,7 @@ impl Image {
         };
         let marker = catalog.sequence_named(MARKER);
         marker.is_some_and(|marker| marker.id.0 == self.ids.clone().allocate())
-            && catalog.objects().count() == self.stored.len() + 1
+            && catalog.objects().count() == self.stored.len() + OWN_OBJECTS
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
             && self.stored.iter().all(is_there)
     }
@@ -114,55 +131,102 @@ pub(super) fn is_restore(call: &CallStmt) -> bool {
 impl Editor {
     pub(super) fn restore(&mut self, call: &CallStmt) -> Result<()> {
         let call = call.funccall.as_ref().ok_or_else(ast::malformed)?;
-        let text = if let [text] = &call.args[..] { ast::constant_text(text) } else { None };
-        let Some(text) = text else {
-            bail!(INVALID_PARAMETER_VALUE, "a restore takes a schema, as a constant")
-        };
-        match ast::names(&call.funcname)?[..] {
-            [BEGIN] => self.begin_restore(Image::decode(&text)?),
-            _ => self.finish_restore(Image::decode(&text)?),
+        let arguments: Option<Vec<_>> = call.args.iter().map(ast::constant_text).collect();
+        let arguments = arguments.unwrap_or_default();
+        let runs: Option<Vec<i64>> = arguments.iter().skip(1).map(|run| run.parse().ok()).collect();
+        match (&ast::names(&call.funcname)?[..], runs.as_deref()) {
+            ([BEGIN], Some(&[run, previous])) if run > 0 && run != previous => {
+                self.begin_restore(Image::decode(&arguments[0])?, run, previous)
+            }
+            ([FINISH], Some(&[run])) if run > 0 => {
+                self.finish_restore(Image::decode(&arguments[0])?, run)
+            }
+            _ => bail!(INVALID_PARAMETER_VALUE, "a restore takes a schema and a run, as constants"),
         }
     }
 
-    fn begin_restore(&mut self, mut image: Image) -> Result<()> {
-        if image.is_begun_in(&self.catalog) {
-            return Ok(());
-        }
-        if self.catalog.ids() != Catalog::default().ids() {
+    /// The number of the current run, or zero if no restore is unfinished.
+    fn current_run(&self) -> i64 {
+        self.catalog.sequence_named(MARKER).map_or(0, |marker| marker.start)
+    }
+
+    /// Makes `run` the current run, in place of `previous`. It leaves that one's rows in the tables.
+    fn begin_restore(&mut self, mut image: Image, run: i64, previous: i64) -> Result<()> {
+        let is_begun = image.is_begun_in(&self.catalog);
+        if !is_begun && self.catalog.ids() != Catalog::default().ids() {
             return Err(out_of_turn("the cluster is not new").with_hint(
                 "Restore into one that has never had a table, view, sequence or role, even in a \
                  transaction that was rolled back.",
             ));
         }
+        // This call can come late too, and must not then stop the run that has replaced its own.
+        if self.current_run() != previous {
+            return Err(out_of_turn("another run of the restore has begun"));
+        }
+        if is_begun {
+            self.remove_fence(previous)?;
+        } else {
+            let stored = image.stored.into_iter().map(|object| match object {
+                Object::Table(table) => loadable(&table).into(),
+                other => Edit::Put(other),
+            });
+            self.catalog.apply(&Vec::from_iter(stored));
+        }
         // Its id is above the image's, so none of those is handed out while the rows are loaded.
-        let marker = Sequence {
+        self.put(Sequence {
             id: SequenceId(image.ids.allocate()),
             name: MARKER.to_owned(),
             ty: Type::Int8,
-            start: 1,
+            start: run,
             increment: 1,
             min: 1,
             max: i64::MAX,
             owner: None,
-        };
-        let stored = image.stored.into_iter().map(|object| match object {
-            Object::Table(table) => unlinked(&table).into(),
-            other => Edit::Put(other),
         });
-        self.catalog.apply(&Vec::from_iter(stored.chain([marker.into()])));
+        self.put_fence(run)
+    }
+
+    fn put_fence(&mut self, run: i64) -> Result<()> {
+        let (name, mut ids) = (fence_of(run), self.catalog.ids());
+        self.claim(&name, false)?;
+        let (id, primary) = (TableId(ids.allocate()), IndexId(ids.allocate()));
+        let key = Index {
+            name: self.choose_name(&[&name], "pkey"),
+            unique: true,
+            constraint: true,
+            ..Index::new(primary, id, vec![0])
+        };
+        let columns = vec![Column { not_null: true, ..Column::new("id", Type::Int8) }];
+        let (checks, foreign_keys, comment, derivation) = Default::default();
+        self.put(Table { id, name, columns, primary, checks, foreign_keys, comment, derivation });
+        self.put(key);
         Ok(())
     }
 
-    fn finish_restore(&mut self, mut image: Image) -> Result<()> {
+    fn remove_fence(&mut self, run: i64) -> Result<()> {
+        let fence = self.catalog.table_named(&fence_of(run)).ok_or_else(superseded)?.clone();
+        self.remove(ObjectId::Index(fence.primary));
+        self.remove(ObjectId::Table(fence.id));
+        Ok(())
+    }
+
+    fn finish_restore(&mut self, mut image: Image, run: i64) -> Result<()> {
+        if self.current_run() != run {
+            return Err(superseded());
+        }
         if !image.is_begun_in(&self.catalog) {
             return Err(out_of_turn("the schema is not as the restore's beginning left it"));
         }
+        self.remove_fence(run)?;
         self.remove(ObjectId::Sequence(SequenceId(image.ids.allocate())));
         let views = image.views.iter().map(|(view, _)| Edit::from(view.clone()));
         let roles = image.roles.iter().cloned().map(Edit::PutRole);
         self.catalog.apply(&Vec::from_iter(views.chain(roles)));
         for object in &image.stored {
             let Object::Table(table) = object else { continue };
+            if !table.checks.iter().all(is_repeatable) {
+                self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
+            }
             for key in &table.foreign_keys {
                 let old = image.stored.iter().find(|o| o.id() == ObjectId::Index(key.references));
                 let new = old.and_then(|old| self.catalog.index_named(old.name()));
@@ -182,9 +246,16 @@ impl Editor {
     }
 }
 
-/// Without foreign keys, tables can be loaded in any order, and side by side.
-fn unlinked(table: &Table) -> Table {
-    Table { foreign_keys: Vec::new(), ..table.clone() }
+/// Without foreign keys, tables can be loaded in any order, and side by side. And a row that passed
+/// a check on the clock when it was written may not pass it today.
+fn loadable(table: &Table) -> Table {
+    let checks = table.checks.iter().filter(|check| is_repeatable(check)).cloned().collect();
+    Table { foreign_keys: Vec::new(), checks, ..table.clone() }
+}
+
+/// Whether a row that has passed `check` always will.
+fn is_repeatable(check: &Check) -> bool {
+    !check.expr.uses_now() && !check.expr.is_volatile()
 }
 
 fn out_of_turn(message: &str) -> Error {

@@ -53,8 +53,8 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
     }
 
     let image = fs::read_to_string(&path).expect("this format has an image");
-    for call in ["weir_begin_restore", "weir_finish_restore"] {
-        let outcome = restored.run(&format!("CALL {call}('{}')", image.trim()));
+    for (call, runs) in [("weir_begin_restore", "1, 0"), ("weir_finish_restore", "1")] {
+        let outcome = restored.run(&format!("CALL {call}('{}', {runs})", image.trim()));
         outcome.expect("the encoding is the same, or FORMAT was raised");
     }
     assert_eq!(
@@ -84,7 +84,7 @@ fn an_image_that_is_nested_without_end_is_refused() {
     let image = format!("{format}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes));
 
     let restore =
-        move || Database::default().run(&format!("CALL weir_begin_restore('{image}')")).err();
+        move || Database::default().run(&format!("CALL weir_begin_restore('{image}', 1, 0)")).err();
     let error = std::thread::Builder::new().stack_size(32 << 20).spawn(restore).unwrap().join();
     assert_eq!(error.unwrap().unwrap().message, "the schema is damaged");
 }

@@ -52,7 +52,7 @@ impl Backup {
         client.batch_execute("BEGIN READ ONLY").await.map_err(explain)?;
         let manifest = describe(&client).await?;
         // A backup that could not be restored must not seem to succeed.
-        weir_sql::parse(&restore::call(restore::FINISH, &manifest))
+        weir_sql::parse(&restore::begin(&manifest, i64::MAX, i64::MAX))
             .context("the schema is too large to be restored")?;
         let archive = Archive::create(&self.dir)?;
         let dir = self.dir.display();

@@ -2,6 +2,9 @@
 //!
 //! Views, foreign keys and roles appear together, by the last statement. Until then the cluster is
 //! marked as unfinished, and the same restore can be run again, from the start.
+//!
+//! Only the run that began last can change anything. Each step depends on that run's *fence*, a table
+//! which the next run drops. So the log refuses a step that a paused worker or a slow run sends late.
 
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -12,6 +15,9 @@ use futures::SinkExt;
 use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar};
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+use weir_net::Host;
+use weir_sql::ddl::{RESTORE_MARKER, fence_of};
 
 use super::archive::{Archive, Manifest, Part};
 use super::{bar, summary, unless_stopped};
@@ -19,8 +25,12 @@ use crate::client::{Gateway, LOCAL_URL, explain};
 use crate::migrate::show_progress;
 use crate::output::out;
 
-const BEGIN: &str = "weir_begin_restore";
-pub(super) const FINISH: &str = "weir_finish_restore";
+const CURRENT_RUN: &str = "SELECT seqstart FROM pg_catalog.pg_sequence
+    JOIN pg_catalog.pg_class ON oid = seqrelid WHERE relname = $1";
+/// Few enough for their names to fit in one statement.
+const TABLES_PER_TRUNCATE: usize = 1000;
+/// How often a part is sent. It can conflict with the other parts of its table.
+const MAX_ATTEMPTS: usize = 100;
 /// A part of this size goes straight to its shards, even if it might fit in a worker's memory.
 const STAGED_BYTES: u64 = 256 << 10;
 const BAR: &str = "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
@@ -60,10 +70,16 @@ impl Restore {
         // The last statement of an earlier run outlives its client, and may be about to succeed.
         let running = watcher.query("SELECT id FROM weir_migrations", &[]).await;
         ensure!(running.map_err(explain)?.is_empty(), "the cluster is busy: see weir_migrations");
-        execute(&clients[0], &call(BEGIN, &manifest)).await.context("nothing was restored")?;
+        let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
-            load(&clients, &archive, &manifest).await?;
-            finish(&clients[0], &watcher, &manifest).await
+            for (client, nth) in clients.iter().zip(1..) {
+                let joined = execute(client, &format!("BEGIN; {}; COMMIT", read_fence(run))).await;
+                joined.with_context(|| {
+                    format!("--url number {nth} is not of this restore's cluster")
+                })?;
+            }
+            load(&clients, &archive, &manifest, run).await?;
+            finish(&clients[0], &watcher, &manifest, run).await
         };
         unless_stopped(work).await.context(UNFINISHED)?;
         out!("Restored {}", summary(&manifest))?;
@@ -71,8 +87,25 @@ impl Restore {
     }
 }
 
-pub(super) fn call(procedure: &str, manifest: &Manifest) -> String {
-    format!("CALL {procedure}('{}')", manifest.image)
+/// The statement that makes `run` the current run, if `previous` still is. Zero stands for none.
+pub(super) fn begin(manifest: &Manifest, run: i64, previous: i64) -> String {
+    format!("CALL weir_begin_restore('{}', '{run}', '{previous}')", manifest.image)
+}
+
+/// Begins a run, which ends any earlier one, and gives its number.
+async fn take_over(client: &Client, manifest: &Manifest) -> Result<i64> {
+    execute(client, "SET weir.consistency = 'strict'").await?;
+    let previous = client.query_opt(CURRENT_RUN, &[&RESTORE_MARKER]).await.map_err(explain)?;
+    let previous = previous.map_or(Ok(0), |row| row.try_get(0))?;
+    // A count would not tell this run from one in another cluster.
+    let run = (Host::real().random() >> 1).max(1) as i64;
+    execute(client, &begin(manifest, run, previous)).await?;
+    Ok(run)
+}
+
+/// A transaction that has run this can commit only while `run` is the current run.
+fn read_fence(run: i64) -> String {
+    format!("SELECT id FROM public.{}", fence_of(run))
 }
 
 async fn execute(client: &Client, sql: &str) -> Result<()> {
@@ -93,9 +126,10 @@ async fn verify(archive: &Archive, manifest: &Manifest) -> Result<()> {
 }
 
 /// Empties the tables of what an earlier run left, and fills them through all of `clients`.
-async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest) -> Result<()> {
-    if !manifest.tables.is_empty() {
-        execute(&clients[0], &format!("TRUNCATE {}", manifest.tables.join(", "))).await?;
+async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest, run: i64) -> Result<()> {
+    for tables in manifest.tables.chunks(TABLES_PER_TRUNCATE) {
+        let truncate = format!("TRUNCATE public.{}, {}", fence_of(run), tables.join(", "));
+        execute(&clients[0], &truncate).await?;
     }
     let bar = bar(Some(manifest.bytes()), BAR).with_prefix("Loading");
     let parts = RefCell::new(manifest.parts.iter().filter(|part| part.bytes > 0));
@@ -103,7 +137,7 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest) -> Res
     let work = async |client| {
         while let Some(part) = next() {
             let name = format!("{} from {}", part.table, part.file);
-            send(client, archive, part, &bar).await.context(name.clone())?;
+            send(client, archive, part, run, &bar).await.context(name.clone())?;
             bar.suspend(|| out!("{name}: {} rows", HumanCount(part.rows)))?;
         }
         anyhow::Ok(())
@@ -113,27 +147,56 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest) -> Res
     Ok(())
 }
 
-async fn send(client: &Client, archive: &Archive, part: &Part, bar: &ProgressBar) -> Result<()> {
+async fn send(
+    client: &Client,
+    archive: &Archive,
+    part: &Part,
+    run: i64,
+    bar: &ProgressBar,
+) -> Result<()> {
     let way = if part.bytes >= STAGED_BYTES { "staged" } else { "auto" };
     execute(client, &format!("SET weir.copy = '{way}'")).await?;
-    let copy = format!("COPY {} FROM STDIN", part.table);
-    let mut sink = pin!(client.copy_in(&copy).await.map_err(explain)?);
-    let pass_on = async |chunk: bytes::Bytes| {
-        bar.inc(chunk.len() as u64);
-        sink.send(chunk).await.map_err(explain)
-    };
-    archive.read(part, pass_on).await?;
-    let rows = sink.finish().await.map_err(explain)?;
-    ensure!(rows == part.rows, "{rows} rows were loaded, of {}", part.rows);
-    Ok(())
+    let mut attempts = 1..MAX_ATTEMPTS;
+    loop {
+        let Err(error) = send_once(client, archive, part, run, bar).await else { return Ok(()) };
+        let error = error.downcast::<tokio_postgres::Error>()?;
+        let is_conflict = error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE);
+        if !is_conflict || attempts.next().is_none() {
+            return Err(explain(error));
+        }
+        execute(client, "ROLLBACK").await?;
+        bar.inc_length(part.bytes);
+    }
 }
 
-async fn finish(client: &Client, watcher: &Client, manifest: &Manifest) -> Result<()> {
+/// One transaction, which reads the run's fence and loads `part`.
+async fn send_once(
+    client: &Client,
+    archive: &Archive,
+    part: &Part,
+    run: i64,
+    bar: &ProgressBar,
+) -> Result<()> {
+    client.batch_execute(&format!("BEGIN; {}", read_fence(run))).await?;
+    let mut sink = pin!(client.copy_in(&format!("COPY {} FROM STDIN", part.table)).await?);
+    let pass_on = async |chunk: bytes::Bytes| {
+        bar.inc(chunk.len() as u64);
+        Ok(sink.send(chunk).await?)
+    };
+    archive.read(part, pass_on).await?;
+    let rows = sink.finish().await?;
+    ensure!(rows == part.rows, "{rows} rows were loaded, of {}", part.rows);
+    Ok(client.batch_execute("COMMIT").await?)
+}
+
+async fn finish(client: &Client, watcher: &Client, manifest: &Manifest, run: i64) -> Result<()> {
+    // No transaction holds these back, so each depends on the fence by itself.
+    execute(client, &format!("SET weir.restore_run = '{run}'")).await?;
     for statement in &manifest.statements {
         execute(client, statement).await.context(statement.clone())?;
     }
     out!("Adding foreign keys, views and roles")?;
-    let call = call(FINISH, manifest);
+    let call = format!("CALL weir_finish_restore('{}', '{run}')", manifest.image);
     let mut work = pin!(execute(client, &call));
     tokio::select! {
         outcome = &mut work => outcome,

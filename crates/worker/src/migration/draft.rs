@@ -38,7 +38,7 @@ pub(crate) struct Draft {
     catalog: Arc<Catalog>,
     /// Where the ids end that nobody else will use.
     reserved: Ids,
-    /// The new constraints that its transaction has checked itself, by reading their tables.
+    /// The new constraints that its transaction has checked itself, or that a backup vouches for.
     settled: Vec<Constraint>,
     /// The tables that it has read for those and not recorded as reads, since it had not written to them.
     pub(super) scanned: Vec<TableId>,
@@ -82,6 +82,10 @@ impl Draft {
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
         let (catalog, notices) = ddl.apply(&self.catalog, now, advise)?;
+        if ddl.is_restore() {
+            let added = Constraint::added(&self.catalog, &catalog).into_iter();
+            self.settled.extend(added.filter(|added| matches!(added, Constraint::Check(..))));
+        }
         self.catalog = Arc::new(catalog);
         Ok(notices)
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use weir_cluster::{Command, Setting, Submission};
 use weir_log::Step;
-use weir_plan::OutputColumn;
+use weir_plan::{OutputColumn, Read};
+use weir_sql::ddl::{fence_of, superseded};
 use weir_sql::{Environment, Isolation, TransactionModes};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
@@ -13,7 +14,8 @@ use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 use super::Session;
 use crate::outcome::{Rows, Tag};
 use crate::settings::{
-    self, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, Values, on_off,
+    self, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, RESTORE_RUN,
+    Values, on_off,
 };
 
 /// With less, one election would refuse reads or give up on healthy workers.
@@ -167,12 +169,27 @@ impl Session {
             }
             _ => return Err(Error::unsupported(format_args!("ALTER SYSTEM for {name}"))),
         };
+        let submission = self.command(Command::Set(setting)).await?;
         let stream = self.worker.stream();
-        let mut submission = Submission::new(stream.next_id(), stream.head().position);
-        submission.commands.push(Command::Set(setting));
         stream.everywhere(stream.submit(submission).await?).await;
         self.horizon = None;
         Ok(())
+    }
+
+    /// A submission of `command` alone. If the session works for a run of a restore, the log refuses
+    /// it unless that run is still the current one.
+    pub(super) async fn command(&mut self, command: Command) -> Result<Submission> {
+        let stream = self.worker.stream();
+        let mut submission = Submission::new(stream.next_id(), stream.head().position);
+        submission.commands.push(command);
+        if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
+            let step = self.guard.run(self.worker.latest()).await?;
+            let fence = run.parse().ok().map(fence_of);
+            let fence = fence.and_then(|name| step.state.catalog.table_named(&name));
+            submission.reads.push(Read::Schema(fence.ok_or_else(superseded)?.id));
+            submission.snapshot = step.position;
+        }
+        Ok(submission)
     }
 
     pub(super) fn set_default_modes(&mut self, modes: TransactionModes) -> Result<()> {

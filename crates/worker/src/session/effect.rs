@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::sleep;
+use weir_cluster::Command;
 use weir_sql::{Effect, Environment, Parsed};
 use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
 
@@ -86,7 +87,8 @@ impl Session {
         };
         let next = sequence.draw_of(value)?.saturating_add(is_called.into());
         if !self.executor().is_some_and(|transaction| transaction.restart_private(id, next)) {
-            self.worker.restart_sequence(id, next).await?;
+            let restart = self.command(Command::Restart { sequence: id, next }).await?;
+            self.worker.restart_sequence(restart).await?;
         }
         if is_called {
             self.last_values.set(id, value);
