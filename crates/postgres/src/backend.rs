@@ -145,7 +145,7 @@ impl Output {
                     (Field::Int(int), ..) => Value::Int(int),
                     (Field::Other(value), ..) => value,
                 };
-                size += value.printed_size(ty);
+                size += value.printing_fuel(ty) as usize;
                 if size <= SHORT_ROW_BYTES {
                     put_value(body, (&value, ty), formats.get(index), zone);
                 }

@@ -75,7 +75,7 @@ impl Delivery {
         if bytes > weir_worker::UNLEASED_ROW_BYTES && !self.is_secured {
             self.row.get_or_insert_with(|| budget.lease()).resize(bytes)?;
         }
-        Ok(bytes as u64)
+        Ok(row.iter().zip(columns).map(|(value, column)| value.printing_fuel(&column.ty)).sum())
     }
 }
 

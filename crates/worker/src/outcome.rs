@@ -7,21 +7,12 @@ use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlSt
 
 /// A row that takes no more than this to send needs no lease.
 pub const UNLEASED_ROW_BYTES: usize = 1 << 20;
-/// The most that is sent as one row.
-const MAX_ROW_BYTES: usize = 128 << 20;
 
 /// About what it takes to encode a row, which can be far more than it does to hold: its columns may share
 /// one value, or be padded. Fails if the row is too wide to send.
 #[inline]
 pub fn encoded_bytes(row: &[Value], columns: &[OutputColumn]) -> Result<usize> {
-    let size = |(index, column): (usize, &OutputColumn)| row[index].printed_size(&column.ty);
-    match columns.iter().enumerate().map(size).sum() {
-        bytes @ ..=MAX_ROW_BYTES => Ok(bytes),
-        _ => {
-            let message = format!("a row may be at most {} MiB", MAX_ROW_BYTES >> 20);
-            Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
-        }
-    }
+    weir_types::printed_row_size(row.iter().zip(columns.iter().map(|column| &column.ty)))
 }
 
 /// The error for a statement that has had some effect, and then failed with `error`. It must not be one

@@ -212,6 +212,7 @@ impl<'a> Writer<'a> {
         {
             return Err(violation::null(table, column, row));
         }
+        weir_types::printed_row_size(row.iter().zip(table.columns.iter().map(|it| &it.ty)))?;
         let context = Context { effects: Some(&self.transaction.scope), ..*self.context };
         for check in &table.checks {
             if check.expr.eval(row, &context)? == Value::Bool(false) {

@@ -12,6 +12,22 @@ use crate::{Error, Result, SqlState, Type, Value};
 /// The longest `name`.
 const NAME_BYTES: usize = 63;
 
+/// About what an element of an array or a document takes to print, if it is not a string or a long number.
+pub(crate) const ELEMENT_BYTES: usize = 16;
+/// The most that a row may take to print.
+const MAX_PRINTED_ROW_BYTES: usize = 128 << 20;
+
+/// The [printed size](Value::printed_size) of a row, unless it is too large to be sent. A table refuses
+/// such a row too, or it could not be backed up.
+pub fn printed_row_size<'a>(row: impl Iterator<Item = (&'a Value, &'a Type)>) -> Result<usize> {
+    let bytes = row.map(|(value, ty)| value.printed_size(ty)).sum();
+    if bytes > MAX_PRINTED_ROW_BYTES {
+        let message = format!("a row may be at most {} MiB", MAX_PRINTED_ROW_BYTES >> 20);
+        return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(bytes)
+}
+
 impl Value {
     /// The value as a column of type `ty` holds it: in range, and rounded or trimmed to the type's
     /// modifier. A string that is too long is cut if `truncate`, and is otherwise an error.
@@ -53,9 +69,25 @@ impl Value {
         }
     }
 
-    /// About how many bytes its text format takes. A long number counts for more, being slow to print.
+    /// About how many bytes its text format takes.
     pub fn printed_size(&self, ty: &Type) -> usize {
-        self.fuel() as usize + self.padding(ty)
+        self.unpadded_size() + self.padding(ty)
+    }
+
+    fn unpadded_size(&self) -> usize {
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Numeric(number) => number.printed_size(),
+            Self::Json(json) => json.printed_size(),
+            Self::Array(all) => all.iter().map(|it| ELEMENT_BYTES + it.unpadded_size()).sum(),
+            _ => 0,
+        }
+    }
+
+    /// About the work of printing it, which for a long number is far more than its size.
+    pub fn printing_fuel(&self, ty: &Type) -> u64 {
+        self.fuel() + self.padding(ty) as u64
     }
 
     /// The spaces that its formats may add: a `character(n)` is held without them.

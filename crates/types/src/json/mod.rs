@@ -170,6 +170,18 @@ impl Json {
         ELEMENT_FUEL + inside
     }
 
+    /// About how many bytes its text takes.
+    pub(crate) fn printed_size(&self) -> usize {
+        let inside = match self {
+            Self::Null | Self::Bool(_) => 0,
+            Self::String(text) => text.len(),
+            Self::Number(number) => number.printed_size(),
+            Self::Array(elements) => elements.iter().map(Self::printed_size).sum(),
+            Self::Object(members) => members.iter().map(|m| m.0.len() + m.1.printed_size()).sum(),
+        };
+        crate::format::ELEMENT_BYTES + inside
+    }
+
     pub(crate) fn rank(&self) -> u8 {
         match self {
             Self::Null => 0,

@@ -136,6 +136,14 @@ impl Numeric {
         }
     }
 
+    /// About how many digits it prints, beyond those of a short number.
+    pub(crate) fn printed_size(&self) -> usize {
+        match &self.0 {
+            Repr::Big { digits, scale } => (digits.bits() as usize / 3).max(usize::from(*scale)),
+            _ => self.scale().into(),
+        }
+    }
+
     /// Orders the kinds of number: -∞, negative, zero, positive, ∞, NaN.
     fn class(&self) -> i64 {
         match self.0 {
