@@ -10,7 +10,8 @@ use std::ops::Range;
 use pg_query::protobuf::{ScanToken, Token};
 use weir_types::{Error, Result, SqlState};
 
-const MAX_TEXT_BYTES: usize = 8 << 20;
+use crate::limits::MAX_TEXT_BYTES;
+
 const MAX_TOKENS: usize = 200_000;
 
 /// A text no longer than this is parsed whole, without being scanned first.

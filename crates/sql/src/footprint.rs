@@ -1,7 +1,7 @@
 //! Guesses how much memory a text will take to parse and bind, in one pass that takes none.
 
 /// The text is copied for the parser and by it, and its literals into the tree and then the plan.
-const TEXT_COPIES: usize = 4;
+pub(crate) const TEXT_COPIES: usize = 4;
 /// What a name or a literal takes with its punctuation, in a tree.
 const TREE_WORD_BYTES: usize = 1400;
 /// What it takes among the later rows of an `INSERT`, which are never all in a tree at once.

@@ -16,7 +16,7 @@ use crate::output::out;
 
 const POLL: Duration = Duration::from_millis(250);
 const PROGRESS: &str = "SELECT id, objects, phase, rows_done, rows_expected, rows_per_second, \
-                        seconds_left FROM weir_migrations";
+                        seconds_left FROM pg_catalog.weir_migrations";
 const HEADLINE_CHARS: usize = 70;
 
 #[derive(clap::Args)]

@@ -511,3 +511,50 @@ fn a_row_whose_copies_in_its_indexes_outgrow_a_message_is_restored() -> Result<(
     assert_eq!(value(client, "SELECT length(body) FROM t WHERE n = 1"), "14000000");
     Ok(())
 }
+
+#[test]
+fn a_row_is_refused_or_can_be_backed_up_and_restored() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE TABLE events (id int PRIMARY KEY, payload jsonb, wide char(10485760)[])",
+        &format!("INSERT INTO events VALUES (1, '[{}]')", ["1e131071"; 24].join(",")),
+        "CREATE TABLE weir_backup (id int PRIMARY KEY)",
+        "CREATE TABLE weir_migrations (name text PRIMARY KEY)",
+        "INSERT INTO weir_migrations VALUES ('first')",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_holds(client, &expected)?;
+    let padded = format!("UPDATE events SET wide = '{{{}}}'", ["a"; 13].join(","));
+    assert_eq!(code(client, &padded), "54000");
+    let columns = Vec::from_iter((0..13).map(|n| format!("ADD c{n} char(10485760) DEFAULT ''")));
+    assert_eq!(code(client, &format!("ALTER TABLE events {}", columns.join(", "))), "54000");
+    Ok(())
+}
+
+#[test]
+fn the_largest_schema_is_restored_on_the_smallest_nodes() -> Result<()> {
+    let least = Options { voters: 1, workers: 1, memory: "128MiB".into(), ..Options::new(WEIR) };
+    let (source, dir) = (Cluster::start(least.clone())?, tempfile::tempdir()?);
+    let client = &mut source.workers[0].connect()?;
+    let (mut tables, mut bytes) = (0, 1 << 19);
+    while bytes > 0 && tables < 40 {
+        let sql = format!(
+            "CREATE TABLE t{tables} (id int PRIMARY KEY); COMMENT ON TABLE t{tables} IS '{}'",
+            "x".repeat(bytes)
+        );
+        match client.batch_execute(&sql) {
+            Ok(()) => tables += 1,
+            Err(error) if error.code().is_some_and(|code| code.code() == "54000") => bytes /= 4,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    let target = Cluster::start(least)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    let count = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'";
+    assert_eq!(value(client, count), tables.to_string());
+    run_all(client, &["DROP TABLE t0"]);
+    Ok(())
+}

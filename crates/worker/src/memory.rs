@@ -98,6 +98,11 @@ impl AdmissionQueue {
         }
     }
 
+    /// The most bytes that can enter at once.
+    pub fn capacity(&self) -> usize {
+        self.bytes
+    }
+
     /// Waits for room for `bytes`. Fails with `53200` if there never could be any, and with `57P03`
     /// if there has been none for long.
     pub async fn enter(&self, bytes: usize) -> Result<Admission> {

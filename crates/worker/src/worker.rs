@@ -115,7 +115,7 @@ impl Worker {
             stream.clone(),
             shards.clone(),
             pins.clone(),
-            shares.statements.clone(),
+            &shares,
             aside.clone(),
         );
         let serving = weir_views::Config {

@@ -6,13 +6,25 @@ use pg_query::protobuf::{
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column};
+use weir_plan::{Catalog, Column, Object};
 use weir_types::{Error, Interval, Result, Type, datetime};
 
 use super::scope::Scope;
 use super::{Binder, type_name};
 use crate::ast::{self, bail, cast, refuse};
 use crate::{Isolation, Parsed, Statement, TransactionModes};
+
+/// The options that only `VACUUM` has, and that are on or off.
+const VACUUM_FLAGS: [&str; 8] = [
+    "disable_page_skipping",
+    "freeze",
+    "full",
+    "only_database_stats",
+    "process_main",
+    "process_toast",
+    "skip_database_stats",
+    "truncate",
+];
 
 pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Statement> {
     Ok(match node {
@@ -49,7 +61,7 @@ pub(super) fn bind(node: &NodeEnum, text: &str, catalog: &Catalog) -> Result<Sta
             Statement::Close(Some(close.portalname.clone()).filter(|name| !name.is_empty()))
         }
         NodeEnum::ConstraintsSetStmt(set) => {
-            let name = |node: &Node| Ok(super::relation_name(cast!(node, RangeVar))?.to_owned());
+            let name = |node: &Node| Ok(super::name_in_public(cast!(node, RangeVar))?.to_owned());
             let names = set.constraints.iter().map(name).collect::<Result<_>>()?;
             Statement::SetConstraints { names, deferred: set.deferred }
         }
@@ -153,12 +165,38 @@ fn set(set: &VariableSetStmt) -> Result<Statement> {
 impl Binder<'_> {
     /// Weir keeps no dead rows and no statistics, so there are only the names to check.
     pub(super) fn vacuum(&self, vacuum: &VacuumStmt) -> Result<Statement> {
-        for relation in &vacuum.rels {
-            self.object(
-                cast!(relation, VacuumRelation).relation.as_ref().ok_or_else(ast::malformed)?,
-            )?;
+        let verb = if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" };
+        let mut analyzes = !vacuum.is_vacuumcmd;
+        for option in &vacuum.options {
+            let option = cast!(option, DefElem);
+            match (verb, option.defname.as_str()) {
+                (_, "verbose" | "skip_locked") => _ = ast::option_flag(option)?,
+                ("VACUUM", "analyze") => analyzes = ast::option_flag(option)?,
+                ("VACUUM", name) if VACUUM_FLAGS.contains(&name) => _ = ast::option_flag(option)?,
+                (_, "buffer_usage_limit") | ("VACUUM", "index_cleanup" | "parallel") => {}
+                (_, name) => bail!(SYNTAX_ERROR, "unrecognized {verb} option \"{name}\""),
+            }
         }
-        Ok(Statement::Nothing(if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" }))
+        for relation in &vacuum.rels {
+            let relation = cast!(relation, VacuumRelation);
+            let object = self.object(relation.relation.as_ref().ok_or_else(ast::malformed)?)?;
+            for name in ast::names(&relation.va_cols)? {
+                refuse(!analyzes, "a list of columns without ANALYZE")?;
+                let exists = match object {
+                    Object::Table(table) => table.column_named(name).is_some(),
+                    Object::View(view) => view.query.columns.iter().any(|it| it.name == name),
+                    Object::Index(_) | Object::Sequence(_) => true,
+                };
+                if !exists {
+                    let of = object.name();
+                    bail!(
+                        UNDEFINED_COLUMN,
+                        "column \"{name}\" of relation \"{of}\" does not exist"
+                    );
+                }
+            }
+        }
+        Ok(Statement::Nothing(verb))
     }
 
     pub(super) fn explain(&mut self, explain: &ExplainStmt, parsed: &Parsed) -> Result<Statement> {

@@ -7,7 +7,9 @@
 
 use std::borrow::Cow;
 
-use pg_query::protobuf::{Alias, LimitOption, ResTarget, SelectStmt, SetOperation};
+use pg_query::protobuf::{
+    Alias, LimitOption, ResTarget, ScanToken, SelectStmt, SetOperation, Token, a_const,
+};
 use pg_query::{DeparseOptions, Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, Definition, Names, Object, ObjectId, Plan, Query, Table, View};
@@ -46,6 +48,14 @@ pub(crate) fn default(
     Binder::for_text(text, catalog).define(text, |binder, node| binder.default(node, column))
 }
 
+/// Whether an expression is only a string, whose type comes from where it is put.
+pub(crate) fn is_untyped(definition: &Definition) -> Result<bool> {
+    let select = NodeEnum::SelectStmt(Box::new(crate::parse::query(&definition.sql)?));
+    let select = Node { node: Some(select) };
+    Ok(matches!(ast::node(expression(&select)?)?, NodeEnum::AConst(constant)
+        if matches!(constant.val, Some(a_const::Val::Sval(_)))))
+}
+
 /// A `CHECK` on the rows of `table`.
 pub(crate) fn check(text: Text, table: &Table, catalog: &Catalog) -> Result<(Expr, Definition)> {
     Binder::for_text(text, catalog).define(text, |binder, node| {
@@ -77,6 +87,52 @@ pub(crate) fn view(
 ) -> Result<(ViewQuery, Definition)> {
     Binder::for_text(text, catalog)
         .define(text, |binder, node| binder.view_query(node, materialized))
+}
+
+/// The query of a view that `statement` makes, with a text that is sure to mean the same.
+///
+/// Writing a tree back as text is not exact: it drops the quotes of a window's name, for one. The
+/// query is then kept in the statement's own words, which are less tidy.
+pub(crate) fn new_view(
+    (node, statement): (&Node, &str),
+    zone: &Zone,
+    materialized: bool,
+    catalog: &Catalog,
+) -> Result<(ViewQuery, Definition)> {
+    let (bound, mut definition) = view(Text::New(node, zone), materialized, catalog)?;
+    let again = |definition: &Definition| view(Text::Kept(definition), materialized, catalog);
+    if !again(&definition).is_ok_and(|(again, _)| again.query == bound.query) {
+        definition.sql = query_as_written(statement)?;
+        again(&definition)?;
+    }
+    Ok((bound, definition))
+}
+
+/// What follows the `AS` of a `CREATE VIEW`, on one line, and with its names as the catalog spells them.
+fn query_as_written(statement: &str) -> Result<String> {
+    let mut tokens = pg_query::scan_tokens(statement).map_err(|_| ast::malformed())?;
+    tokens.retain(|it| !matches!(it.token(), Token::SqlComment | Token::CComment | Token::Ascii59));
+    if let [.., with, data] = &tokens[..]
+        && (with.token(), data.token()) == (Token::With, Token::DataP)
+    {
+        tokens.truncate(tokens.len() - 2);
+    }
+    // After a dot or an equals sign, even a reserved word is a name.
+    let is_start = |pair: &[ScanToken]| {
+        pair[1].token() == Token::As && !matches!(pair[0].token(), Token::Ascii46 | Token::Ascii61)
+    };
+    let start = tokens.windows(2).position(is_start).ok_or_else(ast::malformed)? + 2;
+    let words = tokens[start..].iter().map(|token| {
+        let word = &statement[token.start as usize..token.end as usize];
+        let is_bare = token.keyword_kind > 0 || token.token() == Token::Ident;
+        match token.token() {
+            // Whoever asks what a definition relies on looks for this word, in capitals.
+            Token::Natural => word.to_ascii_uppercase(),
+            _ if is_bare && !word.starts_with('"') => word.to_ascii_lowercase(),
+            _ => word.to_owned(),
+        }
+    });
+    Ok(Vec::from_iter(words).join(" "))
 }
 
 impl<'a> Binder<'a> {

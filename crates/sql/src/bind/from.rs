@@ -13,6 +13,7 @@ use super::deferred::Stage;
 use super::order::Order;
 use super::query::Rows;
 use super::scope::{Relation, Scope};
+use crate::SystemTable;
 use crate::ast::{self, bail, cast, refuse};
 
 /// Rows to read, and the names of their columns.
@@ -39,8 +40,18 @@ impl Source {
     }
 }
 
-/// The name of a relation without its schema, which must be `public`.
+/// The name of the user's relation that `relation` means. As in a read, PostgreSQL's catalogs come first.
 pub(crate) fn relation_name(relation: &RangeVar) -> Result<&str> {
+    let name = name_in_public(relation)?;
+    if relation.schemaname.is_empty() && SystemTable::hides(name) {
+        return Err(Error::unsupported(format!("this use of the relation pg_catalog.{name}"))
+            .with_hint(format!("A relation of your own by that name is public.{name}.")));
+    }
+    Ok(name)
+}
+
+/// The name of a relation without its schema, which must be `public`.
+pub(crate) fn name_in_public(relation: &RangeVar) -> Result<&str> {
     refuse(!matches!(&*relation.catalogname, "" | "weir"), "a reference to another database")?;
     match relation.schemaname.as_str() {
         "" | "public" => Ok(&relation.relname),
@@ -49,6 +60,23 @@ pub(crate) fn relation_name(relation: &RangeVar) -> Result<&str> {
         }
         schema => bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"),
     }
+}
+
+/// Fails unless `FOR UPDATE OF` names only relations of the `FROM` clause. Nothing is locked.
+pub(super) fn check_locked(clauses: &[Node], scope: &Scope) -> Result<()> {
+    for clause in clauses {
+        for relation in &cast!(clause, LockingClause).locked_rels {
+            let RangeVar { schemaname, relname: name, .. } = cast!(relation, RangeVar);
+            if !schemaname.is_empty() {
+                bail!(SYNTAX_ERROR, "FOR UPDATE must specify unqualified relation names");
+            }
+            if scope.relation(name).is_none() {
+                let problem = "in FOR UPDATE clause not found in FROM clause";
+                bail!(UNDEFINED_TABLE, "relation \"{name}\" {problem}");
+            }
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Binder<'a> {
@@ -89,9 +117,14 @@ impl<'a> Binder<'a> {
         result
     }
 
+    /// The user's relation that a statement changes or maintains.
     pub(super) fn object(&self, relation: &RangeVar) -> Result<&'a Object> {
+        self.lookup(relation, relation_name(relation))
+    }
+
+    fn lookup(&self, relation: &RangeVar, own_name: Result<&str>) -> Result<&'a Object> {
         let (schema, name) = (&relation.schemaname, &relation.relname);
-        let found = match relation_name(relation) {
+        let found = match own_name {
             Err(error) if error.code == SqlState::INVALID_SCHEMA_NAME => None,
             name => self.named(name?),
         };
@@ -141,7 +174,7 @@ impl<'a> Binder<'a> {
         if let Some(source) = self.system_item(relation)? {
             return Ok(source);
         }
-        let object = self.object(relation)?;
+        let object = self.lookup(relation, name_in_public(relation))?;
         self.uses.insert(object.id());
         match object {
             Object::Table(table) => self.table_item(table, relation),

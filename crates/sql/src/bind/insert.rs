@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pg_query::protobuf::{
     InferClause, InsertStmt, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
+    SortByDir, SortByNulls,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
@@ -251,6 +252,11 @@ impl Binder<'_> {
             let element = cast!(element, IndexElem);
             let plain = element.collation.is_empty() && element.opclass.is_empty();
             refuse(element.expr.is_some() || !plain, "an expression in the target of ON CONFLICT")?;
+            if element.ordering() != SortByDir::SortbyDefault
+                || element.nulls_ordering() != SortByNulls::SortbyNullsDefault
+            {
+                bail!(INVALID_COLUMN_REFERENCE, "ASC/DESC is not allowed in ON CONFLICT clause");
+            }
             let Some(column) = table.column_named(&element.name) else {
                 bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
             };

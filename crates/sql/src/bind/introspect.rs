@@ -68,6 +68,12 @@ impl Binder<'_> {
     /// The system table that `relation` names, if it names one.
     pub(super) fn system_item(&mut self, relation: &RangeVar) -> Result<Option<Source>> {
         let name = &relation.relname;
+        if relation.schemaname.is_empty()
+            && self.named(name).is_some()
+            && (!SystemTable::hides(name) || self.searches_public_first()?)
+        {
+            return Ok(None);
+        }
         let table = SystemTable::named(&relation.schemaname, name);
         // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
         let private = table.filter(|table| table.is_for_operators());
@@ -88,6 +94,16 @@ impl Binder<'_> {
         self.may_introspect(name)?;
         let named = Relation::new(name, columns).aliased(relation.alias.as_ref())?;
         Ok(Some(Source::new(plan, Scope::of(named))))
+    }
+
+    /// Whether the session's `search_path` has `pg_catalog` after `public`. Left out, it comes first.
+    fn searches_public_first(&mut self) -> Result<bool> {
+        if self.environment.is_none() {
+            return Ok(false);
+        }
+        let path = self.session()?.setting("search_path").unwrap_or_default();
+        let place = |name| path.split(',').position(|it| it.trim().trim_matches('"') == name);
+        Ok(place("pg_catalog") > place("public"))
     }
 
     fn may_introspect(&self, name: &str) -> Result<()> {
@@ -231,7 +247,13 @@ impl Binder<'_> {
         let mut spellings = Vec::new();
         for (oid, schema, name) in self.named_objects(ty) {
             spellings.extend(schema.map(|schema| (vec![schema.name().into(), name.into()], oid)));
-            if schema != Some(Schema::Information) {
+            let is_visible = match schema {
+                Some(Schema::Information) => false,
+                Some(Schema::Public) => !SystemTable::hides(name),
+                Some(Schema::Catalog) => SystemTable::hides(name) || self.named(name).is_none(),
+                None => true,
+            };
+            if is_visible {
                 spellings.push((vec![Value::text(name)], oid));
             }
         }

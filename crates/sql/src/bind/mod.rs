@@ -42,8 +42,10 @@ use weir_types::{Result, Type, ViewId};
 use self::chain::Step;
 pub use self::control::Arguments;
 use self::deferred::Deferred;
-pub(crate) use self::definition::{Text, ViewQuery, check, default, predicate, view};
-pub(crate) use self::from::relation_name;
+pub(crate) use self::definition::{
+    Text, ViewQuery, check, default, is_untyped, new_view, predicate, view,
+};
+pub(crate) use self::from::{name_in_public, relation_name};
 use self::name::Headings;
 use self::order::Order;
 use self::query::Cte;

@@ -130,7 +130,7 @@ impl Scope {
         self.relations.iter().flat_map(|relation| relation.tables.iter().copied())
     }
 
-    fn relation(&self, name: &str) -> Option<&Relation> {
+    pub fn relation(&self, name: &str) -> Option<&Relation> {
         self.relations.iter().find(|relation| !name.is_empty() && relation.name == name)
     }
 
@@ -215,9 +215,9 @@ impl Binder<'_> {
         // In PostgreSQL the document would follow the change, whereas `*` would not.
         if relation.is_outdated {
             return Err(Error::unsupported(
-                "a change to the columns of a row that a view takes whole",
+                "a change to the columns of a row that a view or a constraint takes whole",
             )
-            .with_hint("Drop the view first, or have it list its columns."));
+            .with_hint("Drop that first, or have it list its columns."));
         }
         let key = relation.fields.iter().find(|field| relation.key.contains(&field.column));
         let exists = match key {

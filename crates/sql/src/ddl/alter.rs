@@ -6,8 +6,8 @@ use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
 };
 use weir_expr::Context;
-use weir_plan::{Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
-use weir_types::{Error, Result, SqlState};
+use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
+use weir_types::{Error, Result, SqlState, TableId};
 
 use super::constraint::Declared;
 use super::dependents::views_on_column;
@@ -16,6 +16,29 @@ use super::editor::{Editor, column_of, kind_of, subject, wrong_kind};
 use super::table::check_width;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
+use crate::limits::MAX_MISSING_BYTES;
+
+/// As in PostgreSQL, the parts of one statement run in this order, and as written only within a pass.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drop,
+    ChangeType,
+    AddColumn,
+    Rest,
+}
+
+impl Pass {
+    fn of(command: &AlterTableCmd) -> Pass {
+        use AlterTableType::*;
+        match command.subtype() {
+            AtDropColumn | AtDropNotNull | AtDropConstraint => Pass::Drop,
+            AtColumnDefault if command.def.is_none() => Pass::Drop,
+            AtAlterColumnType => Pass::ChangeType,
+            AtAddColumn => Pass::AddColumn,
+            _ => Pass::Rest,
+        }
+    }
+}
 
 impl Editor {
     pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
@@ -26,19 +49,33 @@ impl Editor {
             Ok(other) => return Err(wrong_kind(other.name(), "table")),
             Err(missing) => return self.skip(alter.missing_ok, missing),
         };
+        let mut commands = Vec::new();
         for command in &alter.cmds {
-            self.alter(&self.table(id), cast!(command, AlterTableCmd))?;
+            commands.push(&**cast!(command, AlterTableCmd));
         }
-        Ok(())
+        commands.sort_by_key(|command| Pass::of(command));
+        // A constraint may name any of the new columns, and a foreign key any of the new keys.
+        let mut constraints = Vec::new();
+        for command in commands {
+            self.alter(&self.table(id), command, &mut constraints)?;
+        }
+        self.add_constraints(id, constraints)
     }
 
-    fn alter(&mut self, table: &Table, command: &AlterTableCmd) -> Result<()> {
+    /// Runs `command`, but for the `constraints` that it asks for.
+    fn alter<'a>(
+        &mut self,
+        table: &Table,
+        command: &'a AlterTableCmd,
+        constraints: &mut Vec<Declared<'a>>,
+    ) -> Result<()> {
         use AlterTableType::*;
         let column = || column_of(table, &command.name);
         let definition = || ast::required(&command.def);
         match command.subtype() {
             AtAddColumn => {
-                self.append(table, cast!(definition()?, ColumnDef), command.missing_ok)?;
+                let column = cast!(definition()?, ColumnDef);
+                constraints.extend(self.append(table, column, command.missing_ok)?);
             }
             AtDropColumn => match column() {
                 Ok(column) => self.drop_column(table, column, command.behavior())?,
@@ -64,8 +101,7 @@ impl Editor {
             }
             AtAlterColumnType => self.widen(table, column()?, cast!(definition()?, ColumnDef))?,
             AtAddConstraint => {
-                let declared = Declared::on_table(cast!(definition()?, Constraint));
-                self.add_constraints(table.id, vec![declared])?;
+                constraints.push(Declared::on_table(cast!(definition()?, Constraint)));
             }
             AtDropConstraint => self.drop_constraint(table, command)?,
             other => return Err(Error::unsupported(spelling(other))),
@@ -74,9 +110,15 @@ impl Editor {
     }
 
     /// Adds a column to a table that may have rows. They read it as its default's present value.
-    fn append(&mut self, table: &Table, column: &ColumnDef, if_not_exists: bool) -> Result<()> {
+    /// Gives the column's constraints, which are yet to be added.
+    fn append<'a>(
+        &mut self,
+        table: &Table,
+        column: &'a ColumnDef,
+        if_not_exists: bool,
+    ) -> Result<Vec<Declared<'a>>> {
         if let Err(taken) = check_free(table, &column.colname) {
-            return self.skip(if_not_exists, taken);
+            return self.skip(if_not_exists, taken).map(|()| Vec::new());
         }
         let end = table.columns.len();
         let mut constraints = self.add_to_old_rows(table, end, column)?;
@@ -89,7 +131,7 @@ impl Editor {
         }
         check_width(&self.table(table.id))?;
         self.check_whole_rows(table)?;
-        self.add_constraints(table.id, constraints)
+        Ok(constraints)
     }
 
     /// Puts `column` in the place `number`, and returns its constraints.
@@ -104,12 +146,14 @@ impl Editor {
             refuse(default.is_volatile(), "adding a column whose default differs for each row")?;
             let missing = default.eval(&[], &Context { now: self.now, ..Context::default() })?;
             self.edit_table(table.id, |table| table.columns[number].missing = missing);
+            check_missing_values(&self.table(table.id))?;
         }
         Ok(constraints)
     }
 
-    /// Fails if a view makes documents of whole rows of `table`, whose columns have just changed.
+    /// Fails if a view or a constraint makes documents of whole rows of `table`, whose columns have just changed.
     fn check_whole_rows(&self, table: &Table) -> Result<()> {
+        check_row_conditions(table.id, &self.catalog)?;
         // Binding is costly.
         let may_take_rows = |view: &&Arc<View>| {
             view.uses.contains(&ObjectId::Table(table.id)) && view.definition.may_take_whole_rows()
@@ -124,7 +168,12 @@ impl Editor {
     fn drop_column(&mut self, table: &Table, number: usize, behavior: DropBehavior) -> Result<()> {
         let in_key = self.catalog.primary_key(table).columns.contains(&number);
         refuse(in_key, "dropping a column of the primary key")?;
-        let views = views_on_column(&self.catalog, table.id, number);
+        let mut without = Table::clone(table);
+        without.columns[number] = table.columns[number].placeholder();
+        let mut after = self.catalog.clone();
+        after.apply(&[without.into()]);
+        check_row_conditions(table.id, &after)?;
+        let views = views_on_column(&self.catalog, &after, table.id, number);
         let mut dependents = self.dependents_of_parts(table.id, Some(number));
         // The column's own default and foreign keys go with it anyway, even if they refer to it too.
         let own_keys = table.foreign_keys.iter().filter(|key| key.columns.contains(&number));
@@ -243,6 +292,19 @@ impl Editor {
     }
 }
 
+/// Fails if a check or an index's predicate takes the whole row of a table whose columns have changed.
+fn check_row_conditions(id: TableId, catalog: &Catalog) -> Result<()> {
+    let table = catalog.table(id).expect("the table is in the catalog");
+    let checks = table.checks.iter().map(|check| (&check.name, &check.definition));
+    let indexes = catalog.indexes_of(id).iter();
+    let predicates = indexes.filter_map(|it| Some((&it.name, &it.partial.as_ref()?.definition)));
+    for (name, definition) in checks.chain(predicates).filter(|(_, it)| it.may_take_whole_rows()) {
+        bind::check(Text::Kept(definition), table, catalog)
+            .map_err(|error| error.with_detail(format!("The condition of {name} does.")))?;
+    }
+    Ok(())
+}
+
 /// The edit that gives `object` another name.
 fn renamed(object: Object, name: String) -> Edit {
     match object {
@@ -294,6 +356,17 @@ fn spelling(action: AlterTableType) -> String {
         _ => return "this form of ALTER TABLE".to_owned(),
     };
     format!("ALTER TABLE ... {words}")
+}
+
+/// Old rows grow by the values of added columns without being written, and must still fit in a message.
+fn check_missing_values(table: &Table) -> Result<()> {
+    let sizes = table.visible_columns().map(|(_, column)| column.missing.printed_size(&column.ty));
+    if sizes.sum::<usize>() <= MAX_MISSING_BYTES {
+        return Ok(());
+    }
+    let limit = MAX_MISSING_BYTES >> 20;
+    let message = format!("the defaults of a table's added columns may take at most {limit} MiB");
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 fn check_free(table: &Table, name: &str) -> Result<()> {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use weir_plan::{Catalog, ObjectId, View};
 use weir_types::TableId;
 
+use crate::bind::{self, Text};
 use crate::optimize::columns_read;
 
 /// The views that use `id`, directly or not. Each comes after all that it uses.
@@ -24,13 +25,26 @@ pub(super) fn views_above(catalog: &Catalog, id: ObjectId) -> Vec<Arc<View>> {
     views
 }
 
-/// The views that read a column, and those above them. Each comes after all that it uses.
-pub(super) fn views_on_column(catalog: &Catalog, table: TableId, column: usize) -> Vec<Arc<View>> {
+/// The views that a change of a column affects, and those above them. Each comes after all that it uses.
+///
+/// Those are the views that read it, and those whose text means nothing in the catalog `after` the
+/// change. The optimizer may have left the column out, but a reader in another zone binds the text.
+pub(super) fn views_on_column(
+    catalog: &Catalog,
+    after: &Catalog,
+    table: TableId,
+    column: usize,
+) -> Vec<Arc<View>> {
+    let is_broken = |view: &View| {
+        view.uses.contains(&ObjectId::Table(table))
+            && bind::view(Text::Kept(&view.definition), view.materialized, after).is_err()
+    };
     let mut found = BTreeSet::new();
     let mut views = views_above(catalog, ObjectId::Table(table));
     views.retain(|view| {
         let affected = view.uses.iter().any(|used| found.contains(used))
-            || columns_read(&view.query.plan).contains(&(table, column));
+            || columns_read(&view.query.plan).contains(&(table, column))
+            || is_broken(view);
         affected && found.insert(ObjectId::View(view.id))
     });
     views

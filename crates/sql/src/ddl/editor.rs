@@ -146,10 +146,15 @@ pub(super) fn name_parts<'a>(table: &'a Table, columns: &[usize]) -> Vec<&'a str
 
 /// The name of the relation that a statement is about.
 pub(super) fn subject(relation: Option<&RangeVar>) -> Result<&str> {
+    bind::relation_name(relation.ok_or_else(crate::ast::malformed)?)
+}
+
+/// The name of the relation that a statement makes.
+pub(super) fn new_name(relation: Option<&RangeVar>) -> Result<&str> {
     let relation = relation.ok_or_else(crate::ast::malformed)?;
     refuse(relation.relpersistence == "t", "TEMPORARY")?;
     refuse(relation.relpersistence == "u", "UNLOGGED")?;
-    bind::relation_name(relation)
+    bind::name_in_public(relation)
 }
 
 pub(super) fn column_of(table: &Table, name: &str) -> Result<usize> {

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use pg_query::Node;
-use pg_query::protobuf::{IndexElem, IndexStmt};
+use pg_query::protobuf::{IndexElem, IndexStmt, SortByDir, SortByNulls};
+use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Definition, Index, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, name_parts, subject, wrong_kind};
-use crate::ast::{self, cast, refuse};
+use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 
 impl Editor {
@@ -22,8 +22,10 @@ impl Editor {
         refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         refuse(!create.options.is_empty(), "a storage parameter")?;
         refuse(!create.table_space.is_empty(), "TABLESPACE")?;
+        check_method(create)?;
         let relation = self.relation(subject(create.relation.as_ref())?)?;
         let columns = column_names(&create.index_params)?;
+        check_classes(&create.index_params, &relation)?;
         let name = match create.idxname.as_str() {
             "" => self.choose_name(&[&[relation.name()], &columns[..]].concat(), "idx"),
             name => name.to_owned(),
@@ -142,6 +144,53 @@ pub fn unused(catalog: &Catalog, wanted: impl Fn(IndexId) -> bool) -> Vec<Object
         .map(|index| ObjectId::Index(index.id))
         .chain(tables.iter().copied().map(ObjectId::Table))
         .collect()
+}
+
+/// Whether an index's column is given a direction or a place for NULL.
+fn is_ordered(element: &Node) -> bool {
+    matches!(&element.node, Some(NodeEnum::IndexElem(element))
+        if element.ordering() != SortByDir::SortbyDefault
+            || element.nulls_ordering() != SortByNulls::SortbyNullsDefault)
+}
+
+/// An ordered index does all that a hash index would. What that cannot do is refused all the same.
+fn check_method(create: &IndexStmt) -> Result<()> {
+    if create.index_including_params.iter().any(is_ordered) {
+        bail!(INVALID_OBJECT_DEFINITION, "including column does not support ASC/DESC options");
+    }
+    let features = [
+        (create.unique, "unique indexes"),
+        (!create.index_including_params.is_empty(), "included columns"),
+        (create.index_params.len() > 1, "multicolumn indexes"),
+        (create.index_params.iter().any(is_ordered), "ASC/DESC options"),
+    ];
+    match features.iter().find(|(is_used, _)| *is_used && create.access_method == "hash") {
+        Some((_, what)) => {
+            bail!(FEATURE_NOT_SUPPORTED, "access method \"hash\" does not support {what}")
+        }
+        None => Ok(()),
+    }
+}
+
+/// The only operator classes are those for patterns, which take text.
+fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
+    for element in elements {
+        let element: &IndexElem = cast!(element, IndexElem);
+        let ty = match relation {
+            Object::Table(table) => table.column_named(&element.name).map(|c| &table.columns[c].ty),
+            Object::View(view) => {
+                view.query.columns.iter().find(|it| it.name == element.name).map(|it| &it.ty)
+            }
+            Object::Index(_) | Object::Sequence(_) => None,
+        };
+        if let ([class], Some(ty)) = (&ast::names(&element.opclass)?[..], ty)
+            && !matches!(ty, Type::Text | Type::Varchar(_))
+        {
+            let ty = ty.base();
+            bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
+        }
+    }
+    Ok(())
 }
 
 /// The columns of an index. Their directions change no result, and are not kept.

@@ -15,6 +15,7 @@ mod renew;
 mod restore;
 mod role;
 mod sequence;
+mod size;
 mod table;
 mod view;
 mod widen;
@@ -34,6 +35,7 @@ pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::{MARKER as RESTORE_MARKER, fence_of, image, superseded};
+pub use self::size::check_size;
 pub use self::view::learn;
 pub use self::widen::widens;
 
@@ -47,6 +49,8 @@ pub struct Ddl {
     tag: &'static str,
     /// Whether it said `OR REPLACE`, which for a materialized view the tree cannot tell.
     replace: bool,
+    /// Its text, if it makes a view.
+    view_text: Arc<str>,
     /// The time zone of the session that sent it.
     zone: Zone,
 }
@@ -87,7 +91,9 @@ impl Ddl {
             _ => return None,
         };
         let replace = !or_replace(text).is_empty();
-        Some(Ddl { node: Arc::new(node.clone()), tag, replace, zone: zone.clone() })
+        let is_view = matches!(node, NodeEnum::ViewStmt(_) | NodeEnum::CreateTableAsStmt(_));
+        let view_text = if is_view { text } else { "" }.into();
+        Some(Ddl { node: Arc::new(node.clone()), tag, replace, view_text, zone: zone.clone() })
     }
 
     /// The command tag that reports its success.
@@ -127,8 +133,10 @@ impl Ddl {
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
             NodeEnum::IndexStmt(create) => editor.create_index(create),
-            NodeEnum::ViewStmt(create) => editor.create_view(create),
-            NodeEnum::CreateTableAsStmt(create) => editor.create_materialized(create, self.replace),
+            NodeEnum::ViewStmt(create) => editor.create_view(create, &self.view_text),
+            NodeEnum::CreateTableAsStmt(create) => {
+                editor.create_materialized(create, &self.view_text, self.replace)
+            }
             NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh),
             NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter),
             NodeEnum::RenameStmt(rename) => editor.rename(rename),

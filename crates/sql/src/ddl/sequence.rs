@@ -1,18 +1,20 @@
 //! Sequences: those made by name, and those behind serial and identity columns.
 
+use std::collections::BTreeSet;
+
 use pg_query::Node;
 use pg_query::protobuf::{CreateSeqStmt, DefElem};
 use weir_expr::Expr;
 use weir_plan::{Catalog, Column, Sequence, Table};
 use weir_types::{Error, Result, SequenceId, SqlState, Type};
 
-use super::editor::{Editor, subject};
+use super::editor::{Editor, new_name};
 use crate::ast::{self, cast, refuse};
 use crate::bind;
 
 impl Editor {
     pub(super) fn create_sequence(&mut self, create: &CreateSeqStmt) -> Result<()> {
-        let name = subject(create.sequence.as_ref())?;
+        let name = new_name(create.sequence.as_ref())?;
         if self.claim(name, create.if_not_exists)? {
             let id = SequenceId(self.fresh_id());
             self.put(define(id, name.to_owned(), Type::Int8, &create.options, &self.catalog)?);
@@ -45,8 +47,12 @@ fn define(
     catalog: &Catalog,
 ) -> Result<Sequence> {
     let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
+    let mut given = BTreeSet::new();
     for option in options {
         let option: &DefElem = cast!(option, DefElem);
+        if !given.insert(&option.defname) {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "conflicting or redundant options"));
+        }
         match option.defname.as_str() {
             "as" => ty = bind::type_name(cast!(ast::required(&option.arg)?, TypeName), catalog)?,
             "start" => start = number(option)?,
@@ -54,6 +60,9 @@ fn define(
             "minvalue" => min = number(option)?,
             "maxvalue" => max = number(option)?,
             // Values are always reserved in blocks, which is all that CACHE asks for.
+            "cache" if let Some(size @ ..=0) = number(option)? => {
+                return Err(invalid(format!("CACHE ({size}) must be greater than zero")));
+            }
             "cache" => {}
             "cycle" => refuse(ast::option_flag(option)?, "a sequence with CYCLE")?,
             other => return Err(Error::unsupported(format!("the sequence option {other}"))),

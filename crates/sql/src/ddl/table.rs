@@ -6,8 +6,8 @@ use weir_plan::{Catalog, Column, Identity, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
 use super::constraint::Declared;
-use super::editor::{Editor, subject};
-use crate::ast::{self, cast, refuse};
+use super::editor::{Editor, new_name};
+use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 
 /// PostgreSQL's limit, which also counts dropped columns.
@@ -15,7 +15,7 @@ const MAX_COLUMNS: usize = 1600;
 
 impl Editor {
     pub(super) fn create_table(&mut self, create: &CreateStmt) -> Result<()> {
-        let name = subject(create.relation.as_ref())?;
+        let name = new_name(create.relation.as_ref())?;
         refuse(create.partspec.is_some() || create.partbound.is_some(), "table partitioning")?;
         refuse(!create.inh_relations.is_empty(), "INHERITS")?;
         refuse(create.of_typename.is_some(), "a typed table")?;
@@ -71,6 +71,7 @@ impl Editor {
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
         let ty = serial.clone().map_or_else(|| column_type(type_name, &self.catalog), Ok)?;
+        check_collation(definition, &ty)?;
         let mut column = Column::new(&definition.colname, ty);
         column.precision = bind::time_precision(type_name);
         if serial.is_some() {
@@ -123,7 +124,6 @@ impl Editor {
 }
 
 fn check_new_column(table: &Table, definition: &ColumnDef) -> Result<()> {
-    check_collation(definition)?;
     refuse(!definition.compression.is_empty(), "COMPRESSION")?;
     refuse(!definition.storage_name.is_empty(), "STORAGE")?;
     refuse(!definition.fdwoptions.is_empty(), "OPTIONS on a column")?;
@@ -141,10 +141,14 @@ pub(super) fn check_width(table: &Table) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn check_collation(definition: &ColumnDef) -> Result<()> {
+pub(super) fn check_collation(definition: &ColumnDef, ty: &Type) -> Result<()> {
     let Some(clause) = &definition.coll_clause else { return Ok(()) };
     let name = ast::builtin_name(&clause.collname)?;
-    refuse(!matches!(name, "C" | "POSIX" | "default"), "a collation other than \"C\"")
+    refuse(!matches!(name, "C" | "POSIX" | "default"), "a collation other than \"C\"")?;
+    match ty.element().unwrap_or(ty) {
+        Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name => Ok(()),
+        _ => bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", ty.base()),
+    }
 }
 
 pub(super) fn duplicate_column(name: &str) -> Error {

@@ -15,7 +15,7 @@ use weir_types::{Error, ReaderId, Result, SqlState, ViewId};
 
 use super::Advise;
 use super::dependents::views_above;
-use super::editor::{Editor, describe, subject, wrong_kind};
+use super::editor::{Editor, describe, new_name, subject, wrong_kind};
 use super::index::{check_key_types, numbers};
 use super::table::duplicate_column;
 use crate::ast::{self, bail, cast, refuse};
@@ -27,6 +27,8 @@ struct Request<'a> {
     name: &'a str,
     aliases: &'a [Node],
     query: &'a Node,
+    /// The text of the whole statement.
+    statement: &'a str,
     /// The key's columns, for a materialized view.
     key: Option<Vec<String>>,
     zone: Zone,
@@ -35,13 +37,14 @@ struct Request<'a> {
 }
 
 impl Editor {
-    pub(super) fn create_view(&mut self, create: &ViewStmt) -> Result<()> {
+    pub(super) fn create_view(&mut self, create: &ViewStmt, statement: &str) -> Result<()> {
         refuse(!create.options.is_empty(), "an option on a plain view")?;
         refuse(create.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
         self.define(Request {
-            name: subject(create.view.as_ref())?,
+            name: new_name(create.view.as_ref())?,
             aliases: &create.aliases,
             query: ast::required(&create.query)?,
+            statement,
             key: None,
             zone: self.zone.clone(),
             replace: create.replace,
@@ -52,6 +55,7 @@ impl Editor {
     pub(super) fn create_materialized(
         &mut self,
         create: &CreateTableAsStmt,
+        statement: &str,
         replace: bool,
     ) -> Result<()> {
         refuse(create.objtype() != ObjectType::ObjectMatview, "CREATE TABLE AS")?;
@@ -61,9 +65,10 @@ impl Editor {
         refuse(!into.access_method.is_empty(), "a table access method")?;
         let Options { key, zone } = options(&into.options)?;
         self.define(Request {
-            name: subject(into.rel.as_ref())?,
+            name: new_name(into.rel.as_ref())?,
             aliases: &into.col_names,
             query: ast::required(&create.query)?,
+            statement,
             key: Some(key.unwrap_or_default()),
             zone: zone.unwrap_or_else(|| self.zone.clone()),
             replace,
@@ -89,9 +94,9 @@ impl Editor {
             None if self.claim(name, request.if_not_exists)? => None,
             None => return Ok(()),
         };
-        let text = Text::New(request.query, &request.zone);
+        let source = (request.query, request.statement);
         let (ViewQuery { mut query, key_origins, uses }, definition) =
-            bind::view(text, key.is_some(), &self.catalog)?;
+            bind::new_view(source, &request.zone, key.is_some(), &self.catalog)?;
         name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),
@@ -329,7 +334,10 @@ fn options(nodes: &[Node]) -> Result<Options> {
             Some(pg_query::NodeEnum::TypeName(word)) => Ok(ast::names(&word.names)?.join(".")),
             _ => ast::option_text(option),
         };
-        let name = option.defname.as_str();
+        let (space, name) = (&option.defnamespace, option.defname.as_str());
+        if !space.is_empty() {
+            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        }
         let is_repeated = match name {
             "key" => options.key.replace(key_columns(&value()?)).is_some(),
             "timezone" => options.zone.replace(Zone::of_session(&value()?)?).is_some(),

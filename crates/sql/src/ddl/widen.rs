@@ -4,8 +4,9 @@
 //! again: its default, checks, index predicates and views. If any of them cannot be, nothing changes.
 
 use pg_query::protobuf::ColumnDef;
-use weir_plan::{Index, Partial, Sequence, Table};
-use weir_types::{Error, IndexId, Result, TableId, Type};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Definition, Index, Partial, Sequence, Table};
+use weir_types::{Error, IndexId, Result, TableId, Type, Value};
 
 use super::dependents::views_on_column;
 use super::editor::Editor;
@@ -21,11 +22,11 @@ impl Editor {
         number: usize,
         definition: &ColumnDef,
     ) -> Result<()> {
-        check_collation(definition)?;
         refuse(definition.raw_default.is_some(), "ALTER COLUMN ... TYPE ... USING")?;
         let from = &table.columns[number].ty;
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let to = column_type(name, &self.catalog)?;
+        check_collation(definition, &to)?;
         let same_precision = bind::time_precision(name) == table.columns[number].precision;
         refuse(!same_precision, "changing the precision of a column of times")?;
         if !widens(from, &to) {
@@ -34,10 +35,16 @@ impl Editor {
                     "Every row would be rewritten. Add a column, fill it, and drop this one.",
                 ));
         }
-        let views = views_on_column(&self.catalog, table.id, number);
+        let (mut wider, mut after) = (table.clone(), self.catalog.clone());
+        wider.columns[number].ty = to.clone();
+        after.apply(&[wider.into()]);
+        let views = views_on_column(&self.catalog, &after, table.id, number);
         // `a = '0.1'` would be another comparison, and sums and casts to text would have other digits.
         let changes_answers = (from, &to) == (&Type::Float4, &Type::Float8);
         refuse(changes_answers && !views.is_empty(), "widening a real column that a view uses")?;
+        if changes_answers {
+            self.keep_real_constants(table, number, &after)?;
+        }
         self.change_beneath(&views, true, |editor| {
             editor.edit_table(table.id, |table| table.columns[number].ty = to);
         })?;
@@ -45,6 +52,37 @@ impl Editor {
         self.retype_predicates(table.id, number)?;
         self.renumber_foreign_keys(table.id, number);
         self.retype_identity(table.id, number)
+    }
+
+    /// PostgreSQL keeps a constant `real` that became so from the column beside it. Here its text would
+    /// be read again in the catalog `after` the change, as another number.
+    fn keep_real_constants(&mut self, table: &Table, number: usize, after: &Catalog) -> Result<()> {
+        let wider = after.table(table.id).expect("the table is in the catalog");
+        let checks = table.checks.iter().map(|check| (&check.name, &check.expr, &check.definition));
+        let predicates = self.catalog.indexes_of(table.id).iter().filter_map(|index| {
+            index.partial.as_ref().map(|it| (&index.name, &it.predicate, &it.definition))
+        });
+        for (name, old, definition) in checks.chain(predicates) {
+            let (new, _) = bind::check(Text::Kept(definition), wider, after)?;
+            if rounded_operands(old) != rounded_operands(&new) {
+                return Err(Error::unsupported(
+                    "widening a real column that a constraint compares",
+                )
+                .with_detail(format!("The condition of {name} would change."))
+                .with_hint("Drop that first, or cast its constants to real."));
+            }
+        }
+        // Of a default, only a bare string takes the column's type.
+        if let Some(default) = &table.columns[number].default_definition
+            && bind::is_untyped(default)?
+        {
+            let sql = format!("{}::real", default.sql);
+            self.edit_table(table.id, |table| {
+                table.columns[number].default_definition =
+                    Some(Definition { sql, ..default.clone() });
+            });
+        }
+        Ok(())
     }
 
     /// PostgreSQL makes the foreign keys from and to the column anew, so from now on they act last.
@@ -113,6 +151,17 @@ impl Editor {
         self.put(Sequence { ty: column.ty.clone(), min, max, ..Sequence::clone(old) });
         Ok(())
     }
+}
+
+/// The constants of `expr`, and how many other values it rounds to `real`.
+fn rounded_operands(expr: &Expr) -> (Vec<&Value>, usize) {
+    let (mut constants, mut casts) = (Vec::new(), 0);
+    expr.visit(&mut |node| match node {
+        Expr::Literal(value) => constants.push(value),
+        Expr::Cast(cast, _) if cast.to == Type::Float4 && cast.from != Type::Float8 => casts += 1,
+        _ => {}
+    });
+    (constants, casts)
 }
 
 /// Whether every value of `from` is, as it is stored, the same value of `to`.

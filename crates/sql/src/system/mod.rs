@@ -172,6 +172,12 @@ impl SystemTable {
         TABLES.iter().find(|table| table.name == name && table.schema.name() == schema)
     }
 
+    /// Whether `name` alone means one of PostgreSQL's catalogs, even if a user's relation has it too.
+    /// Weir's own tables give way instead, since an application cannot know to avoid their names.
+    pub(crate) fn hides(name: &str) -> bool {
+        name.starts_with("pg_") && (name == "pg_settings" || Self::named("", name).is_some())
+    }
+
     /// Its name, without its schema.
     pub fn name(&self) -> &'static str {
         self.name

@@ -1,6 +1,7 @@
 //! SQL from text to rows, with a real PostgreSQL as the judge wherever it can be.
 
 mod database;
+mod definitions;
 mod functions;
 mod image;
 mod limits;

@@ -25,6 +25,19 @@ macro_rules! scripts {
 }
 
 scripts!(
-    select, functions, joins, groups, subqueries, writes, parameters, errors, catalog, sequence,
-    guards, json, padding, ties
+    select,
+    functions,
+    joins,
+    groups,
+    subqueries,
+    writes,
+    parameters,
+    errors,
+    catalog,
+    sequence,
+    guards,
+    json,
+    padding,
+    ties,
+    definitions
 );

@@ -24,7 +24,7 @@ pub use self::restore::Restore;
 use crate::client::{Gateway, LOCAL_URL, explain};
 use crate::output::out;
 
-const SNAPSHOT: &str = "SELECT position, image, tables, statements FROM weir_backup";
+const SNAPSHOT: &str = "SELECT position, image, tables, statements FROM pg_catalog.weir_backup";
 /// Each part is restored by one load, and loads are best few and large.
 const PART_BYTES: u64 = 256 << 20;
 /// How much is read between two looks at the clock.

@@ -68,7 +68,7 @@ impl Restore {
         }
         let watcher = Gateway::new(&self.url[0], self.certs.as_deref())?.connect().await?;
         // The last statement of an earlier run outlives its client, and may be about to succeed.
-        let running = watcher.query("SELECT id FROM weir_migrations", &[]).await;
+        let running = watcher.query("SELECT id FROM pg_catalog.weir_migrations", &[]).await;
         ensure!(running.map_err(explain)?.is_empty(), "the cluster is busy: see weir_migrations");
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {

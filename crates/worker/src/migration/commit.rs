@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use weir_cluster::{Command, MigrationId, Submission};
 use weir_log::{Refusal, Step};
+use weir_sql::ddl::check_size;
 use weir_types::{Error, Notice, Position, Result, SqlState, aside};
 
 use super::carry::{Committing, REFRESH_INTERVAL, Readiness};
@@ -111,6 +112,9 @@ impl Migrations {
         draft: &Draft,
         transaction: Option<&mut Committing>,
     ) -> Result<Attempt> {
+        let running = draft.origin().state.migrations.values();
+        let pending = running.flat_map(|running| &running.migration.publish);
+        check_size(draft.base(), draft.catalog(), pending, self.0.parsing_bytes)?;
         let mut phases = Phases::of(draft)?;
         if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));

@@ -53,6 +53,7 @@ pub(crate) use self::staging::Provisional;
 pub(crate) use self::windows::suspend_if_outrun;
 use crate::grant::MemoryGrants;
 use crate::interrupt::{Guard, canceled};
+use crate::memory::Shares;
 use crate::outcome::after_effect;
 use crate::pins::Pins;
 
@@ -70,6 +71,8 @@ struct Parts {
     shards: Shards,
     pins: Pins,
     grants: MemoryGrants,
+    /// The most memory that this worker has for parsing one statement.
+    parsing_bytes: usize,
     aside: Arc<AsideThreads>,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
@@ -88,7 +91,7 @@ impl Migrations {
         stream: Stream,
         shards: Shards,
         pins: Pins,
-        grants: MemoryGrants,
+        shares: &Shares,
         aside: Arc<AsideThreads>,
     ) -> Migrations {
         let (turn, held, rebuilds, fan_out, learning) = Default::default();
@@ -97,7 +100,8 @@ impl Migrations {
             stream,
             shards,
             pins,
-            grants,
+            grants: shares.statements.clone(),
+            parsing_bytes: shares.trees.capacity(),
             aside,
             turn,
             held,

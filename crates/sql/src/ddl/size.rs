@@ -1,0 +1,88 @@
+//! Bounds the catalog, so that whatever has been accepted can be sent to a new node, and backed up.
+
+use serde::Serialize;
+use weir_plan::{Catalog, Edit, Object};
+use weir_types::{Error, Result, SqlState};
+
+use super::restore::MARKER;
+use crate::footprint::TEXT_COPIES;
+use crate::limits::{MAX_CATALOG_GROWTH, MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
+
+/// Encoded sizes, in bytes.
+#[derive(Default)]
+struct Size {
+    /// What a backup holds.
+    schema: usize,
+    /// That, and what Weir has made for itself.
+    whole: usize,
+}
+
+impl Size {
+    fn of(catalog: &Catalog) -> Size {
+        let mut size = Size::default();
+        catalog.objects().for_each(|object| size.add_object(object));
+        size.add(encoded(catalog.roles()), 0);
+        size
+    }
+
+    fn add_object(&mut self, object: &Object) {
+        let bytes = encoded(object);
+        let derived = match object {
+            Object::Table(table) if table.derivation.is_some() => bytes,
+            Object::Index(index) if index.implicit => bytes,
+            Object::View(view) => {
+                view.readers.iter().map(|it| encoded(&(&it.learned, &it.indexes))).sum()
+            }
+            _ => 0,
+        };
+        self.add(bytes, derived);
+    }
+
+    fn add(&mut self, bytes: usize, derived: usize) {
+        self.schema += bytes - derived;
+        self.whole += bytes;
+    }
+}
+
+fn encoded(value: &impl Serialize) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("a catalog can be encoded")
+}
+
+/// Fails if a change from `before` to `after` makes the catalog too large, should the `pending` edits
+/// of running migrations be published as well. A change that makes it no larger is always allowed.
+///
+/// A restore sends the schema in base 64 in one statement, which a worker must parse in `parsing_bytes`.
+pub fn check_size<'a>(
+    before: &Catalog,
+    after: &Catalog,
+    pending: impl Iterator<Item = &'a Edit>,
+    parsing_bytes: usize,
+) -> Result<()> {
+    // What a restore brings has been accepted once. Its views may share less here than they did there.
+    if before.named(MARKER).is_some() != after.named(MARKER).is_some() {
+        return Ok(());
+    }
+    let (new, mut more) = (Size::of(after), Size::default());
+    for edit in pending {
+        match edit {
+            Edit::Put(object) => more.add_object(object),
+            Edit::PutRole(role) => more.add(encoded(role), 0),
+            Edit::Remove(_) | Edit::RemoveRole(_) | Edit::Take(_) => {}
+        }
+    }
+    let max_text = MAX_TEXT_BYTES.min(parsing_bytes / TEXT_COPIES);
+    let max_schema = max_text.saturating_sub(RESTORE_CALL_BYTES) / 4 * 3;
+    let max_whole = MAX_CATALOG_GROWTH * max_schema;
+    let (what, limit) =
+        if new.schema + more.schema > max_schema && new.schema > Size::of(before).schema {
+            ("the schema", max_schema)
+        } else if new.whole + more.whole > max_whole && new.whole > Size::of(before).whole {
+            ("the schema, with what its views need,", max_whole)
+        } else {
+            return Ok(());
+        };
+    let message = format!("{what} may take at most {} KiB", limit >> 10);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        .with_hint("Drop some views, tables, comments or roles."))
+}

@@ -1,0 +1,108 @@
+//! What is kept of a definition means the same later, and to every session, or the change is refused.
+
+use weir_sql::Environment;
+use weir_types::datetime::Zone;
+
+use crate::database::Database;
+
+/// A session in Tokyo, which searches `public` first.
+struct Abroad;
+
+impl Environment for Abroad {
+    fn setting(&self, name: &str) -> Option<String> {
+        (name == "search_path").then(|| "public, pg_catalog".to_owned())
+    }
+
+    fn zone(&self) -> Zone {
+        Zone::of_session("Asia/Tokyo").unwrap()
+    }
+}
+
+fn database(statements: &[&str]) -> Database {
+    let mut database = Database::default();
+    statements.iter().for_each(|sql| drop(database.run(sql).expect(sql)));
+    database
+}
+
+fn code(database: &mut Database, sql: &str) -> String {
+    database.run(sql).map_or_else(|error| error.code.as_str().to_owned(), |_| "ok".to_owned())
+}
+
+fn bind_abroad(database: &Database, sql: &str) -> weir_sql::Bound {
+    let parsed = weir_sql::parse(sql).unwrap().remove(0);
+    weir_sql::bind(&parsed, database.catalog(), &[], &Abroad).expect(sql)
+}
+
+#[test]
+fn columns_do_not_change_beneath_a_constraint_on_the_whole_row() {
+    for constraint in [
+        "ALTER TABLE t ADD CHECK (length(to_jsonb(t)::text) < 50)",
+        "CREATE UNIQUE INDEX ON t (a) WHERE length(to_jsonb(t)::text) < 50",
+    ] {
+        let db = &mut database(&["CREATE TABLE t (id int PRIMARY KEY, a int, b int)", constraint]);
+        for change in ["ADD c text", "DROP b", "RENAME b TO c"] {
+            assert_eq!(code(db, &format!("ALTER TABLE t {change}")), "0A000", "{change}");
+        }
+    }
+    let db =
+        &mut database(&["CREATE TABLE t (id int PRIMARY KEY, a jsonb CHECK (a <> '1'::jsonb))"]);
+    assert_eq!(code(db, "ALTER TABLE t ADD c text, DROP a"), "ok");
+}
+
+#[test]
+fn a_real_column_is_not_widened_if_that_changes_the_constants_beside_it() {
+    for (constraint, expected) in [
+        ("ALTER TABLE t ADD CHECK (rate > '0.1')", "0A000"),
+        ("ALTER TABLE t ADD CHECK (coalesce(rate, id) > 0)", "0A000"),
+        ("CREATE UNIQUE INDEX ON t (k) WHERE rate = '0.1'", "0A000"),
+        ("ALTER TABLE t ADD CHECK (rate BETWEEN 0.1 AND '0.5')", "ok"),
+        ("ALTER TABLE t ADD CHECK (rate > '0.1'::real)", "ok"),
+    ] {
+        let db =
+            &mut database(&["CREATE TABLE t (id int PRIMARY KEY, k int, rate real)", constraint]);
+        assert_eq!(code(db, "ALTER TABLE t ALTER rate TYPE float8"), expected, "{constraint}");
+    }
+}
+
+#[test]
+fn a_catalog_hides_a_table_of_its_name_from_writes_as_from_reads() {
+    let db = &mut database(&["CREATE TABLE pg_type (id int PRIMARY KEY)"]);
+    for sql in ["INSERT INTO pg_type VALUES (1)", "TRUNCATE pg_type", "DROP TABLE pg_type"] {
+        assert_eq!(code(db, sql), "0A000", "{sql}");
+    }
+    assert_eq!(code(db, "SELECT id FROM pg_type"), "42703");
+    assert!(bind_abroad(db, "SELECT id FROM pg_type").reads_settings);
+}
+
+const EVENTS: &str = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, days int)";
+
+#[test]
+fn a_view_can_be_read_in_any_zone() {
+    for query in [
+        r#"SELECT rank() OVER ("byId" ORDER BY AT), at::date FROM t WINDOW "byId" AS (PARTITION BY id)"#,
+        "SELECT rank() OVER \"order\", at::date -- why\nFROM t WINDOW \"order\" AS (ORDER BY id)",
+        r#"SELECT "Both".id, a.at::date, E'It\'s' FROM t a JOIN t b USING (id) AS "Both""#,
+    ] {
+        let db = database(&[
+            EVENTS,
+            &format!("CREATE VIEW v (a, b) AS {query};"),
+            &format!("CREATE MATERIALIZED VIEW m WITH (timezone = 'UTC') AS {query} WITH DATA"),
+            "ALTER TABLE t ALTER id TYPE bigint",
+        ]);
+        bind_abroad(&db, "SELECT * FROM v");
+    }
+}
+
+#[test]
+fn a_change_is_refused_if_it_breaks_a_part_of_a_view_that_was_optimized_away() {
+    let db = &mut database(&[
+        EVENTS,
+        "CREATE VIEW due AS SELECT day FROM (SELECT at::date AS day, at::date + days FROM t) o",
+        "CREATE VIEW whole AS SELECT at::date FROM (SELECT *, to_jsonb(t) FROM t) o",
+    ]);
+    assert_eq!(code(db, "ALTER TABLE t ALTER days TYPE bigint"), "2BP01");
+    assert_eq!(code(db, "ALTER TABLE t DROP days"), "2BP01");
+    assert_eq!(code(db, "ALTER TABLE t DROP days CASCADE"), "ok");
+    assert_eq!(code(db, "SELECT * FROM whole"), "42P01");
+    bind_abroad(db, "SELECT * FROM due");
+}
