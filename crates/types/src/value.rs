@@ -226,10 +226,13 @@ impl PartialEq for Value {
 
 impl Eq for Value {}
 
+/// What it writes for one value is never a prefix of what it writes for another. Cached answers are named by a
+/// digest of that, so two constants that wrote the same would have their statements share an answer.
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u8(self.rank());
         match self {
-            Self::Null => state.write_u8(2),
+            Self::Null => {}
             Self::Bool(bool) => bool.hash(state),
             Self::Int(int) | Self::Timestamp(int) => int.hash(state),
             Self::Float(float) => identity(*float).hash(state),

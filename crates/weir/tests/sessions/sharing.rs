@@ -55,3 +55,26 @@ fn setval_voids_the_blocks_of_other_workers_and_currval_is_each_sessions_own() {
     assert_eq!(value(&mut far, "SELECT nextval('ids')"), "1001");
     assert_eq!(value(&mut near, "SELECT currval('ids')"), "1000");
 }
+
+#[test]
+fn statements_whose_constants_have_the_same_bytes_share_no_answer() {
+    let cluster = cluster();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client
+        .batch_execute(
+            "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1);
+             CREATE MATERIALIZED VIEW profiles WITH (key = 'id') AS SELECT * FROM users",
+        )
+        .unwrap();
+    for (constant, text) in [
+        ("0", "0"),
+        ("''::bytea", "\\x"),
+        ("'{}'::int[]", "{}"),
+        ("timestamp 'epoch'", "1970-01-01 00:00:00"),
+        ("4607182418800017408", "4607182418800017408"),
+        ("1::float8", "1"),
+    ] {
+        let read = format!("SELECT {constant} FROM profiles WHERE id = 1");
+        assert_eq!(value(&mut client, &read), text);
+    }
+}
