@@ -28,7 +28,7 @@ Only the last was built, so the others are argued and not measured.
 It won because a window is then a stored table like any other. It is exact at every position, for the window time there. Cells, rankings, builds and suspension
 needed nothing new: a move changes a group by a difference, as a write does, so the error that a build has measured stays the same.
 
-The price is a third clock. A statement that reads a window goes by the window time in all its views, and so sees rows leave late. With a window of three seconds
+The price is a third clock. A statement that reads a window goes by the window time in all its views, and so sees rows leave late, unless it [must wait](bugs/2.17-window-ignores-consistency.md). With a window of three seconds
 and 12,000 rows a second entering and leaving it, 60 reads found that time 17 to 422 ms behind the wall clock.
 
 ## Moves and writes

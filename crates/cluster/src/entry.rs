@@ -12,7 +12,7 @@ use crate::{
 /// Everything that happens at one position: first the commands, then the changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// Microseconds since the Unix epoch. It never decreases along the log.
+    /// Microseconds since the Unix epoch. It decreases along the log only where the cluster's clock is set back.
     pub time: i64,
     /// Changes to the cluster's state. A submission with commands has an entry to itself.
     pub commands: Vec<Command>,
@@ -191,7 +191,7 @@ pub enum Command {
     KeepUp(TableId, Upkeep),
     /// Follows the `Declare` or `Publish` of a transaction that changed the schema, and read rows.
     Rival(Rival),
-    /// Moves the window time on to this. It comes with the changes that follow for stored tables.
+    /// Moves the window time to this. It comes with the changes that follow for stored tables.
     MoveWindows(i64),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
     Lead(Stamp),

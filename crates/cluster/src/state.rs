@@ -165,7 +165,7 @@ impl ClusterState {
             Command::KeepUp(table, Upkeep::Rebuild) => {
                 expect(self.can_build(*table), "a source is being indexed")
             }
-            Command::MoveWindows(to) => expect(*to > self.window_time, "the windows have moved"),
+            Command::MoveWindows(to) => expect(*to != self.window_time, "the windows have moved"),
             Command::Set(_) | Command::KeepUp(..) | Command::Rival(_) => Ok(()),
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
@@ -218,12 +218,6 @@ impl ClusterState {
             running.migration.undo.contains(&Edit::Remove(ObjectId::Table(table)))
         };
         self.migrations.values().filter(makes).all(|running| running.is_backfilled())
-    }
-
-    /// The log's time after which stored windows lag too far to be read, unless they have moved by then.
-    pub fn windows_expire_at(&self) -> i64 {
-        let bound = i64::try_from(self.settings.max_staleness.as_micros()).unwrap_or(i64::MAX);
-        self.window_time.saturating_add(bound)
     }
 
     /// About how much memory this state, the one after `entry`, does not share with the one before.

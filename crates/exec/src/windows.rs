@@ -13,11 +13,11 @@ use crate::limits::{MAX_CROSSING_BYTES, MAX_CROSSING_ROWS};
 use crate::{Consequences, Transaction};
 
 impl Transaction {
-    /// The consequences of moving the window time on `to` a later one. A window is unfit if too many rows cross
+    /// The consequences of moving the window time `to` another. A window is unfit if too many rows cross
     /// an edge of it. The indexes that are `backfilled` may be used, though they are not ready.
     pub async fn move_windows(&self, to: i64, backfilled: &[IndexId]) -> Result<Consequences> {
         let (catalog, from) = (&self.scope.shared.stored, self.scope.shared.snapshot.window_time());
-        assert!(from < to, "the window time only moves forward");
+        assert_ne!(from, to, "a move changes the window time");
         // Windows with the same edge share a read.
         let mut tests = Vec::<((TableId, usize, &Edge), Vec<TableId>)>::new();
         for (id, source, window) in catalog.windows().filter(|(id, ..)| catalog.is_maintained(*id))

@@ -5,7 +5,9 @@
 //! it, which answers only with a proof begun *after the request arrived*, and says how long after.
 //! The request arrived after it was sent, so the worker can date the proof on its own clock, never
 //! later than the truth. A pause of any node only makes proofs look older, and so does a clock
-//! above that stands still.
+//! above that stands still. A node's own clock for this is one that goes on while it is [suspended](Moment).
+//!
+//! A proof also has the cluster's time, since an answer that uses the time is fresh only if that is.
 //!
 //! Requests wait at each level for the leader's next round, so one round proves the whole tree and
 //! depth adds nothing but the network's delay to a proof's age.
@@ -13,51 +15,91 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
+use weir_net::Host;
 use weir_planted::Bug;
 use weir_types::Position;
 
+use crate::clock::{DRIFT_DIVISOR, Reading};
 use crate::protocol::{Confirmed, HOLD};
 
 /// Older proofs are kept about this far apart.
 const SPACING: Duration = Duration::from_millis(20);
 const KEPT: usize = 1024;
 
-/// One part in this many of a bound is given up to clocks that run at different rates.
-const DRIFT_DIVISOR: u32 = 100;
-
 /// The longest that news of the cluster's state, such as a schema change, waits for a silent worker. So
 /// an older proof says nothing of such news, whatever the staleness bound. It is no setting, because a
 /// worker that is cut off would not hear of its being lowered.
 pub const SPREAD: Duration = Duration::from_secs(1);
 
+/// A moment on one node, by both of its clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    pub uptime: Duration,
+    wall_clock_micros: i64,
+}
+
+impl Moment {
+    pub fn now(host: &Host) -> Moment {
+        Moment { uptime: host.uptime(), wall_clock_micros: host.wall_clock_micros() }
+    }
+
+    pub fn plus(self, later: Duration) -> Moment {
+        let wall_clock_micros = self.wall_clock_micros + later.as_micros() as i64;
+        Moment { uptime: self.uptime + later, wall_clock_micros }
+    }
+
+    /// How long ago it may be. A virtual machine that was stopped can find out only by its wall clock. If that
+    /// has merely jumped, a proof expires early, and the next takes its place.
+    fn age(self, now: Moment) -> Duration {
+        let by_wall = u64::try_from(now.wall_clock_micros - self.wall_clock_micros).unwrap_or(0);
+        now.uptime.saturating_sub(self.uptime).max(Duration::from_micros(by_wall))
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Proof {
     /// Everything committed before `as_of` is at or before this position.
     pub position: Position,
-    pub as_of: Instant,
+    pub as_of: Moment,
     /// Every member has received the stream up to here, unless it has long been marked down.
     pub everywhere: Position,
+    /// What the cluster's clock showed at some moment between `as_of` and this node's uptime on its `arrival`.
+    pub time: i64,
+    pub arrival: Duration,
+}
+
+impl Proof {
+    pub fn clock(&self) -> Reading {
+        Reading { time: self.time, after: self.as_of.uptime, before: self.arrival }
+    }
 }
 
 /// A node's recent proofs, and the demand for a new one.
-#[derive(Default)]
 pub struct Proofs {
-    /// Ascending in both time and position.
+    host: Host,
+    /// Ascending in both uptime and position.
     recent: watch::Sender<VecDeque<Proof>>,
     demand: Notify,
 }
 
 impl Proofs {
+    pub fn new(host: Host) -> Proofs {
+        Proofs { host, recent: watch::Sender::default(), demand: Notify::new() }
+    }
+
     pub fn add(&self, mut proof: Proof) {
+        proof.as_of.uptime = proof.as_of.uptime.min(proof.arrival);
+        let as_of = proof.as_of.uptime;
         self.recent.send_if_modified(|recent| {
             if let Some(newest) = recent.back() {
-                if proof.as_of < newest.as_of {
+                if as_of < newest.as_of.uptime {
                     return false;
                 }
                 proof.position = proof.position.max(newest.position);
             }
-            if recent.iter().rev().nth(1).is_some_and(|older| proof.as_of - older.as_of < SPACING) {
+            if recent.iter().rev().nth(1).is_some_and(|older| as_of - older.as_of.uptime < SPACING)
+            {
                 recent.pop_back();
             } else if recent.len() == KEPT {
                 recent.pop_front();
@@ -81,22 +123,22 @@ impl Proofs {
 
     /// Whether there is a proof at most this old.
     pub fn any_within(&self, age: Duration) -> bool {
-        self.newest().is_some_and(|proof| proof.as_of.elapsed() <= age)
+        self.newest().is_some_and(|proof| self.host.uptime() - proof.as_of.uptime <= age)
     }
 
-    /// The earliest position proved to be at most `max_staleness` stale.
-    pub fn required(&self, max_staleness: Duration) -> Option<Position> {
+    /// The earliest proof that is at most `max_staleness` old.
+    pub fn required(&self, max_staleness: Duration) -> Option<Proof> {
         let allowed = max_staleness - max_staleness / DRIFT_DIVISOR;
-        let (now, recent) = (Instant::now(), self.recent.borrow());
-        let oldest = recent.partition_point(|proof| now - proof.as_of > allowed);
+        let (now, recent) = (Moment::now(&self.host), self.recent.borrow());
+        let oldest = recent.partition_point(|proof| proof.as_of.age(now) > allowed);
         let expired = || recent.back().filter(|_| Bug::ReadWithoutProof.is_planted());
-        recent.get(oldest).or_else(expired).map(|proof| proof.position)
+        recent.get(oldest).or_else(expired).copied()
     }
 
     /// A position that had been committed about `age` ago.
     pub fn committed_before(&self, age: Duration) -> Position {
-        let (now, recent) = (Instant::now(), self.recent.borrow());
-        let old = recent.iter().rev().find(|proof| now - proof.as_of >= age);
+        let (now, recent) = (self.host.uptime(), self.recent.borrow());
+        let old = recent.iter().rev().find(|proof| now.saturating_sub(proof.as_of.uptime) >= age);
         old.map_or(Position(0), |proof| proof.position)
     }
 
@@ -107,13 +149,13 @@ impl Proofs {
 
     /// Waits for a proof that is begun from now on.
     pub async fn begun_later(&self, urgent: bool) -> Proof {
-        let (now, mut recent) = (Instant::now(), self.recent.subscribe());
+        let (now, mut recent) = (self.host.uptime(), self.recent.subscribe());
         if urgent {
             self.demand();
         }
         loop {
             let _ = recent.changed().await;
-            if let Some(proof) = self.newest().filter(|proof| proof.as_of >= now) {
+            if let Some(proof) = self.newest().filter(|proof| proof.as_of.uptime >= now) {
                 return proof;
             }
         }
@@ -121,10 +163,11 @@ impl Proofs {
 
     /// Answers a request from below that has just arrived, at a node whose proofs are of `epoch`.
     pub async fn answer(&self, urgent: bool, epoch: impl Fn() -> u64) -> Confirmed {
-        let (arrived, before) = (Instant::now(), epoch());
-        match timeout_at(arrived + HOLD, self.begun_later(urgent)).await {
-            Ok(Proof { position, as_of, everywhere }) if epoch() == before => {
-                Confirmed::Proof { epoch: before, position, waited: as_of - arrived, everywhere }
+        let (arrived, before) = (self.host.uptime(), epoch());
+        match timeout(HOLD, self.begun_later(urgent)).await {
+            Ok(Proof { position, as_of, everywhere, time, .. }) if epoch() == before => {
+                let waited = as_of.uptime - arrived;
+                Confirmed::Proof { epoch: before, position, waited, everywhere, time }
             }
             _ => Confirmed::Pending,
         }

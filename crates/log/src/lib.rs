@@ -9,6 +9,7 @@
 
 mod admin;
 mod advice;
+mod clock;
 mod conflict;
 mod disk;
 mod encoded;

@@ -125,8 +125,8 @@ pub struct Beat {
 #[derive(Serialize, Deserialize)]
 pub enum Confirmed {
     /// Nothing after `position` was committed by `waited` after the request arrived. That means nothing
-    /// to a worker in another epoch.
-    Proof { epoch: u64, position: Position, waited: Duration, everywhere: Position },
+    /// to a worker in another epoch. The cluster's clock has shown `time` since then.
+    Proof { epoch: u64, position: Position, waited: Duration, everywhere: Position, time: i64 },
     /// From a voter: this other one leads, and was heard from a moment ago.
     Redirect(Address),
     /// The node is alive, but no proof came.

@@ -11,6 +11,7 @@ use rand::{RngCore, SeedableRng, rngs::StdRng};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::Instant;
 
 use crate::{Address, Tls, traffic::Traffic};
 
@@ -45,6 +46,11 @@ pub trait Machine: Send + Sync {
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>>;
     /// Microseconds since 1970, by a clock that may be wrong and may jump.
     fn wall_clock_micros(&self) -> i64;
+    /// The time since it was started, if that differs from what timers go by. They stand still while a machine
+    /// is suspended.
+    fn uptime(&self) -> Option<Duration> {
+        None
+    }
     /// Whether blocking work may go to another thread.
     fn has_threads(&self) -> bool;
     /// Without threads: lets other tasks run, as they would during a hop to or from one.
@@ -61,6 +67,8 @@ pub struct Host(Arc<Shared>);
 
 struct Shared {
     machine: Box<dyn Machine>,
+    /// When its uptime was first asked for, if the machine keeps none.
+    started: OnceLock<Instant>,
     random: Mutex<StdRng>,
     metrics: Mutex<Registry>,
     traffic: Traffic,
@@ -87,6 +95,7 @@ impl Host {
         let mut metrics = Registry::with_prefix("weir");
         Self(Arc::new(Shared {
             machine: Box::new(machine),
+            started: OnceLock::new(),
             random: Mutex::new(random),
             traffic: Traffic::register(&mut metrics),
             metrics: Mutex::new(metrics),
@@ -116,6 +125,13 @@ impl Host {
     /// Microseconds since 1970. No promise may depend on this clock being right.
     pub fn wall_clock_micros(&self) -> i64 {
         self.0.machine.wall_clock_micros()
+    }
+
+    /// The time since some moment in the past. It never jumps, and unlike an [`Instant`] it counts the time for
+    /// which the machine was suspended. So this is the clock for whatever is safe only while it is recent.
+    pub fn uptime(&self) -> Duration {
+        let Shared { machine, started, .. } = &*self.0;
+        machine.uptime().unwrap_or_else(|| started.get_or_init(Instant::now).elapsed())
     }
 
     /// How long the threads that run this node's tasks have had work, on average.
@@ -196,6 +212,11 @@ impl Machine for RealMachine {
 
     fn wall_clock_micros(&self) -> i64 {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uptime(&self) -> Option<Duration> {
+        rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().ok()
     }
 
     fn has_threads(&self) -> bool {

@@ -62,15 +62,17 @@ impl Cached {
             self.is_outdated |= self.upto < position;
             versions.note_use(if self.is_outdated { &[] } else { &self.dependencies });
         }
+        // The clock may have been set back since.
+        let has_grace = (self.computed_at..self.grace_ends).contains(&time);
         let Some(answer) = self.answer() else {
             // Its rows may have become fewer, which is worth finding out now and then.
-            let is_due = self.upto < position && time >= self.grace_ends;
+            let is_due = self.upto < position && !has_grace;
             return if is_due { Verdict::Miss } else { Verdict::TooLarge };
         };
         match self.upto {
             upto if upto < floor => Verdict::Miss,
             upto if upto >= position => Verdict::Hit(answer),
-            _ if time >= self.grace_ends => Verdict::Miss,
+            _ if !has_grace => Verdict::Miss,
             _ if time - self.refreshed_at > REFRESH_MICROS => {
                 self.refreshed_at = time;
                 Verdict::Aging(answer)

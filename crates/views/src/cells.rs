@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -92,7 +92,6 @@ pub struct Cells {
     position: AtomicU64,
     time: AtomicI64,
     max_head_bytes: usize,
-    windows_lag: AtomicBool,
     stream: Stream,
     shards: Shards,
     metrics: Arc<Metrics>,
@@ -119,22 +118,10 @@ impl Cells {
             position,
             time,
             max_head_bytes,
-            windows_lag: AtomicBool::new(true),
             stream,
             shards,
             metrics,
         }
-    }
-
-    /// Whether stored windows are too far behind the log's time to be read, at the position that it has reached.
-    pub fn windows_lag(&self) -> bool {
-        self.windows_lag.load(Acquire)
-    }
-
-    /// Waits until they are not.
-    pub async fn await_windows(&self) {
-        let is_near = |step: &Arc<Step>| step.entry.time <= step.state.windows_expire_at();
-        let _ = self.applied.subscribe().wait_for(is_near).await;
     }
 
     /// The position that it has reached, and about the log's time there.
@@ -353,7 +340,6 @@ impl Cells {
     fn publish(&self, step: Arc<Step>) {
         // A position that can be seen without the lock has its step under it.
         self.applied.send_modify(|applied| {
-            self.windows_lag.store(step.entry.time > step.state.windows_expire_at(), Release);
             self.time.store(step.entry.time, Release);
             self.position.store(step.position.0, Release);
             *applied = step;

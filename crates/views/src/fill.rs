@@ -148,17 +148,6 @@ impl Snapshot for Recorder {
     }
 }
 
-/// The `now()` of `query` at `step`, and the log's time after which that is too long ago.
-fn clock_of(query: &ViewQuery, params: &[Value], step: &Step) -> (i64, i64) {
-    match query.own_time(params) {
-        Some(now) => (now, i64::MAX),
-        None if query.program.reads_windows() => {
-            (step.state.window_time, step.state.windows_expire_at())
-        }
-        None => (step.entry.time, i64::MAX),
-    }
-}
-
 impl Views {
     /// Starts to compute an answer at the latest position of the cells. Gives its outcome if that takes no
     /// waiting. Otherwise it goes on for as long as anyone has its flight.
@@ -205,10 +194,6 @@ impl Views {
         if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
             return Err(ReadError::Outdated);
         }
-        let (_, expires_at) = clock_of(&query, &params, &step);
-        if step.entry.time > expires_at {
-            return Err(ReadError::WindowsLag);
-        }
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
         let (rows, mut used) = self.compute(&query, params, &step).await;
@@ -252,9 +237,7 @@ impl Views {
             has_served: false,
             computed_at,
             refreshed_at: computed_at,
-            grace_ends: computed_at
-                .saturating_add(parts.config.keeping.grace_micros(fuel))
-                .min(expires_at),
+            grace_ends: computed_at.saturating_add(parts.config.keeping.grace_micros(fuel)),
             reader: query.reader,
         };
         let answer = cached.answer().ok_or(ReadError::TooLarge);
@@ -263,7 +246,7 @@ impl Views {
             return answer;
         }
         let mut section = parts.answers.section(&*name);
-        if section.peek(&*name).is_none_or(|other| other.computed_at <= computed_at) {
+        if section.peek(&*name).is_none_or(|other| other.upto <= step.position) {
             let expected = section.len() + usize::from(!section.contains_key(&*name));
             section.insert(name, cached);
             parts.metrics.evictions.inc_by((expected - section.len()) as u64);
@@ -273,7 +256,8 @@ impl Views {
 
     async fn compute(&self, query: &ViewQuery, params: Row, step: &Arc<Step>) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
-        let (context, mut spent) = (Context::new(&params, clock_of(query, &params, step).0), 0);
+        let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
+        let (context, mut spent) = (Context::new(&params, now), 0);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);

@@ -6,7 +6,8 @@
 //! through cells like any other.
 //!
 //! A read names a *floor*, and its [`Answer`] is true at some position at or after that floor.
-//! Freshness and session guarantees are the caller's choice of floor: nothing here proves either.
+//! Freshness and session guarantees are the caller's choice of floor: nothing here proves either. That
+//! goes for the time too, since an answer goes by [that of its position](ViewQuery::time_at).
 //! All that is here can be dropped at any moment, and no worker depends on another's.
 
 mod answers;
@@ -95,8 +96,6 @@ pub enum ReadError {
     TooLarge,
     /// The catalog has changed since the query was planned. Do likewise, or plan it again.
     Outdated,
-    /// It reads stored windows, which are too far behind the log's time. Compute it from a snapshot.
-    WindowsLag,
     /// Its view has more misses than can be filled.
     Shed,
     /// There is no answer to be had for now.
@@ -107,7 +106,7 @@ impl ReadError {
     /// What to tell the client, unless the answer may be computed from a snapshot instead.
     pub fn refusal(self) -> Option<Error> {
         match self {
-            Self::TooLarge | Self::Outdated | Self::WindowsLag => None,
+            Self::TooLarge | Self::Outdated => None,
             Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
             Self::Unavailable(error) => Some(error),
         }
@@ -174,7 +173,7 @@ impl Views {
             name.clear();
             name.shrink_to(ENTRY_BYTES);
             query.name(params, name);
-            self.judge(query, name, floor)
+            self.judge(name, floor)
         });
         self.accept(verdict, query, params)?.ok()
     }
@@ -186,16 +185,12 @@ impl Views {
         {
             return Err(ReadError::Unavailable(refusal("this worker is behind the log")));
         }
-        // Windows may lag because the cluster is busy, which readers must not make worse by scanning at once.
-        if query.program.reads_windows() && self.0.cells.windows_lag() {
-            let _ = timeout(MAX_LAG, self.0.cells.await_windows()).await;
-        }
         let mut name = Vec::new();
         query.name(params, &mut name);
         let mut has_turn = false;
         // Only a fill that had begun before the call can be too early.
         loop {
-            if let Some(outcome) = self.accept(self.judge(query, &name, floor), query, params) {
+            if let Some(outcome) = self.accept(self.judge(&name, floor), query, params) {
                 return outcome;
             }
             if !std::mem::replace(&mut has_turn, true) && self.wait_for_turn(query, &name).await? {
@@ -232,11 +227,7 @@ impl Views {
             })
     }
 
-    fn judge(&self, query: &ViewQuery, name: &[u8], floor: Position) -> Verdict {
-        // The cells of a window that has stopped moving do not change, so an answer would seem to stay true.
-        if query.program.reads_windows() && self.0.cells.windows_lag() {
-            return Verdict::Miss;
-        }
+    fn judge(&self, name: &[u8], floor: Position) -> Verdict {
         let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
         let cached = section.get_mut(name);
         cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))

@@ -68,7 +68,7 @@ pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
 pub const SHORT_QUEUE: usize = 256;
 pub const MAX_SHORT_QUEUE_AGE: Duration = Duration::from_secs(10);
 pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
-/// How long a read waits for the cache to reach its floor, and for stored windows to catch up.
+/// How long a read waits for the cache to reach its floor.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use weir_exec::{Program, pattern_of};
 use weir_expr::{Context, Expr};
+use weir_log::Step;
 use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
@@ -75,6 +76,16 @@ impl ViewQuery {
             lesson: self.lesson.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
         })
+    }
+
+    /// Whether its answers depend on the time of their position.
+    pub fn goes_by_log(&self) -> bool {
+        !self.program.calls_now() && (self.program.reads_windows() || self.program.reads_clock())
+    }
+
+    /// The `now()` of an answer that is true at `step`, unless the read gives its own.
+    pub fn time_at(&self, step: &Step) -> i64 {
+        if self.program.reads_windows() { step.state.window_time } else { step.entry.time }
     }
 
     /// The time that a read has given among its `params`, if it must.

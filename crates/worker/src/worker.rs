@@ -269,9 +269,9 @@ impl Worker {
         &self.0.shares.pool
     }
 
-    /// The time for `now()`.
+    /// The time for `now()`. It is the cluster's, however wrong this machine's clock is.
     pub(crate) fn now(&self) -> i64 {
-        self.host().wall_clock_micros()
+        self.stream().now()
     }
 
     /// A random duration up to `limit`.

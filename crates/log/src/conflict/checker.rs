@@ -43,10 +43,9 @@ impl fmt::Display for Proposal {
 }
 
 pub struct Checker {
-    /// The state, position and time after the last proposal.
+    /// The state and position after the last proposal.
     state: Arc<ClusterState>,
     position: Position,
-    time: i64,
     /// One span for each proposal that the history lacks, oldest first.
     proposed: VecDeque<Span>,
     reservations: Reservations,
@@ -71,11 +70,10 @@ struct Batch<'a> {
 
 impl Checker {
     /// A checker for the entries after `position`, which must be the end of the log.
-    pub fn new(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
+    pub fn new(position: Position, state: Arc<ClusterState>) -> Self {
         Self {
             state,
             position,
-            time,
             proposed: VecDeque::new(),
             reservations: Reservations::default(),
             latest: LatestRows::default(),
@@ -95,13 +93,12 @@ impl Checker {
     ) -> (Proposal, Vec<Option<Verdict>>) {
         self.proposed.retain(|span| span.last > history.last());
         self.position = self.position.next();
-        self.time = self.time.max(wall_clock_micros);
         self.reservations.expire(wall_clock_micros);
         let voters_before = self.state.voters.clone();
         let spans = self.proposed.iter().chain(history.newest_first());
         let mut batch = Batch {
             dropped: spans.flat_map(|span| &span.dropped).cloned().collect(),
-            entry: Entry { time: self.time, ..Entry::default() },
+            entry: Entry { time: wall_clock_micros, ..Entry::default() },
             changes: Vec::new(),
             stored: Coalesced::default(),
             span: Span::new(self.position),

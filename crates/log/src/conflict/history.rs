@@ -70,7 +70,7 @@ impl History {
     ) {
         let after = &state.catalog;
         let position = self.last().next();
-        self.age_micros += step_micros.min(MAX_STEP_MICROS);
+        self.age_micros += step_micros.clamp(0, MAX_STEP_MICROS);
         if self.spans.back().is_none_or(|(opened, span)| self.is_full(*opened, span)) {
             self.fade(after);
             self.spans.push_back((self.age_micros, Span::new(position)));

@@ -89,7 +89,7 @@ struct Log {
 impl Log {
     fn new(memory_bytes: u64) -> Self {
         let mut log = Self {
-            checker: Checker::new(Position(0), 0, Arc::default()),
+            checker: Checker::new(Position(0), Arc::default()),
             history: History::new(Position(0), memory_bytes),
             state: ClusterState::default(),
             time: 0,
@@ -167,8 +167,7 @@ impl Log {
     /// Elects a leader that has only what was committed.
     fn fail_over(&mut self) {
         self.uncommitted.clear();
-        self.checker =
-            Checker::new(self.history.last(), self.last_entry.time, Arc::new(self.state.clone()));
+        self.checker = Checker::new(self.history.last(), Arc::new(self.state.clone()));
     }
 
     fn idle(&mut self, seconds: usize) {

@@ -12,7 +12,7 @@ mod uplink;
 mod window;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use weir_cluster::{
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 
+use crate::clock::MAX_LEAD_MICROS;
 use crate::encoded::process;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
@@ -82,6 +83,8 @@ struct Shared {
     proofs: Proofs,
     /// The roll calls that this worker has made for others.
     rolls: Proofs,
+    /// The latest that [`Stream::now`] has given.
+    latest_time: AtomicI64,
     /// Covers all the news that its clients have been told of. Only a proof can cover its earlier lives.
     told: Mutex<Option<Position>>,
     /// Set for good once it is known to have entries that the log has lost.
@@ -139,8 +142,9 @@ impl Stream {
             has_follower: AtomicBool::new(false),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
-            proofs: Proofs::default(),
-            rolls: Proofs::default(),
+            proofs: Proofs::new(host.clone()),
+            rolls: Proofs::new(host.clone()),
+            latest_time: AtomicI64::new(i64::MIN),
             told: Mutex::default(),
             parting: watch::Sender::new(None),
             route,
@@ -241,7 +245,36 @@ impl Stream {
     /// Like [`required`](Self::required) for all writes, but perhaps not for changes of schema. That
     /// is enough to tell whether this worker has caught up.
     pub fn proved(&self, max_staleness: Duration) -> Option<Position> {
-        self.0.proofs.required(max_staleness)
+        Some(self.0.proofs.required(max_staleness)?.position)
+    }
+
+    /// An answer that goes by this time, or a later one, goes by one that is at most `max_staleness` old.
+    pub fn required_time(&self, max_staleness: Duration) -> Option<i64> {
+        Some(self.0.proofs.required(max_staleness)?.time)
+    }
+
+    /// The [cluster's time](crate::clock), in microseconds since 1970. It is not before that of the head, and
+    /// it never goes back, unless the cluster's clock has been set back. It goes on when the log stands still.
+    pub fn now(&self) -> i64 {
+        let Shared { host, proofs, latest_time, .. } = &*self.0;
+        let (head, proof, own) = (self.head(), proofs.newest(), host.wall_clock_micros());
+        let Some(proof) = proof else { return own };
+        let mut now = proof.clock().estimate(own, host.uptime());
+        if head.position > proof.position {
+            now = now.max(head.entry.time);
+        }
+        let latest = latest_time.fetch_max(now, Ordering::Relaxed).max(now);
+        if latest - now <= MAX_LEAD_MICROS {
+            return latest;
+        }
+        latest_time.store(now, Ordering::Relaxed);
+        now
+    }
+
+    /// The first position, of those that are held from `start` on, whose step passes `test`, if the head does.
+    /// The steps that pass should be the last few.
+    pub fn first_where(&self, start: Position, test: impl Fn(&Step) -> bool) -> Option<Position> {
+        self.0.window.first_where(start, test)
     }
 
     /// Waits for the next proof of freshness, after which [`required`](Self::required) may differ.

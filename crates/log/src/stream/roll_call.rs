@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use weir_types::Position;
 
 use super::Shared;
-use crate::freshness::Proof;
+use crate::freshness::{Moment, Proof};
 use crate::protocol::{CallRoll, Present, Roll};
 
 /// How long a member may take to answer, and a caller waits: for the round under way, and the next.
@@ -47,11 +47,13 @@ impl Shared {
         tokio::spawn(async move {
             loop {
                 shared.rolls.demanded().await;
-                let as_of = Instant::now();
+                let (began, as_of) = (Instant::now(), Moment::now(&shared.host));
                 if let Some(position) = shared.ask_every_member().await {
-                    shared.rolls.add(Proof { position, as_of, everywhere: Position(0) });
+                    // A roll call tells of nothing but a position.
+                    let (everywhere, time, arrival) = (Position(0), 0, as_of.uptime);
+                    shared.rolls.add(Proof { position, as_of, everywhere, time, arrival });
                 }
-                sleep_until(as_of + ROUND_INTERVAL).await;
+                sleep_until(began + ROUND_INTERVAL).await;
             }
         });
     }

@@ -12,7 +12,7 @@ use weir_cluster::Report;
 use weir_net::{Address, CallError};
 
 use super::Shared;
-use crate::freshness::Proof;
+use crate::freshness::{Moment, Proof};
 use crate::protocol::{Beat, Confirm, Confirmed, HOLD, SUBMIT_TIMEOUT, Submit, Ticket};
 
 /// Periodic requests, and a worker's own reports, are at least this far apart.
@@ -100,19 +100,16 @@ impl Shared {
     ) -> Result<Confirmed, CallError> {
         let unreachable = self.route.lock().shunned();
         let request = Confirm { urgent, beats: self.take_beats(), unreachable };
-        let sent = Instant::now();
+        let sent = Moment::now(&self.host);
         let reply = self.endpoint.call(peer, request, timeout).await?;
         let _same_epoch_throughout = self.moving_head.lock();
         // A node of another epoch may still be the parent whose entries lead there.
-        if let Confirmed::Proof { epoch, position, waited, everywhere } = reply
+        if let Confirmed::Proof { epoch, position, waited, everywhere, time } = reply
             && epoch == self.epoch()
         {
             self.told.lock().get_or_insert(position);
-            self.proofs.add(Proof {
-                position,
-                as_of: (sent + waited).min(Instant::now()),
-                everywhere,
-            });
+            let (as_of, arrival) = (sent.plus(waited), self.host.uptime());
+            self.proofs.add(Proof { position, as_of, everywhere, time, arrival });
         }
         Ok(reply)
     }

@@ -117,6 +117,13 @@ impl Window {
         Some(slots.get(index as usize)?.step.clone())
     }
 
+    pub fn first_where(&self, start: Position, test: impl Fn(&Step) -> bool) -> Option<Position> {
+        let steps = self.steps.borrow();
+        test(steps.head()).then_some(())?;
+        let first = steps.slots.partition_point(|it| it.step.position < start || !test(&it.step));
+        Some(steps.slots.get(first).map_or(steps.head(), |it| &it.step).position.max(start))
+    }
+
     pub async fn wait_for(&self, position: Position) -> Arc<Step> {
         let mut steps = self.steps.subscribe();
         let steps = steps.wait_for(|steps| steps.head().position >= position).await;

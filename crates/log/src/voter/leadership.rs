@@ -1,22 +1,25 @@
-//! What a voter does for as long as it leads: it sequences, proves freshness and runs the
-//! [`Controller`]. Nothing here outlasts the term.
+//! What a voter does for as long as it leads: it sequences, keeps the cluster's clock, proves freshness
+//! and runs the [`Controller`]. Nothing here outlasts the term.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_cluster::{Controller, Status, Submission, SubmissionId};
-use weir_net::{Address, Host};
+use weir_cluster::{Controller, Roster, Status, Submission, SubmissionId};
+use weir_net::{Address, Endpoint, Host};
 use weir_types::Position;
 
 use super::Member;
 use super::admission::Admission;
 use super::intake::Intake;
+use super::peers::TellTime;
 use super::sequencer::{Queues, Sequencer};
 use super::types::{LeaderId, term};
-use crate::freshness::{Proof, Proofs, SPREAD};
+use crate::clock::{ClusterClock, Reading};
+use crate::freshness::{Moment, Proof, Proofs, SPREAD};
 use crate::pace;
 use crate::protocol::{
     CompareHead, Confirm, Confirmed, Envelope, HOLD, Parting, Submit, Ticket, Verdict,
@@ -24,18 +27,14 @@ use crate::protocol::{
 
 const PROOF_INTERVAL: Duration = Duration::from_millis(100);
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the other voters are asked the time, and how long they may take to tell it.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const QUEUED_SUBMISSIONS: usize = 16_384;
 
 /// A leader with no proof this recent has lost its majority.
 const IN_TOUCH: Duration = Duration::from_secs(1);
-
-/// No position is proved fresh if the log's clock there was set longer ago than this.
-const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
-
-/// The exception: a majority that has answered for this long, and still has not set the clock, cannot write.
-/// Its disks are full or stalled. Then the clock stands still, and reads go on.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
@@ -67,8 +66,7 @@ pub struct Leadership {
     commands: mpsc::Sender<Ticket>,
     writes: mpsc::Sender<Ticket>,
     proofs: Proofs,
-    /// When this leader proposed the latest entry that has been committed, and so set the log's clock.
-    pub clock_set_at: watch::Sender<Option<Instant>>,
+    clock: watch::Sender<ClusterClock>,
     /// The origin of the controller's clock.
     elected: Instant,
     controller: Mutex<Controller>,
@@ -86,14 +84,15 @@ impl Leadership {
     pub fn new(id: LeaderId, host: Host, member: Member, intake_bytes: usize) -> (Self, Queues) {
         let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let voters = member.ledger.applied().voters.seats().len();
         let leadership = Self {
             id,
+            proofs: Proofs::new(host.clone()),
+            clock: watch::Sender::new(ClusterClock::new(voters)),
             host,
             member,
             commands,
             writes,
-            proofs: Proofs::default(),
-            clock_set_at: watch::Sender::default(),
             elected: Instant::now(),
             controller: Mutex::new(Controller::new(Duration::ZERO)),
             policy: Mutex::default(),
@@ -107,8 +106,47 @@ impl Leadership {
     }
 
     /// Leads until it is dropped.
-    pub async fn run(&self, queues: Queues) {
-        tokio::join!(biased; self.sequence(queues), self.prove(), self.control());
+    pub async fn run(&self, queues: Queues, endpoint: &Endpoint, voters: impl Fn() -> Arc<Roster>) {
+        let others = (0..voters().seats().len()).filter(|&seat| seat as u64 != self.member.seat);
+        let clocks = join_all(others.map(|seat| self.watch_clock(seat, endpoint, &voters)));
+        tokio::join!(biased; self.sequence(queues), self.prove(), self.control(), clocks);
+    }
+
+    /// Has the clock go on from the `time` of the log's last entry, once a majority have told theirs.
+    pub async fn start_clock(&self, time: i64) {
+        let _ = self.clock.subscribe().wait_for(ClusterClock::has_majority).await;
+        self.clock.send_modify(|clock| clock.start(time, self.host.uptime()));
+    }
+
+    /// The cluster's time. The clock must have been started.
+    pub fn now(&self) -> i64 {
+        let mut time = 0;
+        self.clock.send_if_modified(|clock| {
+            time = clock.read(self.host.wall_clock_micros(), self.host.uptime());
+            false
+        });
+        time
+    }
+
+    /// Keeps asking the time of whoever holds `seat`.
+    async fn watch_clock(
+        &self,
+        seat: usize,
+        endpoint: &Endpoint,
+        voters: impl Fn() -> Arc<Roster>,
+    ) {
+        loop {
+            let (holder, after) = (voters().holder(seat).cloned(), self.host.uptime());
+            let mut pause = RETRY_PAUSE;
+            if let Some(holder) = holder
+                && let Ok(Some(time)) = endpoint.call(&holder, TellTime, CLOCK_TIMEOUT).await
+            {
+                let reading = Reading { time, after, before: self.host.uptime() };
+                self.clock.send_modify(|clock| clock.hear(seat, reading));
+                pause = CLOCK_INTERVAL;
+            }
+            sleep(pause).await;
+        }
     }
 
     pub fn policy(&self) -> Policy {
@@ -186,33 +224,20 @@ impl Leadership {
     }
 
     /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
-    ///
-    /// But a view that reads the log's clock is fresh only if that is. So after an election, a pause or
-    /// a partition, proofs wait for a recent entry. Its age is taken on the monotonic clock, so a wall
-    /// clock that jumps can neither stop proofs nor hide a pause.
     async fn prove(&self) {
-        let mut clock = self.clock_set_at.subscribe();
-        // The first and the last of an unbroken run of rounds that a majority has answered.
-        let (mut in_touch_since, mut in_touch_at) = (Instant::now(), None);
+        let _ = self.clock.subscribe().wait_for(ClusterClock::is_started).await;
         loop {
-            // This is read before the round, so the position that the round gives has that entry.
-            let set_at = clock.wait_for(Option::is_some).await.ok().and_then(|at| *at);
-            let (set_at, as_of) = (set_at.expect("the leader holds the sender"), Instant::now());
+            let (began, as_of) = (Instant::now(), Moment::now(&self.host));
             let Ok((committed, _)) = self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await
             else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            if in_touch_at.replace(as_of).is_none_or(|last| as_of - last > IN_TOUCH) {
-                in_touch_since = as_of;
-            }
-            if as_of - set_at > MAX_CLOCK_LAG && as_of - in_touch_since < CLOCK_PATIENCE {
-                let _ = timeout(PROOF_INTERVAL, clock.changed()).await;
-                continue;
-            }
             let (position, everywhere) = (Position(committed.index()), self.everywhere());
-            self.proofs.add(Proof { position, as_of, everywhere });
-            let _ = timeout_at(as_of + PROOF_INTERVAL, self.proofs.demanded()).await;
+            // It is read after the round, so it is not before the time of any entry that the proof covers.
+            let (time, arrival) = (self.now(), self.host.uptime());
+            self.proofs.add(Proof { position, as_of, everywhere, time, arrival });
+            let _ = timeout_at(began + PROOF_INTERVAL, self.proofs.demanded()).await;
         }
     }
 

@@ -208,7 +208,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 _ = member.until_leading(|leading| leading != Some(id)) => {}
-                () = leadership.run(queues) => {}
+                () = leadership.run(queues, &self.endpoint, || self.voters()) => {}
             }
             tracing::info!("no longer leading the log");
             *self.leadership.lock() = None;

@@ -56,6 +56,10 @@ struct Install(Vote, Checkpoint);
 #[derive(Serialize, Deserialize)]
 struct HandOver(TransferLeaderRequest<Types>);
 
+/// Asks what a voter's wall clock shows.
+#[derive(Serialize, Deserialize)]
+pub struct TellTime;
+
 /// Each reply is `None` from a voter that takes no part yet.
 macro_rules! requests {
     ($($request:ty: $method:literal, control $control:literal -> $reply:ty;)*) => {$(
@@ -73,6 +77,7 @@ requests! {
     Canvass: "log.canvass", control true -> VoteResponse<Types>;
     Install: "log.install", control false -> SnapshotResponse<Types>;
     HandOver: "log.hand_over", control true -> TransferLeaderResponse<Types>;
+    TellTime: "log.tell_time", control true -> i64;
 }
 
 impl Shared {
@@ -95,6 +100,7 @@ impl Shared {
         self.serve(|voter, HandOver(request)| async move {
             voter.member()?.raft.handle_transfer_leader(request).await.ok()
         });
+        self.serve(|voter, TellTime| async move { Some(voter.host.wall_clock_micros()) });
     }
 
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
@@ -116,8 +122,8 @@ pub struct Peers {
     candidacy: Arc<Candidacy>,
 }
 
-/// This voter's latest bid to lead, and when it first asked anyone for a vote.
-type Candidacy = Mutex<Option<(Vote, Instant)>>;
+/// This voter's latest bid to lead, and its uptime when it first asked anyone for a vote.
+type Candidacy = Mutex<Option<(Vote, Duration)>>;
 
 /// No vote counts that comes later than this after a candidate's first request. Recovery relies on it.
 pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(1);
@@ -209,11 +215,11 @@ impl RaftNetworkV2<Types> for Peer {
         let began = {
             let mut candidacy = self.candidacy.lock();
             candidacy.take_if(|(vote, _)| *vote < request.vote);
-            candidacy.get_or_insert((request.vote, Instant::now())).1
+            candidacy.get_or_insert((request.vote, self.endpoint.host().uptime())).1
         };
         let response =
             self.call(Canvass { request, is_pre_vote: false }, CANDIDACY_LIFETIME).await?;
-        let in_time = began.elapsed() <= CANDIDACY_LIFETIME;
+        let in_time = self.endpoint.host().uptime() - began <= CANDIDACY_LIFETIME;
         if in_time { Ok(response) } else { Err(unreachable("its vote came too late").into()) }
     }
 

@@ -57,7 +57,8 @@ impl<'a> Sequencer<'a> {
         };
         let id = send(leadership, barrier).await?.await?;
         let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
-        let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.time, end.state)));
+        leadership.start_clock(end.time).await;
+        let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.state)));
         Some(Self {
             leadership,
             checker,
@@ -68,7 +69,7 @@ impl<'a> Sequencer<'a> {
 
     /// Returns when an entry has gone astray.
     pub async fn run(mut self, queues: &mut Queues) -> Option<()> {
-        // No read is fresh until this has set the log's clock.
+        // The time of the last entry may be from before an outage.
         self.propose(Vec::new(), self.leadership.policy().floor).await?;
         self.in_flight.next().await??;
         loop {
@@ -105,7 +106,7 @@ impl<'a> Sequencer<'a> {
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
         let bytes = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
-        let now = host.wall_clock_micros();
+        let now = self.leadership.now();
         let check = move || checker.lock().propose(&history, &envelopes, now, floor);
         let (proposal, verdicts) = process(host, bytes, check).await;
 
@@ -119,10 +120,8 @@ impl<'a> Sequencer<'a> {
         let position = proposal.position;
         self.leadership.admission.lock().propose(position, proposal.entry.size());
         let committed = send(self.leadership, proposal).await?;
-        let (clock_set_at, proposed) = (self.leadership.clock_set_at.clone(), self.last_proposed);
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
-            clock_set_at.send_modify(|at| *at = (*at).max(Some(proposed)));
             for (sender, verdict) in senders.into_iter().zip(verdicts) {
                 verdict.map(|verdict| sender.send(verdict));
             }

@@ -215,7 +215,7 @@ fn full_disks_refuse_no_read() {
 }
 
 #[test]
-fn nothing_is_proved_after_a_pause_until_the_clock_has_been_set() {
+fn no_proof_after_a_pause_passes_the_time_from_before_it_as_fresh() {
     let mut cluster = Cluster::running(9, 3, 2);
     cluster.run_for(6 * SECOND);
     let leader = cluster.leader();
@@ -228,7 +228,8 @@ fn nothing_is_proved_after_a_pause_until_the_clock_has_been_set() {
     cluster.record().start_measuring();
     cluster.heal();
     cluster.run_for(3 * SECOND);
-    assert_eq!(cluster.record().oldest_proof, Duration::ZERO, "there was a proof");
+    let lead = cluster.record().least_lead_micros.expect("there are proofs");
+    assert!(lead > 1_900_000, "a proof's time was only {lead} microseconds after the last entry's");
     disks.iter().for_each(|disk| disk.set_fault(None));
     cluster.converge();
 }

@@ -31,6 +31,8 @@ pub struct Record {
     pub gaps: usize,
     pub longest_write: Duration,
     pub oldest_proof: Duration,
+    /// The least by which the time that a fresh read must go by has been after that of its worker's head.
+    pub least_lead_micros: Option<i64>,
 }
 
 pub fn now() -> Duration {
@@ -40,6 +42,7 @@ pub fn now() -> Duration {
 impl Record {
     pub fn start_measuring(&mut self) {
         (self.unproved, self.longest_write, self.oldest_proof) = Default::default();
+        self.least_lead_micros = None;
     }
 
     pub fn counts(&self, worker: &str) -> bool {

@@ -152,6 +152,9 @@ impl Worker {
                 let required = self.stream.required(Duration::from_secs(1));
                 let is_fresh =
                     required.is_some_and(|required| self.stream.head().position >= required);
+                let time = self.stream.required_time(Duration::from_secs(1));
+                let lead = time.map(|time| time - self.stream.head().entry.time);
+                record.least_lead_micros = record.least_lead_micros.into_iter().chain(lead).min();
                 record.unproved += usize::from(!is_fresh);
                 record.oldest_proof = record.oldest_proof.max(tightest.unwrap_or_default());
             }

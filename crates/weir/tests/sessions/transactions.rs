@@ -138,6 +138,25 @@ fn a_batch_that_begins_with_a_stored_window_goes_by_the_window_time() {
 }
 
 #[test]
+fn a_batch_has_one_clock_though_its_snapshot_is_fixed_before_it_reads_the_time() {
+    let (_cluster, mut a, _) = counters();
+    a.must("CREATE TABLE leases (id int PRIMARY KEY, until timestamptz)");
+    a.must(
+        "CREATE MATERIALIZED VIEW live AS SELECT now(), count(*) FROM leases WHERE until > now()",
+    );
+    a.must("CREATE MATERIALIZED VIEW clock AS SELECT now()");
+    // Otherwise the views might be too old for it, and be computed by the same clock as the rest.
+    a.must("SET weir.consistency = bounded; SET weir.max_staleness = '1h'");
+    for view in ["SELECT now FROM live", "SELECT now FROM clock"].repeat(3) {
+        a.must(INCREMENT);
+        // The session rests after each of these.
+        a.step(run(READS[0]));
+        let reply = [a.step(run(view)), a.exchange(&[run("SELECT now()"), sync()], 1)].join("; ");
+        assert!(matches!(rows(&reply)[..], [x, y] if x == y), "{reply}");
+    }
+}
+
+#[test]
 fn a_transaction_has_one_clock() {
     let (cluster, mut a, mut b) = counters();
     a.must("CREATE TABLE leases (id int PRIMARY KEY, until timestamptz)");

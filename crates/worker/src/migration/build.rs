@@ -96,7 +96,9 @@ impl Migrations {
         // to lose all the rows that have left it since.
         let head = self.0.stream.head();
         if head.state.catalog.windows().any(|(id, ..)| id == table) {
-            self.until(|step| step.state.window_time >= head.entry.time).await?;
+            let is_set_back = |step: &Step| step.entry.time < head.entry.time;
+            self.until(|step| step.state.window_time >= head.entry.time || is_set_back(step))
+                .await?;
         }
         self.submit(Command::KeepUp(table, Upkeep::Rebuild)).await
     }

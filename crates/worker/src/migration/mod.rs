@@ -130,7 +130,7 @@ impl Migrations {
             let (request, doomed) = this.doomed_by(request).await?;
             let stage = |draft: &mut Draft, step: &Step| {
                 request.authorize(&step.state.catalog)?;
-                draft.stage(&request.ddl, step.entry.time)
+                draft.stage(&request.ddl, this.0.stream.now())
             };
             let mut has_cancelled = false;
             let change = async {

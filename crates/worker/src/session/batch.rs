@@ -7,9 +7,10 @@
 //! position in the range. Any other kind of statement turns the batch into an ordinary transaction,
 //! with its snapshot at such a position.
 //!
-//! A transaction has one clock. A view with a window of time answers by the log's, so that becomes the
-//! batch's `now()` if such a view is read first. Otherwise the view is computed by the worker's clock.
-//! The window time, by which a view answers if it reads a stored window, is a third clock of the same kind.
+//! A transaction has one `now()`. A view that reads the time answers by that of the batch's position, which
+//! becomes the batch's if such a view is read first: the entry's time, or the window time if the view reads a stored
+//! window. Otherwise the view is computed at the time when the batch began. So `now()` is never stored, but follows
+//! from the clock that was read first and the position.
 
 use std::sync::Arc;
 
@@ -30,7 +31,8 @@ pub(super) struct ReadBatch {
     /// Every answer so far is true from `since` to `upto`. The catalog is in force at `since`.
     pub since: Position,
     pub upto: Position,
-    pub now: i64,
+    /// The worker's time at its first read.
+    pub began: i64,
     clock: Clock,
     view_reads: ViewReads,
     rereads: usize,
@@ -45,6 +47,30 @@ enum Clock {
     Log,
     Windows,
     Worker,
+}
+
+impl ReadBatch {
+    /// Whether an answer has depended on the time, which is then settled.
+    pub fn has_time(&self) -> bool {
+        self.clock != Clock::Unread
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.workspace.is_some()
+    }
+
+    /// Settles its `now()`, and gives it. It must have a snapshot.
+    fn now(&mut self) -> i64 {
+        let step = self.workspace.as_ref().expect("it has a snapshot").step();
+        match self.clock {
+            Clock::Log => step.entry.time,
+            Clock::Windows => step.state.window_time,
+            Clock::Unread | Clock::Worker => {
+                self.clock = Clock::Worker;
+                self.began
+            }
+        }
+    }
 }
 
 impl Clock {
@@ -123,7 +149,7 @@ impl Session {
                 catalog: catalog.clone(),
                 since,
                 upto: Position(u64::MAX),
-                now,
+                began: now,
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
                 rereads: 0,
@@ -136,10 +162,8 @@ impl Session {
     pub(super) fn batch_workspace(&mut self) -> Result<(&Workspace, i64)> {
         self.fix_batch_snapshot()?;
         let batch = self.batch.as_mut().expect("a batch is open");
-        if batch.clock == Clock::Unread {
-            batch.clock = Clock::Worker;
-        }
-        Ok((batch.workspace.as_ref().expect("it has a snapshot"), batch.now))
+        let now = batch.now();
+        Ok((batch.workspace.as_ref().expect("it has a snapshot"), now))
     }
 
     /// Narrows the range of the batch, if there is one, to one position, and has the stores keep that.
@@ -160,20 +184,16 @@ impl Session {
         let batch = self.batch.as_mut().expect("a batch is open");
         (batch.since, batch.upto) = (step.position, step.position);
         batch.workspace = Some(workspace);
-        match batch.clock {
-            Clock::Log => batch.now = step.entry.time,
-            Clock::Windows => batch.now = step.state.window_time,
-            Clock::Unread | Clock::Worker => {}
-        }
         Ok(())
     }
 
     /// Turns the batch, if there is one, into an implicit transaction that has made its reads.
     pub(super) fn promote_batch(&mut self) -> Result<()> {
         self.fix_batch_snapshot()?;
-        if let Some(batch) = self.batch.take() {
+        if let Some(mut batch) = self.batch.take() {
             assert!(self.transaction.is_none(), "a batch of reads is its only transaction");
-            let ReadBatch { now, view_reads, workspace, .. } = *batch;
+            let now = batch.now();
+            let ReadBatch { view_reads, workspace, .. } = *batch;
             self.resume(workspace.expect("it has a snapshot"), view_reads, now);
         }
         Ok(())

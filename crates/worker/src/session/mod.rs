@@ -15,6 +15,7 @@ mod load;
 mod prepare;
 mod read;
 mod recall;
+mod time;
 mod transaction;
 mod view_reads;
 mod write;
@@ -114,6 +115,8 @@ pub struct Session {
     batch: Option<Box<ReadBatch>>,
     /// The latest position that the client has written at or been shown.
     floor: Position,
+    /// Likewise the latest time.
+    time_seen: i64,
     /// How fresh the reads must be that have arrived so far.
     horizon: Option<Horizon>,
     ahead: ReadsAhead,
@@ -150,6 +153,7 @@ impl Session {
             transaction: None,
             batch: None,
             floor: Position::default(),
+            time_seen: i64::MIN,
             horizon: None,
             ahead: ReadsAhead::default(),
             uncounted_reads: 0,
@@ -351,6 +355,7 @@ impl Session {
         }
         let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
+        self.note_present();
         self.horizon = None;
         self.notices.extend(notices);
         Ok(())

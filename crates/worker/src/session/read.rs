@@ -3,7 +3,8 @@
 //! A read's floor is the latest of three positions: the one that proves it fresh, the one from which
 //! its catalog is in force, and (unless `bounded`) the session's own. An answer serves if it is true
 //! at or after the floor. It is taken to be read at the first such position, so that the session's
-//! floor rises no further than it must and the next read seldom has to wait.
+//! floor rises no further than it must and the next read seldom has to wait. If the answer depends on the
+//! [time](super::time), that has a floor too.
 //!
 //! The reads at the start of a [batch](super::batch) come this way too, and must then share a position.
 
@@ -66,7 +67,8 @@ impl Session {
         if position > ceiling || !self.accept(&binding, position) {
             return None;
         }
-        let now = self.time_of_read(self.horizon.as_ref()?.now);
+        // Another read of the same input may have gone by a later time.
+        let now = self.horizon.as_ref()?.now.max(self.time_seen);
         let rows = Rows::cached(answer.rows.ok()?);
         if company == Company::Pipeline {
             self.note_view_read((&binding, params), (position, answer.upto), now);
@@ -90,7 +92,8 @@ impl Session {
             .horizon
             .as_ref()
             .filter(|horizon| binding.suits(horizon.catalog(), self.zone()))?;
-        Some((read, self.floor_for(horizon.fresh).max(binding.since)))
+        let floor = self.floor_for(horizon.fresh).max(binding.since);
+        Some((read, self.raise_for_time(read, floor)?))
     }
 
     /// Finds the horizon, if a read could be served now, and outside a transaction.
@@ -109,11 +112,6 @@ impl Session {
         let fresh = stream.required(self.max_staleness(&stream.head()))?;
         // An earlier head may be from while this worker was marked down.
         Some(Horizon { fresh, step: stream.head(), now: self.worker.now() })
-    }
-
-    /// The value of `now()` for a read that would have `own` if it were alone.
-    fn time_of_read(&self, own: i64) -> i64 {
-        self.batch.as_ref().map_or(own, |batch| batch.now)
     }
 
     fn floor_for(&self, fresh: Position) -> Position {
@@ -136,6 +134,7 @@ impl Session {
         let known = position <= step.position && Arc::ptr_eq(&binding.catalog, &step.state.catalog);
         if known {
             self.floor = self.floor.max(position);
+            binding.view_read.iter().for_each(|read| self.note_time_of(read, position));
         }
         known
     }
@@ -153,6 +152,7 @@ impl Session {
             let binding = self.current_binding(statement).await?;
             self.check_only_reads(&binding)?;
             let context = Context::new(params, self.now());
+            self.note_present_of(&binding);
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);
         }
         self.uncounted_reads += 1;
@@ -173,8 +173,7 @@ impl Session {
         company: Company,
     ) -> Result<Rows> {
         let fresh = self.prove_freshness(locking).await?;
-        let (floor, own_time) = (self.floor_for(fresh), self.worker.now());
-        let now = self.time_of_read(own_time);
+        let floor = self.floor_for(fresh);
         let mut replans = 0..MAX_REPLANS;
         // Each turn but the last follows a change of the catalog.
         loop {
@@ -187,19 +186,22 @@ impl Session {
             }
             let binding = self.rebind(statement, catalog).await?;
             self.check_only_reads(&binding)?;
-            self.horizon = Some(Horizon { fresh, step: step.clone(), now: own_time });
+            // It is read after the step, so it is no earlier than that of any write there.
+            let now = self.worker.now();
+            self.horizon = Some(Horizon { fresh, step: step.clone(), now });
             let (floor, context) = (floor.max(binding.since), Context::new(params, now));
             let is_alone = company == Company::Alone && self.batch.is_none();
             let asked = match (&binding.view_read, &binding.timed_read) {
                 (Some(read), _) if self.batch_admits(&binding, company) => {
-                    Some((read, params.into()))
+                    self.await_time(read, floor).await.map(|floor| (read, params.into(), floor))
                 }
                 (_, Some(read)) if is_alone => {
-                    Some((read, Cow::Owned([params, &[Value::Timestamp(now)]].concat())))
+                    self.note_present();
+                    Some((read, Cow::Owned([params, &[Value::Timestamp(now)]].concat()), floor))
                 }
                 _ => None,
             };
-            if let Some((read, given)) = asked {
+            if let Some((read, given, floor)) = asked {
                 let outcome = self.ask_views(read, &given, floor).await;
                 // Were each reader to compute it alone, a migration would multiply the work of a costly key.
                 if outcome == Err(ReadError::Outdated)
@@ -220,6 +222,7 @@ impl Session {
                             continue;
                         }
                         if company == Company::Pipeline {
+                            let now = self.worker.now();
                             self.note_view_read((&binding, params), (position, answer.upto), now);
                         }
                         return answer.rows.map(Rows::cached);
@@ -228,6 +231,7 @@ impl Session {
                 }
             }
             self.worker.metrics().one_off_reads.inc();
+            self.note_present_of(&binding);
             let rows = if company == Company::Pipeline || self.batch.is_some() {
                 self.open_batch(catalog, step.position, now);
                 let (workspace, now) = self.batch_workspace()?;

@@ -360,7 +360,7 @@ impl Session {
         if !data.has_written()
             && !data.view_reads.is_full()
             && let Some(read) = &binding.view_read
-            && !(read.program.reads_clock() || read.program.reads_windows())
+            && !read.goes_by_log()
             && let Some(answer) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
@@ -520,6 +520,7 @@ impl Session {
             }
         }
         self.transaction = None;
+        self.note_present();
         self.settings.end_transaction();
         self.horizon = None;
         Ok(())
@@ -564,6 +565,7 @@ impl Session {
     pub(super) fn roll_back(&mut self) {
         self.end_reads();
         if let Some(open) = self.transaction.take() {
+            self.note_present();
             self.settings = open.settings;
             self.horizon = None;
         }

@@ -139,6 +139,7 @@ impl Session {
     fn conclude(&mut self, verdict: Verdict) -> Option<Result<Outcome>> {
         let Verdict::Settled { at, result } = verdict else { return None };
         self.floor = self.floor.max(at);
+        self.note_present();
         Some(result.map(Secured::into_outcome))
     }
 }
