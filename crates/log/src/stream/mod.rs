@@ -20,7 +20,8 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{
-    ClusterState, Connectivity, Placement, Progress, Report, Submission, SubmissionId,
+    ClusterState, Command, Connectivity, Placement, Progress, Report, Submission, SubmissionId,
+    WorkerId,
 };
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
@@ -89,6 +90,8 @@ struct Shared {
     told: Mutex<Option<Position>>,
     /// Set for good once it is known to have entries that the log has lost.
     parting: watch::Sender<Option<Parting>>,
+    /// Its name as a member, once another is known to have [heard of that](roll_call).
+    introduced_as: Mutex<Option<WorkerId>>,
     route: Mutex<Route>,
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
@@ -147,6 +150,7 @@ impl Stream {
             latest_time: AtomicI64::new(i64::MIN),
             told: Mutex::default(),
             parting: watch::Sender::new(None),
+            introduced_as: Mutex::default(),
             route,
             parent: watch::Sender::new(None),
             complaints: Mutex::default(),
@@ -231,11 +235,13 @@ impl Stream {
     /// limit, until that is lost and all the other members show that the head has missed no news.
     pub async fn required_without_log(&self, max_staleness: Duration) -> Position {
         loop {
+            let placement = self.head().state.placement.version;
             if self.proved(SPREAD).is_none()
                 && let Some(writes) = self.proved(max_staleness)
                 && let Some(news) = self.0.call_roll().await
+                // The entries that it had missed may add members, who were not asked.
+                && self.wait_for(news).await.state.placement.version == placement
             {
-                self.wait_for(news).await;
                 return writes;
             }
             sleep(ROLL_CALL_RETRY).await;
@@ -385,6 +391,10 @@ impl Stream {
         let proved = shared.proofs.newest().map(|proof| proof.position);
         let head = self.head().stamp();
         let born = head.position.max(proved.unwrap_or_default());
+        if submission.commands.iter().any(is_news) {
+            let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
+            introduced.map_err(|_| Refusal::Unavailable)?;
+        }
         let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
         let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;
         let envelope = Envelope { head: Some(head), ..envelope };
@@ -457,6 +467,11 @@ impl Shared {
             async move { request.answer(|_| &queue).await }
         });
     }
+}
+
+/// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.
+fn is_news(command: &Command) -> bool {
+    matches!(command, Command::Declare { .. } | Command::Set(_) | Command::Restart { .. })
 }
 
 fn too_large(bytes: usize) -> Error {

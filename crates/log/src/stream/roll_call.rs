@@ -6,15 +6,20 @@
 //! member says, after a read was sent, how far it has got, the furthest covers all that any client has
 //! been told. One member that is silent could be that worker, and then the read is refused.
 //!
+//! That worker may have joined since the caller was cut off, and so not be asked. So a worker makes no news until it
+//! has been *introduced*: a member that serves a shard has heard of its joining. Such a member was there from the start,
+//! or copied its shard from one that had heard of it in turn. Either way, every older placement has a member that
+//! knows of a later one, and a roll call by that placement fails.
+//!
 //! The first member calls the roll for all, so a round costs two messages for each worker.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use tokio::time::{Instant, sleep_until, timeout};
+use futures::{StreamExt, future::join_all, stream};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_types::Position;
 
-use super::Shared;
+use super::{ROLL_CALL_RETRY, Shared};
 use crate::freshness::{Moment, Proof};
 use crate::protocol::{CallRoll, Present, Roll};
 
@@ -23,8 +28,41 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const CALL_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_mul(2);
 /// Rounds are at least this far apart. All the requests that come meanwhile share the next.
 const ROUND_INTERVAL: Duration = Duration::from_millis(5);
+/// How many members a new worker asks at once whether they have heard of it.
+const INTRODUCTIONS_AT_ONCE: usize = 8;
 
 impl Shared {
+    /// Waits, without limit, until this worker has been introduced. The log has reached `proved`.
+    pub(super) async fn await_introduction(&self, proved: Position) {
+        loop {
+            let head = self.window.wait_for(proved).await;
+            let placement = &head.state.placement;
+            let replicas = placement.shards().flat_map(|(_, replicas)| replicas);
+            let serving = BTreeSet::from_iter(replicas.filter(|it| it.serving).map(|it| it.worker));
+            if serving.is_empty() {
+                return;
+            }
+            if let Some(me) = placement.worker_at(self.endpoint.address()) {
+                if serving.contains(&me) || *self.introduced_as.lock() == Some(me) {
+                    return;
+                }
+                let mut members = Vec::from_iter(serving);
+                members.sort_by_key(|&member| !placement.is_up(member));
+                let ask =
+                    |member| self.endpoint.call(placement.address(member), Roll, ANSWER_TIMEOUT);
+                let mut answers =
+                    stream::iter(members).map(ask).buffer_unordered(INTRODUCTIONS_AT_ONCE);
+                while let Some(answer) = answers.next().await {
+                    if answer.ok().flatten().is_some_and(|it| it.placement >= placement.version) {
+                        *self.introduced_as.lock() = Some(me);
+                        return;
+                    }
+                }
+            }
+            sleep(ROLL_CALL_RETRY).await;
+        }
+    }
+
     /// A position that covers all the news that had been acknowledged before this call.
     pub(super) async fn call_roll(&self) -> Option<Position> {
         let head = self.window.head();
