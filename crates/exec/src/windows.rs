@@ -14,14 +14,20 @@ use crate::{Consequences, Transaction};
 
 impl Transaction {
     /// The consequences of moving the window time `to` another. A window is unfit if too many rows cross
-    /// an edge of it. The indexes that are `backfilled` may be used, though they are not ready.
-    pub async fn move_windows(&self, to: i64, backfilled: &[IndexId]) -> Result<Consequences> {
+    /// an edge of it, and some may be known to be `unfit`. The indexes that are `backfilled` may be used, though
+    /// they are not ready.
+    pub async fn move_windows(
+        &self,
+        to: i64,
+        mut unfit: Vec<TableId>,
+        backfilled: &[IndexId],
+    ) -> Result<Consequences> {
         let (catalog, from) = (&self.scope.shared.stored, self.scope.shared.snapshot.window_time());
         assert_ne!(from, to, "a move changes the window time");
         // Windows with the same edge share a read.
         let mut tests = Vec::<((TableId, usize, &Edge), Vec<TableId>)>::new();
-        for (id, source, window) in catalog.windows().filter(|(id, ..)| catalog.is_maintained(*id))
-        {
+        let is_moved = |id| catalog.is_maintained(id) && !unfit.contains(&id);
+        for (id, source, window) in catalog.windows().filter(|(id, ..)| is_moved(*id)) {
             for test in window.edges.iter().map(|edge| (source, window.column, edge)) {
                 match tests.iter_mut().find(|(known, _)| *known == test) {
                     Some((_, ids)) => ids.push(id),
@@ -30,7 +36,7 @@ impl Transaction {
             }
         }
         // A row is listed once, though it may cross several edges.
-        let (mut rows, mut room, mut unfit) = (BTreeMap::new(), MAX_CROSSING_BYTES, Vec::new());
+        let (mut rows, mut room) = (BTreeMap::new(), MAX_CROSSING_BYTES);
         for (test @ (source, ..), ids) in tests {
             let search = self.crossing(test, (from, to), room, backfilled);
             let Some(found) = search.await? else {

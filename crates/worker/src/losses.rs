@@ -31,6 +31,8 @@ pub(crate) const MAX_IDLE: Duration = Duration::from_secs(1);
 pub(crate) enum Retry {
     /// This worker does, at once.
     Ours,
+    /// Likewise, but it is of use only if it is prompt. So rivals wait after its first loss.
+    Urgent,
     /// The client may, when it likes. Rivals wait for that only if nothing else would do.
     Clients,
 }
@@ -90,6 +92,7 @@ impl Losses {
                 Read::Schema(_) | Read::Presence(..) => false,
             });
         let (due, longest) = match retry {
+            Retry::Urgent => (0, Duration::MAX),
             Retry::Ours if run > Precedence::MAX_TERM => (0, Duration::MAX),
             Retry::Ours if is_wide => (WIDE_LOSSES, Duration::MAX),
             Retry::Ours => (NARROW_LOSSES, Duration::MAX),

@@ -234,7 +234,7 @@ impl Run {
         if self.has_windows() && self.random.one_in(3) {
             let to = self.database.snapshot.window_time() + 1 + self.random.below(3) as i64;
             let consequences =
-                block_on(self.database.snapshot.begin().move_windows(to, &[])).unwrap();
+                block_on(self.database.snapshot.begin().move_windows(to, Vec::new(), &[])).unwrap();
             // A join may be unfit, if too many of its rows refer to one count.
             let follows =
                 self.catalog().windows().all(|(id, ..)| !consequences.unfit.contains(&id));

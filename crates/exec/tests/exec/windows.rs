@@ -30,7 +30,8 @@ fn site(votes: usize, view: &str) -> Database {
 /// Moves the window time. Gives the requests and the rows that that read, and whether all could follow.
 pub fn move_to(database: &mut Database, time: i64) -> ((usize, usize), bool) {
     database.snapshot.take_cost();
-    let consequences = block_on(database.snapshot.begin().move_windows(time, &[])).unwrap();
+    let consequences =
+        block_on(database.snapshot.begin().move_windows(time, Vec::new(), &[])).unwrap();
     let is_followed = consequences.unfit.is_empty();
     database.snapshot.take_in(consequences);
     (database.snapshot.take_cost(), is_followed)

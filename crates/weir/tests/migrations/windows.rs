@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use postgres::{Client, SimpleQueryMessage};
-use weir_harness::{Cluster, text_rows, wait_for};
+use weir_harness::{Cluster, Options, text_rows, wait_for};
 
 use super::{cluster, connect, number};
 
@@ -265,4 +265,27 @@ fn a_transaction_has_one_time_and_no_move_fails_it() -> Result<()> {
     client.batch_execute("COMMIT")?;
     assert_eq!(text_rows(&mut client, "SELECT post FROM tallies")?, [[Some("1".to_owned())]]);
     compare(&cluster, 2, 1)
+}
+
+#[test]
+fn a_window_that_cannot_be_moved_is_suspended_and_the_others_go_on() -> Result<()> {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster =
+        Cluster::start(Options { voters: 1, workers: 1, memory: "128MiB".into(), ..options })?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(TABLES)?;
+    create_views(&mut client)?;
+    client.batch_execute(
+        "CREATE TABLE documents (id int PRIMARY KEY, at timestamptz, body text);
+         CREATE MATERIALIZED VIEW words_yesterday AS
+         SELECT sum(cardinality(string_to_array(body, ' '))) FROM documents
+         WHERE at BETWEEN now() - interval '2 days' AND now() - interval '1 day'",
+    )?;
+    // There is no memory for its words, once it enters the window.
+    client.batch_execute(
+        "INSERT INTO documents VALUES (1, now() - interval '1 day' + interval '2 s', repeat('a ', 700000));
+         INSERT INTO votes VALUES (1, 1, 1, now() + interval '1 hour'), (2, 1, 1, now() + interval '1 hour')",
+    )?;
+    wait_past_votes(&mut client, -3597.0)?;
+    compare(&cluster, 0, 10)
 }

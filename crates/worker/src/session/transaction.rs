@@ -122,7 +122,7 @@ impl Data {
     /// How long rivals should expect it to take if it is run again.
     fn run(&self, retry: Retry) -> Duration {
         match retry {
-            Retry::Ours => self.pinned.elapsed().min(self.worked + MAX_IDLE),
+            Retry::Ours | Retry::Urgent => self.pinned.elapsed().min(self.worked + MAX_IDLE),
             // Their wait for a client has a bound of its own.
             Retry::Clients => self.pinned.elapsed(),
         }
