@@ -52,7 +52,7 @@ pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 use crate::limits::{
     ANSWERS_SHARE, ENTRY_BYTES, MAX_ANSWERS_COUNTED, MAX_LAG, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
-    REGROWTH_DELAY, RESIZE_INTERVAL, SHORT_QUEUE,
+    MAX_UNREAD_REFRESH, REGROWTH_DELAY, RESIZE_INTERVAL, SHORT_QUEUE,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -252,21 +252,22 @@ impl Views {
         Some(Ok(answer))
     }
 
-    /// Computes an answer again in the background, unless that is being done.
+    /// Computes an answer again in the background, or joins the fill that does.
+    ///
+    /// No cancel or timeout reaches that, and a changed row may have made it endless. So it waits only for a while,
+    /// and the fill lasts for as long as the answer keeps being read.
     #[cold]
     fn refresh(&self, query: &Arc<ViewQuery>, params: &[Value]) {
         let mut name = Vec::new();
         query.name(params, &mut name);
-        if !self.0.flights.lock().contains_key(&name[..]) {
-            let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
-            tokio::spawn(async move {
-                if views.wait_for_turn(&query, &name).await.is_ok()
-                    && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
-                {
-                    let _ = flight.changed().await;
-                }
-            });
-        }
+        let (views, query, params) = (self.clone(), query.clone(), params.to_vec());
+        tokio::spawn(async move {
+            if views.wait_for_turn(&query, &name).await.is_ok()
+                && let Err(mut flight) = views.start_fill(&query, &params, name.into()).await
+            {
+                let _ = timeout(MAX_UNREAD_REFRESH, flight.changed()).await;
+            }
+        });
     }
 
     /// The first rows of `range` as they are `at` a position, if a cell has them.

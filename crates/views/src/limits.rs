@@ -47,6 +47,8 @@ pub const FETCHED_ROW_FUEL: u64 = 500;
 /// One whose grace is longer than this is computed again in the background when it is this old, so
 /// that its readers need not wait.
 pub const REFRESH_MICROS: i64 = 400_000;
+/// That is given up if nobody has read the answer for this long.
+pub const MAX_UNREAD_REFRESH: Duration = Duration::from_secs(3);
 
 /// A wasteful read is learned once one miss of it costs more than this, or its misses have more than this
 /// share of the fuel of all fills.

@@ -323,3 +323,34 @@ fn what_is_small_to_hold_and_huge_to_print_is_refused() {
     assert!(client.ask(&format!("INSERT INTO t VALUES (0, {padded})")).contains("23514"));
     assert_within_memory(&cluster, "showing a failing row");
 }
+
+#[test]
+fn a_refresh_in_the_background_ends_when_its_answer_is_no_longer_read() {
+    let (cluster, mut client) = start(1);
+    client.must(
+        "CREATE TABLE stories (id int PRIMARY KEY, votes int); INSERT INTO stories VALUES (1, 0)",
+    );
+    client.must("CREATE MATERIALIZED VIEW story WITH (key = 'id') AS SELECT * FROM stories");
+    client.must("SET weir.consistency = bounded; SET weir.max_staleness = '1h'");
+    // It is costly enough for a long grace, and endless once the story has a vote.
+    let read = "SELECT sum(n) FROM story, generate_series(1, 5000000 + votes * 1000000000000000) n WHERE id = 1";
+    client.must(read);
+    client.must("UPDATE stories SET votes = 1");
+    let (misses, cpu_ticks) =
+        (|| metric(&cluster, "weir_view_misses_total"), || cluster.workers[0].cpu_ticks());
+    let before = misses();
+    client.must("SET statement_timeout = '1s'");
+    wait_for("a refresh", || {
+        client.ask(read);
+        anyhow::ensure!(misses() > before);
+        Ok(())
+    })
+    .unwrap();
+    wait_for("the worker to be idle", || {
+        let before = cpu_ticks()?;
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        anyhow::ensure!(cpu_ticks()? - before < 5, "it is still computing");
+        Ok(())
+    })
+    .unwrap();
+}
