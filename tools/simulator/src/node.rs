@@ -123,6 +123,12 @@ impl Node {
         }))
     }
 
+    /// Ends a pause of this `duration` as if the machine had been suspended, so that no timer has run out.
+    pub fn wake_from_suspension(&mut self, duration: Millis) {
+        self.life.iter_mut().for_each(|life| life.process.hold_back(duration));
+        self.paused = false;
+    }
+
     pub fn run(&mut self, now: Millis) {
         if let Some(life) = self.life.as_mut().filter(|_| !self.paused) {
             life.process.run(now);

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::runtime::{LocalOptions, LocalRuntime};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 use weir_net::{Address, Host, Listener, Machine, Socket};
 
 use crate::network::{Millis, Name, Network};
@@ -35,6 +36,8 @@ pub struct Quirks {
     pub skew_ms: AtomicI64,
     /// How much its monotonic clock gains, in parts per million.
     pub drift_ppm: i64,
+    /// For how long its kernel knows that it has been suspended.
+    pub suspended_ms: AtomicU64,
     /// The longest that a piece of blocking work takes.
     pub blocking_ms: AtomicU64,
 }
@@ -55,7 +58,12 @@ impl Process {
         let runtime = builder.enable_time().start_paused(true).build_local(LocalOptions::default());
         let runtime = runtime.expect("it needs no I/O");
         let random = Mutex::new(StdRng::seed_from_u64(!seed));
-        let machine = Simulated { name, network: network.clone(), quirks: quirks.clone(), random };
+        let started = {
+            let _inside = runtime.enter();
+            Instant::now()
+        };
+        let machine =
+            Simulated { name, network: network.clone(), quirks: quirks.clone(), random, started };
         let host = Host::seeded(machine, seed);
         Self { name, runtime, host, born: network.now(), drift_ppm: quirks.drift_ppm, age: 0 }
     }
@@ -72,6 +80,11 @@ impl Process {
     pub fn inspect<T>(&self, look: impl FnOnce() -> T) -> T {
         let _inside = self.runtime.enter();
         look()
+    }
+
+    /// Has its timers miss this much time.
+    pub fn hold_back(&mut self, duration: Millis) {
+        self.born += duration;
     }
 
     /// Brings its clock to `now`, and runs every task until it has to wait.
@@ -96,6 +109,7 @@ struct Simulated {
     network: Network,
     quirks: Arc<Quirks>,
     random: Mutex<StdRng>,
+    started: Instant,
 }
 
 #[async_trait]
@@ -110,6 +124,10 @@ impl Machine for Simulated {
 
     fn wall_clock_micros(&self) -> i64 {
         START_MICROS + (self.network.now() as i64 + self.quirks.skew_ms.load(Relaxed)) * 1000
+    }
+
+    fn uptime(&self) -> Option<Duration> {
+        Some(self.started.elapsed() + Duration::from_millis(self.quirks.suspended_ms.load(Relaxed)))
     }
 
     fn has_threads(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod commits;
 mod precedence;
+mod time;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -56,6 +57,22 @@ pub enum Scene {
     ChangeWhileReturning,
     /// Nor does a worker that is cut off serve it under a raised staleness bound.
     ChangeWhileCutOff,
+    /// Nor do workers that are cut off from one that has just joined, and makes the change.
+    ChangeThroughNewWorker,
+    /// A read that uses the time sees what has expired by its own writes, and never goes back in time.
+    TimeFloor,
+    /// A connection's staleness bound holds for stored windows that have stopped moving.
+    WindowsStandStill,
+    /// Rows go on expiring while the voters cannot write.
+    LogStandsStill,
+    /// The clock of the leader or a worker jumps ahead, and behind. With an even seed, the leader is the only voter.
+    ClockJumps,
+    /// A worker whose machine was suspended does not take its old proofs for new.
+    SuspendedWorker,
+    /// A ranking whose moves conflict with a busy row does not hold up the other windows.
+    BusyRanking,
+    /// A long write beneath a ranking commits, though every move of the windows conflicts with it.
+    WriteBesideMoves,
     /// A staleness bound that is raised for the cluster keeps it serving for that long, and no longer.
     RaisedBound,
     /// The checker's views are read in every way in which an answer can be made.
@@ -69,6 +86,11 @@ pub enum Scene {
 impl Scene {
     pub fn run(self, seed: u64) -> Result<String> {
         let world = &mut World::new(seed, |shape| Shape {
+            voters: if matches!(self, Scene::ClockJumps) && seed.is_multiple_of(2) {
+                1
+            } else {
+                shape.voters
+            },
             workers: 4,
             worker_memory_bytes: 64 << 20,
             rows_per_page: Some(1),
@@ -93,6 +115,14 @@ impl Scene {
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),
             Scene::ChangeWhileCutOff => change_while_cut_off(world),
+            Scene::ChangeThroughNewWorker => change_through_new_worker(world),
+            Scene::TimeFloor => time::time_floor(world),
+            Scene::WindowsStandStill => time::windows_stand_still(world),
+            Scene::LogStandsStill => time::log_stands_still(world),
+            Scene::ClockJumps => time::clock_jumps(world),
+            Scene::SuspendedWorker => time::suspended_worker(world),
+            Scene::BusyRanking => time::busy_ranking(world),
+            Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
@@ -275,6 +305,31 @@ fn change_while_cut_off(world: &mut World) -> Result<String> {
     world.run_for(2000);
     expect_refusal(world, 3, &read(2))?;
     Ok(format!("it took {took} ms, and no worker served the old view"))
+}
+
+fn change_through_new_worker(world: &mut World) -> Result<String> {
+    let define = |n| format!("CREATE OR REPLACE VIEW edition AS SELECT {n} n");
+    let read = |n| format!("SELECT 1 / (n = {n})::int FROM edition");
+    execute(world, 0, "ALTER SYSTEM SET weir.max_staleness = '1h'")?;
+    execute(world, 0, &define(1))?;
+    // There are two new workers, since one must not be able to vouch for the other.
+    let log_side = Vec::from_iter(world.voters().into_iter().chain([4, 5].map(Name::Worker)));
+    let across = |old| log_side.iter().flat_map(move |&other| [(old, other), (other, old)]);
+    let links = Vec::from_iter(world.workers().into_iter().flat_map(across));
+    links.iter().for_each(|&link| world.network.cut(link));
+    for _ in 0..2 {
+        world.add_worker();
+        world.run_for(3000);
+    }
+    expect_refusal(world, 4, &define(2))?;
+    expect_refusal(world, 5, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    links.iter().for_each(|&link| world.network.mend(link));
+    world.run_for(1000);
+    execute(world, 5, &define(2))?;
+    execute(world, 0, &read(2))?;
+    Ok("it was refused until the older workers could hear of it".to_owned())
 }
 
 fn raised_bound(world: &mut World) -> Result<String> {

@@ -108,6 +108,7 @@ impl World {
         let quirks = Quirks {
             skew_ms: self.random.random_range(-2000..=2000).into(),
             drift_ppm: self.random.random_range(-MAX_DRIFT_PPM..=MAX_DRIFT_PPM),
+            suspended_ms: 0.into(),
             blocking_ms: self.shape.max_blocking.into(),
         };
         self.nodes.insert(name, Node::new(name, &self.network, quirks, self.random.random()));

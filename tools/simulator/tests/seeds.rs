@@ -44,6 +44,7 @@ fn every_scene_passes() {
         "setval-while-cut-off",
         "change-while-down",
         "change-while-cut-off",
+        "change-through-new-worker",
         "raised-bound",
         "every-way-to-answer",
         "rolled-back-log",
@@ -72,6 +73,21 @@ fn what_a_client_is_told_of_its_commit_is_true() {
 fn precedence_stops_no_other_client() {
     for scene in ["greedy-precedence", "timeout-while-held-back"] {
         simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
+fn every_scene_of_clocks_passes() {
+    for scene in [
+        "time-floor",
+        "windows-stand-still",
+        "log-stands-still",
+        "clock-jumps",
+        "suspended-worker",
+        "busy-ranking",
+        "write-beside-moves",
+    ] {
+        simulate(&["0..4", "--scene", scene]);
     }
 }
 
