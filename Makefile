@@ -9,7 +9,7 @@ TEST_THREADS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 
-.PHONY: build demo test test-drivers simulate bench faults
+.PHONY: build demo test test-drivers known-bugs simulate bench faults
 
 build:
 	@scripts/prerequisites build
@@ -29,6 +29,12 @@ test:
 	cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted -- --test-threads $(TEST_THREADS)
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	@$(MAKE) --no-print-directory test-drivers
+	@$(MAKE) --no-print-directory known-bugs
+
+# The expected failures: a script for each of the README's known issues. Some need root.
+known-bugs: build
+	@scripts/prerequisites network
+	@scripts/python tests/known-bugs/run target/release/weir $(ARGS)
 
 test-drivers: build
 	@scripts/prerequisites postgres psql drivers
