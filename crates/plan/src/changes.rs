@@ -56,6 +56,11 @@ impl Changes {
         self.0.iter().map(|run| run.count).sum()
     }
 
+    /// How many bytes their rows take.
+    pub fn size(&self) -> usize {
+        self.0.iter().map(|run| run.bytes.len()).sum()
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -188,7 +193,8 @@ impl<'a> ChangedRows<'a> {
         })
     }
 
-    fn bytes(&self, number: usize) -> &'a [u8] {
+    /// A row, as it is packed.
+    pub fn bytes(&self, number: usize) -> &'a [u8] {
         let (offset, side) = self.place(number);
         self.run.sides_at(offset).0[side]
     }

@@ -36,6 +36,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Entries with fewer rows than this are applied without a hop to another thread.
 const LIGHT_ROWS: usize = 64;
+/// Unless they have more bytes than this, which each index repeats.
+const LIGHT_BYTES: usize = 64 << 10;
 
 /// A worker's disk, opened but not yet following the log.
 pub struct Store {
@@ -181,6 +183,7 @@ impl Replica {
     async fn apply(&self, steps: Vec<Arc<Step>>) {
         let rows: usize = steps.iter().map(|step| step.entry.changes.len()).sum();
         let light = rows + steps.len() <= LIGHT_ROWS
+            && steps.iter().map(|step| step.entry.changes.size()).sum::<usize>() <= LIGHT_BYTES
             && !steps.iter().any(|step| step.entry.alters_state())
             && (rows == 0 || !self.engine.is_congested());
         let apply = move |writer: &mut Writer| {

@@ -261,3 +261,32 @@ fn more_groups_than_fit_in_memory_are_kept_up_to_date() {
     assert_eq!(site.metric("weir_one_off_reads_total"), one_off_reads, "a view was not kept");
     site.assert_within_memory("keeping many groups");
 }
+
+#[test]
+fn a_write_into_many_indexes_is_applied_within_memory_and_survives_a_restart() {
+    let mut site = Site::start();
+    let columns = Vec::from_iter((0..24).map(|n| format!("c{n}")));
+    let definitions = columns.join(" int DEFAULT 1, ");
+    site.run(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, body text, {definitions} int DEFAULT 1)"
+    ));
+    columns.iter().for_each(|column| site.run(&format!("CREATE INDEX ON t ({column})")));
+    site.run(
+        "INSERT INTO t (id, body) SELECT n, repeat('x', 4000) FROM generate_series(1, 1000) n",
+    );
+    // The keys of one index change, those of the others stay, and some rows leave all.
+    site.run(
+        "BEGIN; DELETE FROM t WHERE id % 10 = 0; UPDATE t SET c3 = 2 WHERE id <= 400;
+         UPDATE t SET id = -id WHERE id BETWEEN 401 AND 500; COMMIT",
+    );
+    let counts = "SELECT (SELECT count(*) FROM t WHERE c3 = 1), (SELECT count(*) FROM t WHERE c3 = 2),
+                         (SELECT sum(c3) FROM t WHERE c9 = 1), (SELECT count(*) FROM t WHERE id < 0)";
+    assert_eq!(text_rows(&mut site.client, counts), ["540 360 1260 90"]);
+    site.assert_within_memory("applying");
+
+    site.cluster.workers[0].kill().unwrap();
+    site.cluster.workers[0].start().unwrap();
+    let read = || Ok(site.cluster.workers[0].connect()?.query_one(counts, &[])?.get(2));
+    assert_eq!(weir_harness::wait_for::<i64>("the restart", read).unwrap(), 1260);
+    site.assert_within_memory("restarting");
+}

@@ -74,6 +74,11 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
+    fn max_batch_bytes(&self) -> usize {
+        // A simulation that turns small pages also sends a few rows by parcel.
+        self.0.lock().rows_per_page.map_or(usize::MAX, |rows| rows * 128)
+    }
+
     fn parcel(&self) -> Box<dyn Parcel> {
         Box::new(MemoryParcel { engine: self.clone(), rows: Batch::default() })
     }
@@ -141,6 +146,11 @@ struct MemoryParcel {
 impl Parcel for MemoryParcel {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError> {
         self.rows.push(Write::Put(key, value));
+        Ok(())
+    }
+
+    fn delete(&mut self, key: &[u8]) -> Result<(), EngineError> {
+        self.rows.push(Write::Delete(key));
         Ok(())
     }
 

@@ -36,6 +36,8 @@ impl EngineError {
 pub trait Engine: Send + Sync {
     /// Applies all of `batch` or none of it. It waits while the disk is full, or refuses writes.
     fn write(&self, batch: &Batch) -> Result<(), EngineError>;
+    /// The most that a batch should hold. More would not fit in the engine's memory, and goes in a parcel.
+    fn max_batch_bytes(&self) -> usize;
     /// An empty parcel.
     fn parcel(&self) -> Box<dyn Parcel>;
     /// Whether a write might have to wait for the disk.
@@ -91,6 +93,8 @@ pub trait Engine: Send + Sync {
 pub trait Parcel: Send {
     /// Adds a key that is above all the others.
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), EngineError>;
+    /// Removes a key that is above all the others.
+    fn delete(&mut self, key: &[u8]) -> Result<(), EngineError>;
     /// Does all that can be done ahead of the delivery.
     fn seal(&mut self) -> Result<(), EngineError>;
     /// Writes the rows and a small `batch`, which touches none of them and no key twice, as one batch.

@@ -4,6 +4,7 @@
 //! has taken the rows and the records there together. A shard is deleted only when the log says
 //! that it has moved, or by [`Writer::start_over`], whose caller must know of other copies.
 
+mod changes;
 mod loads;
 mod rewrite;
 
@@ -13,14 +14,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_cluster::{ClusterState, Command, Entry, Progress};
 use weir_net::Address;
-use weir_plan::Changes;
-use weir_types::{Change, HashSet, PackedRow, Position, ShardId};
+use weir_types::{HashSet, Position, ShardId};
 
 use crate::backfill::{Intake, Rows, Ticket};
 use crate::engine::{Batch, Engine, EngineError, Parcel, Write};
 use crate::history::{History, Version};
 use crate::holdings::{Holding, Holdings};
-use crate::keys::{self, Layout, Schema};
+use crate::keys::{self, Schema};
 use crate::read::RawPage;
 use crate::records::Records;
 use crate::staging::Inspections;
@@ -134,13 +134,20 @@ impl Writer {
         let moved = old.placement.version != state.placement.version
             && self.follow_placement(&old, &mut batch);
 
-        self.apply_changes(&entry.changes, &mut batch);
+        let parcel = match parcel {
+            None if self.outgrow_a_batch(&entry.changes) => self.pack_changes(&entry.changes),
+            _ => {
+                self.apply_changes(&entry.changes, &mut batch);
+                parcel
+            }
+        };
         let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
         let now_relied_on = self.intake.debts().indexes().any(is_now_done);
         // A new replica is to be given what has been staged so far.
         let may_be_copied =
             old.placement.version != state.placement.version && state.loads().next().is_some();
-        if batch.is_empty() && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
+        let has_writes = !batch.is_empty() || parcel.is_some();
+        if !has_writes && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
             return self.history.extend(position);
         }
         self.commit_with(batch, parcel);
@@ -322,42 +329,6 @@ impl Writer {
             self.inspections.void_all();
         }
         before != after
-    }
-
-    fn apply_changes(&mut self, changes: &Changes, batch: &mut Batch) {
-        let (schema, state) = (self.schema.clone(), self.state.clone());
-        let shard_count = state.placement.shard_count();
-        for rows in changes.by_table(&state.catalog, |_| true) {
-            for layout in schema.indexes_of(rows.table.id) {
-                let digests = rows.digests(layout.columns[0]);
-                let is_here = |&row: &usize| self.holdings.has(digests[row].shard(shard_count));
-                let here = Vec::from_iter(rows.numbers().filter(is_here));
-                rows.changes(here.into_iter())
-                    .for_each(|change| self.apply_change(layout, &change, batch));
-            }
-        }
-    }
-
-    fn apply_change(&mut self, layout: &Layout, change: &Change, batch: &mut Batch) {
-        let old = change.before.as_ref().and_then(|row| self.claim_key(layout, row));
-        let new = change.after.as_ref().and_then(|row| Some((self.claim_key(layout, row)?, row)));
-        if let Some(old) = old.filter(|old| new.as_ref().is_none_or(|(new, _)| old != new)) {
-            batch.push(Write::Delete(&old));
-        }
-        if let Some((key, row)) = new {
-            batch.push(Write::Put(&key, row.as_bytes()));
-        }
-    }
-
-    /// The key of a row that the stream is about to write, if its shard is here.
-    fn claim_key(&mut self, layout: &Layout, row: &PackedRow) -> Option<Vec<u8>> {
-        let shard = layout.shard(row, self.state.placement.shard_count());
-        let key = self.holdings.has(shard).then(|| layout.key(shard, row))?;
-        if let Some(overtaken) = self.overtaken.get_mut(&shard) {
-            overtaken.insert(key.clone());
-        }
-        self.intake.note(layout.index, &key, self.position);
-        Some(key)
     }
 
     /// Writes `batch` with the records, and tells whether the disk took it.

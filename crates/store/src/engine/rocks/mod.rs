@@ -53,6 +53,7 @@ const MAX_SKIPPED_FORWARDS: u64 = 64;
 pub struct RocksEngine {
     options: Options,
     generations: Arc<Generations>,
+    max_batch_bytes: usize,
 }
 
 impl RocksEngine {
@@ -61,7 +62,8 @@ impl RocksEngine {
     pub fn open(root: impl Into<PathBuf>, memory_bytes: u64) -> Result<Self, EngineError> {
         let options = options(memory_bytes);
         let generations = Arc::new(Generations::open(root.into(), options.clone())?);
-        Ok(Self { options, generations })
+        let max_batch_bytes = memtable_bytes(memory_bytes).clamp(4 * MIB, 16 * MIB) as usize;
+        Ok(Self { options, generations, max_batch_bytes })
     }
 
     fn generation(&self) -> Arc<Generation> {
@@ -69,8 +71,12 @@ impl RocksEngine {
     }
 }
 
+fn memtable_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 2 / MEMTABLES).clamp(MIB, 64 * MIB)
+}
+
 fn options(memory_bytes: u64) -> Options {
-    let memtable_bytes = (memory_bytes / 2 / MEMTABLES).clamp(MIB, 64 * MIB);
+    let memtable_bytes = memtable_bytes(memory_bytes);
     let cache_bytes = memory_bytes.saturating_sub(MEMTABLES * memtable_bytes).max(MIB);
 
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
@@ -78,6 +84,8 @@ fn options(memory_bytes: u64) -> Options {
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    // Neighbours with a long common start would else each repeat it, and the index grow with the rows.
+    table.set_index_block_restart_interval(16);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
@@ -163,6 +171,10 @@ impl Engine for RocksEngine {
         self.generations.persevere(&write)?;
         self.generations.mirror(write);
         Ok(())
+    }
+
+    fn max_batch_bytes(&self) -> usize {
+        self.max_batch_bytes
     }
 
     fn parcel(&self) -> Box<dyn Parcel> {

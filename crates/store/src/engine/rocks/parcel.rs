@@ -118,6 +118,10 @@ impl Parcel for RocksParcel {
         if self.write(|file| file.put(key, value))? < FILE_BYTES { Ok(()) } else { self.seal() }
     }
 
+    fn delete(&mut self, key: &[u8]) -> Result<(), EngineError> {
+        if self.write(|file| file.delete(key))? < FILE_BYTES { Ok(()) } else { self.seal() }
+    }
+
     fn seal(&mut self) -> Result<(), EngineError> {
         let Some(mut file) = self.open.take() else { return Ok(()) };
         Ok(file.with_dependent_mut(|_, file| file.finish())?)
