@@ -20,7 +20,7 @@ mod status;
 mod tree;
 
 pub use controller::Controller;
-pub use entry::{Command, Entry, Precedence, Submission, SubmissionId};
+pub use entry::{Command, Entry, Precedence, Submission, SubmissionId, Uncopied};
 pub use lineage::{Lineage, Stamp, Term};
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, abridged,

@@ -169,11 +169,11 @@ impl Premise {
 }
 
 /// What has become of the names under which a writer stored its values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
     /// They stand.
     Unchanged,
-    /// One was renamed, and there is nothing yet that could take its place.
+    /// One was renamed, and nothing new has come that could take its place.
     Renamed,
     /// One was renamed, and another table or column has come or has taken the name. That is how a table
     /// or a column is replaced, and its rows may have been copied already, without the writer's.

@@ -17,6 +17,7 @@ use super::History;
 use super::dropped::Dropped;
 use super::latest::LatestRows;
 use super::reservations::Reservations;
+use super::scans::Scans;
 use super::span::{Span, Token};
 use super::stored::{Builds, Coalesced, Known};
 use super::windows::Recent;
@@ -52,6 +53,7 @@ pub struct Checker {
     latest: LatestRows,
     builds: Builds,
     recent: Recent,
+    scans: Scans,
 }
 
 /// An entry being filled.
@@ -72,6 +74,7 @@ impl Checker {
     /// A checker for the entries after `position`, which must be the end of the log.
     pub fn new(position: Position, state: Arc<ClusterState>) -> Self {
         Self {
+            scans: Scans::new(&state.catalog),
             state,
             position,
             proposed: VecDeque::new(),
@@ -156,6 +159,9 @@ impl Batch<'_> {
 
     /// Adds a submission to the entry, or leaves everything as it was.
     fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
+        if !submission.uncopied.iter().all(|table| self.checker.scans.holds(table)) {
+            return Err(Refusal::copied());
+        }
         let mut conflict =
             self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
         let mut is_amended = false;
@@ -183,6 +189,7 @@ impl Batch<'_> {
             state.check(command).map_err(Refusal::Rejected)?;
             Arc::make_mut(&mut state).apply_command(command);
         }
+        self.checker.scans.record(&submission, &state.catalog);
         self.span.migrate(&submission.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         let mut derived = submission.derived;

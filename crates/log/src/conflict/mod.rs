@@ -12,6 +12,7 @@ mod dropped;
 mod history;
 mod latest;
 mod reservations;
+mod scans;
 mod span;
 mod stored;
 #[cfg(test)]

@@ -7,7 +7,8 @@ use anyhow::Result;
 use crate::transactions::{codes, rows};
 use crate::{cluster, code, connect};
 
-const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new;
+const ORDERS: &str = "DROP TABLE IF EXISTS orders, old, new, archive;
+    CREATE TABLE archive (id int PRIMARY KEY, total int);
     CREATE TABLE orders (id int PRIMARY KEY, total int); INSERT INTO orders VALUES (1, 10)";
 const NEW_TABLE: &str = "ALTER TABLE orders RENAME TO old;
     CREATE TABLE orders (id int PRIMARY KEY, total bigint); INSERT INTO orders SELECT * FROM old";
@@ -27,6 +28,15 @@ fn no_write_commits_into_a_table_or_a_column_that_is_being_replaced() -> Result<
         (insert, NEW_COLUMN, "40001"),
         ("INSERT INTO orders VALUES (2, 20)", NEW_COLUMN, "40001"),
         (update, "ALTER TABLE orders RENAME total TO old; ALTER TABLE orders ADD new int", "40001"),
+        (insert, "ALTER TABLE orders RENAME TO old; INSERT INTO archive TABLE old", "40001"),
+        (
+            insert,
+            "ALTER TABLE orders RENAME total TO old; INSERT INTO archive TABLE orders",
+            "40001",
+        ),
+        // It can come between the copy and the rename.
+        (insert, "INSERT INTO archive TABLE orders; ALTER TABLE orders RENAME TO old", "ok"),
+        (insert, "ALTER TABLE orders RENAME TO old; UPDATE old SET total = 0 WHERE id = 1", "ok"),
         // Nothing can have been copied without it.
         (insert, "ALTER TABLE orders RENAME TO old", "ok"),
         (insert, "ALTER TABLE orders RENAME total TO old", "ok"),

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission};
+use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, Uncopied};
 use weir_exec::{Lease, Recheck, Transaction};
 use weir_log::{Refusal, Step};
 use weir_plan::{
@@ -192,10 +192,13 @@ impl Committing {
     /// know, but for those of its `own` migration. Fails if they break one that is published.
     pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Readiness> {
         let (state, mut reads) = (self.workspace.step().state.clone(), Vec::new());
+        let mut uncopied = Vec::new();
         if !Arc::ptr_eq(&self.known, &state.catalog) {
             self.transaction().check_dropped_columns(&self.known)?;
             if !self.changes_schema && self.transaction().has_writes() {
-                reads.extend(self.check_premises(&state)?);
+                uncopied = self.check_premises(&state)?;
+                // A new table would be no change to those that were written.
+                reads.extend((!uncopied.is_empty()).then_some(Read::CATALOG));
             }
             for constraint in Constraint::added(&self.known, &state.catalog) {
                 match self.recheck(&constraint).await? {
@@ -216,7 +219,7 @@ impl Committing {
                 Recheck::Broken(_) => return Ok(Readiness::Awaits(*id)),
             }
         }
-        let mut submission = self.workspace.submission();
+        let mut submission = Submission { uncopied, ..self.workspace.submission() };
         let read_by_statements = submission.reads.len();
         submission.reads.append(&mut reads);
         submission.commands.extend(self.rival.clone().map(Command::Rival));
@@ -247,22 +250,25 @@ impl Committing {
         Ok(Readiness::Ready(submission))
     }
 
-    /// Fails if the writes cannot follow the migrations that led to `state`. Otherwise gives what must
-    /// stay as it is for that to remain so, if the log would not see to that by itself.
-    fn check_premises(&self, state: &ClusterState) -> Result<Option<Read>> {
+    /// Fails if the writes cannot follow the migrations that led to `state`. Otherwise gives the tables that
+    /// they were made for under other names. Only the leader knows whether those have been copied since.
+    fn check_premises(&self, state: &ClusterState) -> Result<Vec<Uncopied>> {
         let (transaction, known) = (self.transaction(), &self.known);
         let premises = Premises { version: known.version(), used: transaction.premises() };
         if state.rivals.forbid(&premises, |rows| transaction.changes(rows)) {
             return Err(concurrent_change());
         }
-        let written = transaction.tables_written().filter_map(|table| known.table(table));
-        let of = |table: &Arc<_>| Destination::of(table, &premises.used, known, &state.catalog);
-        match written.map(of).max() {
-            Some(Destination::Replaced) => Err(concurrent_change()),
-            // A new table is no change to those that were written.
-            Some(Destination::Renamed) => Ok(Some(Read::CATALOG)),
-            Some(Destination::Unchanged) | None => Ok(None),
+        let mut renamed = Vec::new();
+        for table in transaction.tables_written().filter_map(|table| known.table(table)) {
+            match Destination::of(table, &premises.used, known, &state.catalog) {
+                Destination::Replaced => return Err(concurrent_change()),
+                Destination::Renamed => {
+                    renamed.push(Uncopied { table: table.id, since: known.version() })
+                }
+                Destination::Unchanged => {}
+            }
         }
+        Ok(renamed)
     }
 
     async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {
