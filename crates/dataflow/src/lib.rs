@@ -16,7 +16,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_plan::{Catalog, Corrections, Derivation, Fact, Question, Table, WindowTime};
-use weir_types::{Change, HashMap, Key, PackedRow, Row, TableId, fuel};
+use weir_types::{Change, HashMap, Key, PackedRow, Row, TableId, Value, fuel};
 
 pub use crate::groups::{accumulated, group_row, is_same_group};
 pub use crate::join::{MAX_REFERRERS, join_row};
@@ -31,6 +31,11 @@ const MAX_ROWS: usize = 100_000;
 /// them, and the questions and answers that it took.
 pub const MAX_BYTES: usize = 48 << 20;
 
+/// The most memory that [`derive`] takes for the rows that it unpacks, which can be far larger than packed ones.
+const MAX_UNPACKED_BYTES: usize = 48 << 20;
+/// A row of a table that is packed in less than this is unpacked whole, which is quicker than choosing its columns.
+const SHORT_ROW_BYTES: usize = 128;
+
 /// Answers a question, or gives `None` if it cannot yet.
 pub type Facts<'a> = dyn FnMut(&Question) -> Option<Fact> + 'a;
 
@@ -42,6 +47,8 @@ pub enum Stop {
     /// This stored table cannot follow the changes, and must be suspended: one of its expressions fails,
     /// or too much of it would change.
     Unfit(TableId),
+    /// The rows that it has unpacked take more memory than it was given.
+    Full,
 }
 
 /// A row before and after, with a value for every column of its table.
@@ -58,7 +65,7 @@ pub fn derive(
     skip: &[TableId],
     facts: &mut Facts,
 ) -> Result<Vec<Change>, Stop> {
-    let mut flow = Flow::new(catalog, own);
+    let mut flow = Flow::new(catalog, own, MAX_UNPACKED_BYTES);
     flow.advance(skip, facts).map(|()| flow.derived)
 }
 
@@ -82,19 +89,62 @@ struct OldRows {
     rows: HashMap<(TableId, Key), Option<Row>>,
     /// What counts against [`MAX_BYTES`] so far: these rows with their keys, the searches, and all the changes.
     bytes: usize,
+    unpacker: Unpacker,
+}
+
+/// Unpacks the rows that a flow holds, and counts them.
+struct Unpacker {
+    /// For each table of SQL, the columns that matter to its stored tables, and what older rows have in each column.
+    wanted: BTreeMap<TableId, (Vec<usize>, Vec<Value>)>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl Unpacker {
+    fn is_full(&self) -> bool {
+        self.bytes > self.max_bytes
+    }
+
+    /// A row of `table`. A column that no stored table reads may be left NULL.
+    fn unpack(&mut self, catalog: &Catalog, table: &Table, packed: &PackedRow) -> Row {
+        let packed = packed.as_bytes();
+        let row = if table.derivation.is_some() || packed.len() < SHORT_ROW_BYTES {
+            table.unpack(packed)
+        } else {
+            let (wanted, missing) = self.wanted.entry(table.id).or_insert_with(|| {
+                let above = catalog.derived_from(table.id).iter();
+                let above = above.filter_map(|&id| catalog.table(id)?.derivation.as_ref());
+                let mut read = BTreeSet::from_iter(above.flat_map(|it| it.columns_of(table.id)));
+                read.extend(&catalog.primary_key(table).columns);
+                (Vec::from_iter(read), table.columns.iter().map(|c| c.missing.clone()).collect())
+            });
+            let (mut picked, mut row) = (Vec::new(), vec![Value::Null; table.columns.len()]);
+            PackedRow::pick(packed, wanted, missing, &mut picked);
+            wanted.iter().zip(picked).for_each(|(&column, value)| row[column] = value);
+            row.into()
+        };
+        self.bytes += row.heap_size();
+        row
+    }
 }
 
 impl<'a> Flow<'a> {
-    /// One that has derived nothing yet.
+    /// One that has derived nothing yet, and may hold about `max_bytes` of unpacked rows.
     pub fn new(
         catalog: &'a Catalog,
         (changes, corrections, time): (&[Change], Option<&'a Corrections>, &'a WindowTime),
+        max_bytes: usize,
     ) -> Self {
+        let mut unpacker = Unpacker { wanted: BTreeMap::new(), bytes: 0, max_bytes };
         let mut deltas = Deltas::new();
         for change in changes.iter().filter(|change| !catalog.derived_from(change.table).is_empty())
         {
             let table = catalog.table(change.table).expect("a stored table's sources exist");
-            let delta = unpack(table, change);
+            if unpacker.is_full() {
+                break;
+            }
+            let mut unpack = |row: &Option<_>| Some(unpacker.unpack(catalog, table, row.as_ref()?));
+            let delta = (unpack(&change.before), unpack(&change.after));
             let row = delta.0.as_ref().or(delta.1.as_ref()).expect("a change has a row");
             let key = row.key(&catalog.primary_key(table).columns);
             deltas.entry(table.id).or_default().insert(key, delta);
@@ -107,14 +157,23 @@ impl<'a> Flow<'a> {
         }
         let corrected = corrections.map_or(&[][..], |corrections| &corrections.rows);
         let own = || changes.iter().chain(corrected).chain(&time.crossing);
-        let old_rows = OldRows { rows: HashMap::default(), bytes: own().map(bytes_of).sum() };
+        let bytes = own().map(bytes_of).sum();
+        let old_rows = OldRows { rows: HashMap::default(), bytes, unpacker };
         let own_rows = own().count();
         Flow { catalog, corrections, time, own_rows, due, deltas, old_rows, derived: Vec::new() }
+    }
+
+    /// The memory of the rows that it has unpacked.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.old_rows.unpacker.bytes
     }
 
     /// Derives all that it can. It may go on after [`Stop::Unanswered`], if `facts` keeps to its answers.
     pub fn advance(&mut self, skip: &[TableId], facts: &mut Facts) -> Result<(), Stop> {
         let Flow { catalog, corrections, time, own_rows, due, deltas, old_rows, derived } = self;
+        if old_rows.unpacker.is_full() {
+            return Err(Stop::Full);
+        }
         let mut waiting = BTreeSet::new();
         // A stored table is younger than its sources, so the order of ids is one in which changes flow.
         while let Some(id) = due.pop_first() {
@@ -145,6 +204,9 @@ impl<'a> Flow<'a> {
                 Derivation::Groups(groups) => operator.groups(groups, corrections, time),
                 Derivation::Join(join) => operator.join(join, corrections),
             });
+            if operator.old_rows.unpacker.is_full() {
+                return Err(Stop::Full);
+            }
             if operator.is_waiting {
                 waiting.insert(id);
                 continue;
@@ -218,6 +280,9 @@ impl<'a> Operator<'a, '_> {
             Entry::Occupied(known) => return Some(known.get().clone()),
             Entry::Vacant(entry) => entry,
         };
+        if self.old_rows.unpacker.is_full() {
+            return None;
+        }
         let row = match (self.facts)(&Question::Row(table, key.clone())) {
             Some(Fact::Row(row)) => row,
             Some(_) => unreachable!("a fact answers its question"),
@@ -229,7 +294,8 @@ impl<'a> Operator<'a, '_> {
         self.old_rows.bytes +=
             key.as_bytes().len() + row.as_ref().map_or(0, |row| row.as_bytes().len());
         let table = self.catalog.table(table).expect("a stored table's sources exist");
-        Some(entry.insert(row.map(|row| table.unpack(row.as_bytes()))).clone())
+        let row = row.map(|row| self.old_rows.unpacker.unpack(self.catalog, table, &row));
+        Some(entry.insert(row).clone())
     }
 
     /// The changed rows of a source.

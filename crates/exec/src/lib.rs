@@ -41,6 +41,6 @@ pub use planner::{advise, pattern_of};
 pub use recheck::Recheck;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
-pub use upkeep::Consequences;
+pub use upkeep::{Consequences, submitted_bytes};
 pub use violation::{dropped_column, duplicate, orphan};
 pub use weir_types::{Budget, Lease};

@@ -54,6 +54,8 @@ pub const TINY_PAGE_BYTES: usize = 256;
 pub const MERGE_BYTES: usize = 8 << 20;
 pub const MERGE_PAGES: usize = 8;
 
+/// What a change, a read or a fact takes in a submission besides its rows and keys, at the most.
+pub const ITEM_BYTES: usize = 24;
 /// What the upkeep of stored tables may hold without a lease, so that a crowded worker's small writes
 /// suspend none.
 pub const UNCHARGED_UPKEEP_BYTES: usize = 256 << 10;

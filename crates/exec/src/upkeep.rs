@@ -15,7 +15,7 @@ use weir_types::{
 
 use crate::Transaction;
 use crate::limits::{
-    DERIVED_ROW_FUEL, FIRST_LOOKAHEAD, FIRST_ROWS, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES,
+    DERIVED_ROW_FUEL, FIRST_LOOKAHEAD, FIRST_ROWS, ITEM_BYTES, ROUND_BYTES, UNCHARGED_UPKEEP_BYTES,
 };
 use crate::overlay::{Overlay, Version};
 use crate::scope::{Scope, Shared};
@@ -44,9 +44,37 @@ struct Answer {
 struct Known {
     facts: BTreeMap<Question, Answer>,
     bytes: usize,
+    /// What the latest flow has unpacked of them, and of the changes.
+    unpacked_bytes: usize,
     lease: Lease,
-    /// Whether the lease could not be had.
-    was_refused: bool,
+}
+
+impl Consequences {
+    /// About what they add to a submission, at the most.
+    pub fn bytes(&self) -> usize {
+        let fact = |(question, fact): &(Question, Fact)| {
+            let (Question::Row(_, key) | Question::Referrers(.., key) | Question::Extreme(.., key)) =
+                question;
+            let answer = match fact {
+                Fact::Row(row) => row.as_ref().map_or(0, |row| row.as_bytes().len()),
+                Fact::Referrers(keys) => keys.iter().map(|key| key.as_bytes().len() + 4).sum(),
+                Fact::Extreme(value) => value.heap_size(),
+            };
+            ITEM_BYTES + key.as_bytes().len() + answer
+        };
+        let facts: usize = self.derived.facts.iter().map(fact).sum();
+        facts + submitted_bytes(&self.derived.changes, &self.reads)
+    }
+}
+
+/// About what some changes and reads take in a submission, at the most.
+pub fn submitted_bytes(changes: &[Change], reads: &[Read]) -> usize {
+    let key_bytes = |read: &Read| match read {
+        Read::Key(_, key) | Read::Presence(_, key) => key.as_bytes().len(),
+        Read::Table(_) | Read::Schema(_) => 0,
+    };
+    let contents = changes.iter().map(bytes_of).chain(reads.iter().map(key_bytes));
+    contents.map(|bytes| ITEM_BYTES + bytes).sum()
 }
 
 impl Known {
@@ -68,8 +96,8 @@ impl Known {
     /// Leases the memory of the answers, and of the changes that have been `derived` from them.
     fn charge(&mut self, derived: &[Change]) -> Result<()> {
         let derived = size_of_val(derived) + derived.iter().map(bytes_of).sum::<usize>();
-        let bytes = (self.bytes + derived).saturating_sub(UNCHARGED_UPKEEP_BYTES);
-        self.lease.resize(bytes).inspect_err(|_| self.was_refused = true)
+        let bytes = self.bytes + self.unpacked_bytes + derived;
+        self.lease.resize(bytes.saturating_sub(UNCHARGED_UPKEEP_BYTES))
     }
 }
 
@@ -96,12 +124,15 @@ impl Transaction {
         let (Shared { stored, budget, .. }, is_build) =
             (&*self.scope.shared, corrections.is_some());
         let mut known =
-            Known { facts: BTreeMap::new(), bytes: 0, lease: budget.lease(), was_refused: false };
+            Known { facts: BTreeMap::new(), bytes: 0, unpacked_bytes: 0, lease: budget.lease() };
         let times = WindowTime { crossing: Vec::new(), ..time };
         match self.work_out((changes, corrections, time), unfit, backfilled, &mut known).await {
             // A build can wait for memory. A write must not fail for what only its views need, and the
             // window time must not stop.
-            Err(_) if !is_build && known.was_refused => {
+            Err(error)
+                if !is_build
+                    && (error.code == SqlState::OUT_OF_MEMORY || is_about_rows(&error)) =>
+            {
                 let mut suspension = self.suspension(changes);
                 let windows = stored.windows().map(|(id, ..)| id);
                 suspension
@@ -135,7 +166,10 @@ impl Transaction {
         let mut is_long = rows as u64 * DERIVED_ROW_FUEL > fuel::SLICE;
         loop {
             known.facts.values_mut().for_each(|answer| answer.is_used = false);
-            let begin = || Flow::new(catalog, (changes, corrections.as_ref(), &time));
+            // It cannot lease as it goes, so it is given what is free now, and leases that when it stops.
+            let free = self.scope.shared.budget.available();
+            let room = known.unpacked_bytes + free.saturating_add(UNCHARGED_UPKEEP_BYTES) / 2;
+            let begin = || Flow::new(catalog, (changes, corrections.as_ref(), &time), room);
             let flow = if is_long { aside::run(begin).await } else { begin() };
             let Some(changes) =
                 self.complete((flow, &mut is_long), &mut unfit, backfilled, known).await?
@@ -146,6 +180,7 @@ impl Transaction {
             if corrections.as_mut().is_some_and(|c| keep_effective(c, &changes, catalog)) {
                 continue;
             }
+            known.unpacked_bytes = 0;
             known.charge(&changes)?;
             let lease = replace(&mut known.lease, self.scope.shared.budget.lease());
             let (mut facts, mut reads) = (Vec::with_capacity(known.facts.len()), Vec::new());
@@ -161,7 +196,7 @@ impl Transaction {
     }
 
     /// Answers the questions of `flow` until it has all the changes. Gives `None` if it finds more tables
-    /// to be `unfit`, or that the flow `is_long`: it must then start again, without them or aside.
+    /// to be `unfit`, or that the flow `is_long` or is full: it must then start again, without them, aside or with more room.
     async fn complete(
         &self,
         (mut flow, is_long): (Flow<'_>, &mut bool),
@@ -193,10 +228,13 @@ impl Transaction {
                 *is_long = true;
                 break;
             };
+            known.unpacked_bytes = flow.unpacked_bytes();
             match outcome?.0 {
                 Ok(()) => return Ok(Some(flow.derived)),
                 Err(Stop::Unfit(table)) => unfit.push(table),
+                Err(Stop::Full) => return known.charge(&[]).map(|()| None),
                 Err(Stop::Unanswered) => {
+                    known.charge(&[])?;
                     let overlay = self.overlay_for(&unanswered, &flow.derived);
                     let search = self.look_up(unanswered, known, (&overlay, backfilled));
                     unfit.extend(Box::pin(search).await?);

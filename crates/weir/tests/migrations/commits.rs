@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
+use weir_harness::{Cluster, Options};
 
 use crate::transactions::{codes, rows};
 use crate::{cluster, code, connect};
@@ -186,5 +187,25 @@ fn a_migration_that_is_tried_again_takes_the_places_of_the_columns_that_failed()
     )?;
     let all = rows(&mut client, "SELECT * FROM t WHERE id IN (1, 5, 6) ORDER BY id")?;
     assert_eq!(all, "1,7,null,8,null 5,7,null,8,null 6,1,2,3,4");
+    Ok(())
+}
+
+#[test]
+fn a_stored_table_fails_no_write_for_its_memory_or_its_size() -> Result<()> {
+    let words = "author, sum(cardinality(string_to_array(body, ' '))) FROM t GROUP BY author";
+    let long_keys =
+        "SELECT repeat('u', 1100) || i, 1, repeat('t', 400) || i FROM generate_series(1, 20000) i";
+    for (memory, view, values, count) in [
+        ("128MiB", words, "VALUES ('a', 1, repeat('a ', 1400000))", "1"),
+        ("2GiB", "body, count(*) FROM t GROUP BY body", long_keys, "20000"),
+    ] {
+        let options = Options { voters: 1, workers: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+        let cluster = Cluster::start(Options { memory: memory.into(), ..options })?;
+        let mut client = connect(&cluster, 0)?;
+        client.batch_execute("CREATE TABLE t (url text PRIMARY KEY, author int, body text)")?;
+        client.batch_execute(&format!("CREATE MATERIALIZED VIEW v AS SELECT {view}"))?;
+        assert_eq!(codes(&mut client, &format!("INSERT INTO t {values}")), "ok", "{view}");
+        assert_eq!(rows(&mut client, "SELECT count(url) FROM t")?, count);
+    }
     Ok(())
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_cluster::{ClusterState, Command, MigrationId, Rival, Submission, Uncopied};
-use weir_exec::{Lease, Recheck, Transaction};
+use weir_exec::{Lease, Recheck, Transaction, submitted_bytes};
 use weir_log::{Refusal, Step};
 use weir_plan::{
     Amendment, Catalog, Constraint, Destination, ObjectId, Premise, Premises, Read, is_redefined,
@@ -39,6 +39,8 @@ use crate::workspace::Workspace;
 /// A transaction that waits moves its snapshot on this often. The log tells one row from another
 /// only for the last minute.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The most that a transaction may take in the log with what follows from it. The rest is for its amendments and commands.
+const MAX_WITH_UPKEEP: usize = weir_log::MAX_SUBMISSION_BYTES / 16 * 15;
 
 /// A transaction that has run its last statement.
 pub(crate) struct Committing {
@@ -240,6 +242,11 @@ impl Committing {
                 Keeping::Suspended => transaction.suspension(changes),
                 _ => Box::pin(transaction.consequences(changes, None, &backfilled)).await?,
             };
+            // The log's limit is on all of it, and a stored table must not fail a write that fits by itself.
+            if submitted_bytes(changes, &submission.reads) + consequences.bytes() > MAX_WITH_UPKEEP
+            {
+                consequences = transaction.suspension(changes);
+            }
             worker.migrations().charge_for(&mut consequences, changes.len(), self.workspace.step());
             self.consequences = Some(super::build::attach(&mut submission, consequences));
         }
