@@ -23,7 +23,7 @@ class Operator(Trial):
 
     def run(self):
         offset = 400 + 100 * self.FORMS.index(self.form)
-        with Cluster(self.audit.cluster.binary, "256MiB", port_offset=offset, voters=3) as self.audit.cluster, contextlib.suppress(Abandoned):
+        with Cluster(self.audit.cluster.binary, port_offset=offset, voters=3) as self.audit.cluster, contextlib.suppress(Abandoned):
             self.migrate("CREATE TABLE t (id int PRIMARY KEY, body text)")
             self.audit.record.add("fault", fault=self.form)
             getattr(self, self.form.replace("-", "_"))(self.audit.cluster)
@@ -77,8 +77,7 @@ class Operator(Trial):
         def rows_of(worker):
             with contextlib.suppress(FileNotFoundError):
                 return [path for path in glob.glob(f"{worker.dir}/store/*/*.sst") if os.path.getsize(path) > 10_000_000]
-        if not eventually(lambda: all(map(rows_of, cluster.workers)), 30):
-            return
+        assert eventually(lambda: all(map(rows_of, cluster.workers)), 60), "the rows were not flushed into one file"
         time.sleep(2)
         for worker, part in zip(cluster.workers, (0.004, 0.06, 0.95)):  # The rows lie in the order of their 32 shards.
             worker.kill()

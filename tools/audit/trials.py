@@ -225,12 +225,13 @@ class Expirer(Trial):
 
 class Rebuilder(Trial):
     """Changes a table of its own beneath writers, exports and prepared statements."""
-    FORMS = {"rebuild-table": 2, "rebuild-column": 2, "rerun-batch": 2, "prepared-export": 2, "racing-export": 1, "retyped-view": 1}
+    FORMS = {"rebuild-table": 2, "rebuild-column": 2, "rebuild-in-advance": 1, "rerun-batch": 2, "prepared-export": 2,
+             "racing-export": 1, "retyped-view": 1}
 
     def act(self):
         super().act()
         if self.form:
-            self.send(f"DROP TABLE IF EXISTS {self.table}, {self.table}_old CASCADE", kind="migration")
+            self.send(f"DROP TABLE IF EXISTS {self.table}, {self.table}_old, {self.table}_new CASCADE", kind="migration")
 
     def create(self, columns, rows):
         self.table = f"scratch_{self.number}"
@@ -238,9 +239,10 @@ class Rebuilder(Trial):
         self.must(f"INSERT INTO {self.table} VALUES {rows}")
         return self.table
 
-    def rebuild(self, copy, finish):
+    def rebuild(self, copy, finish, before=()):
         """A writer is open from before the first step until after the copy, unless the steps wait for it."""
         table, admin, copied = self.create("total int", "(1, 10)"), self.peer(), None
+        self.migrate(*(sql.format(table) for sql in before))
         with self.trying(f"INSERT, open across {copy[0].format(table)}", block=True, expected=["42P01", "42703"]) as written:
             self.execute(f"BEGIN; INSERT INTO {table} (id, total) VALUES (2, 20)")
             copied = self.meanwhile(admin.migrate, *(sql.format(table) for sql in copy))
@@ -257,6 +259,11 @@ class Rebuilder(Trial):
     def rebuild_column(self):
         self.rebuild(["ALTER TABLE {0} RENAME total TO old_total", "ALTER TABLE {0} ADD total bigint",
                       "UPDATE {0} SET total = old_total WHERE total IS NULL"], "ALTER TABLE {0} DROP old_total")
+
+    def rebuild_in_advance(self):
+        """The new table is older than the writer, and takes the name only at the end."""
+        self.rebuild(["ALTER TABLE {0} RENAME TO {0}_old", "INSERT INTO {0}_new SELECT * FROM {0}_old"],
+                     "DROP TABLE {0}_old; ALTER TABLE {0}_new RENAME TO {0}", before=["CREATE TABLE {0}_new (id int PRIMARY KEY, total bigint)"])
 
     def rerun_batch(self):
         """A transfer has to be run again, and a column has been added meanwhile."""
