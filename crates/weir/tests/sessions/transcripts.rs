@@ -1,5 +1,6 @@
 //! The same messages go to Weir and to a real PostgreSQL, and the same must come back.
 
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_harness::{Cluster, Postgres};
 
 use crate::client::*;
@@ -373,6 +374,71 @@ fn small_things_that_drivers_rely_on() {
         )
     };
     pair.both(&[parse("", "SELECT $1::\"char\""), binary(b"\0"), execute("", 0), sync()], 1);
+    pair.finish();
+}
+
+const QUERIES: [&str; 3] = [
+    "SELECT * FROM t ORDER BY id",
+    "SELECT sum(id) FROM t",
+    "SELECT id FROM v WHERE grp = 1 ORDER BY id",
+];
+const CHANGES: [&str; 2] = [
+    "UPDATE t SET grp = 3 - grp",
+    "INSERT INTO t (id, grp, name) SELECT max(id) + 1, 1, 'n' FROM t",
+];
+const CONTROLS: [&str; 12] = [
+    "BEGIN",
+    "BEGIN",
+    "SAVEPOINT s",
+    "SAVEPOINT s",
+    "ROLLBACK TO s",
+    "ROLLBACK TO s",
+    "RELEASE s",
+    "COMMIT AND CHAIN",
+    "SELECT 1 / (id - id) FROM t",
+    "MOVE 1 IN a",
+    "CLOSE a",
+    "DECLARE b CURSOR FOR SELECT * FROM t ORDER BY id",
+];
+const PREPARED: [&str; 3] = [
+    "COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT csv, HEADER)",
+    "COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT binary)",
+    "SELECT id, name FROM t ORDER BY id",
+];
+
+/// Portals, cursors, savepoints and writes in any order, and statements that were prepared some migrations ago.
+#[test]
+fn random_conversations() {
+    let (mut pair, mut random) = (Pair::start(), StdRng::seed_from_u64(1));
+    let prepare = |(n, text): (usize, &&str)| parse(&format!("s{n}"), text);
+    pair.both(&Vec::from_iter(PREPARED.iter().enumerate().map(prepare).chain([sync()])), 1);
+    let migrations = ["ADD extra int DEFAULT 7", "ALTER extra TYPE bigint", "DROP extra"];
+    for round in 0..120 {
+        if round % 10 == 9 {
+            pair.script(&format!("ALTER TABLE t {}", migrations[round / 10 % 3]));
+        }
+        for _ in 0..12 {
+            let count = random.random_range(1..4);
+            let mut pick = |options: &[&'static str]| *options.choose(&mut random).unwrap();
+            let mut message =
+                |_| match pick(&["open", "fetch", "fetch", "call", "change", "control", "control"])
+                {
+                    "open" => open(pick(&["a", "b"]), pick(&QUERIES)),
+                    "fetch" => execute(pick(&["a", "b"]), pick(&["0", "1", "2"]).parse().unwrap()),
+                    "call" => call(pick(&["s0", "s1", "s2"]), &[]),
+                    "change" => run(pick(&CHANGES)),
+                    _ => run(pick(&CONTROLS)),
+                };
+            let frames = Vec::from_iter((0..count).map(&mut message).chain([sync()]));
+            // Which message of a statement finds its error may differ.
+            let [ours, theirs] = [&mut pair.weir, &mut pair.oracle].map(|client| {
+                let reply = client.exchange(&frames, 1);
+                Vec::from_iter(reply.split("; ").filter(|line| line.len() > 1)).join("; ")
+            });
+            assert_eq!(ours, theirs, "round {round}: {}", frames.concat().escape_ascii());
+        }
+        pair.script(["COMMIT", "ROLLBACK"][round % 2]);
+    }
     pair.finish();
 }
 
