@@ -300,6 +300,7 @@ impl Connection {
             return self.sync().await;
         }
         let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
+        self.wire.note_trees(self.session.parsing_room());
         let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
         for source in script.iter() {
             self.query_one(source, company).await?;

@@ -16,6 +16,7 @@ impl Connection {
     pub(crate) async fn parse(&mut self, name: &str, text: &str, type_oids: &[u32]) -> Result<()> {
         let types = parameter_types(type_oids)?;
         self.wire.meanwhile(self.session.prepare(name, text, &types)).await?;
+        self.wire.note_trees(self.session.parsing_room());
         self.wire.output.signal(Signal::ParseComplete);
         self.tentative = Some(Box::new(Tentative::new(name)));
         Ok(())

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::Weak;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -79,26 +80,39 @@ impl Delivery {
     }
 }
 
-/// The room that a client has been given for a large frame.
+/// What a client has been let in for, and others may be waiting for.
+#[derive(Default)]
 struct Room {
-    admission: Admission,
-    /// How much longer the client may keep it unused.
-    allowance: Duration,
+    /// For a large frame, while it arrives and is handled.
+    frame: Option<Admission>,
+    /// For the syntax trees of a long text, while its session keeps them.
+    trees: Weak<Admission>,
+    /// How far the client is behind the least rate.
+    lag: Duration,
 }
 
 impl Room {
+    fn is_held(&self) -> bool {
+        self.frame.is_some() || self.trees.strong_count() > 0
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.frame.iter().chain(self.trees.upgrade().as_deref()).any(Admission::is_wanted)
+    }
+
     /// Awaits a `transfer` of some bytes, unless the client is too slow for what others are waiting for.
     async fn pace(
         &mut self,
         transfer: impl Future<Output = io::Result<usize>>,
     ) -> Option<io::Result<usize>> {
         let mut transfer = pin!(transfer);
-        while !self.allowance.is_zero() || !self.admission.is_wanted() {
+        while self.lag < MAX_STALL || !self.is_wanted() {
             let began = Instant::now();
             let result = timeout(STALL_CHECK, &mut transfer).await;
             let bytes = if let Ok(Ok(bytes)) = result { bytes } else { 0 };
-            let earned = self.allowance + Duration::from_secs_f64(bytes as f64 / LEAST_RATE);
-            self.allowance = earned.saturating_sub(began.elapsed().min(STALL_CHECK)).min(MAX_STALL);
+            let earned = Duration::from_secs_f64(bytes as f64 / LEAST_RATE);
+            let lag = self.lag + began.elapsed().min(STALL_CHECK);
+            self.lag = lag.saturating_sub(earned).min(MAX_STALL);
             if let Ok(result) = result {
                 return Some(result);
             }
@@ -117,9 +131,8 @@ pub(crate) struct Wire {
     lease: Lease,
     /// Whether the lease was refused, so that the buffers must be kept small.
     cramped: bool,
-    /// Room for a large frame, while it arrives and is handled.
-    room: Option<Room>,
-    /// Whether the room is for the frame that is arriving.
+    room: Room,
+    /// Whether it has room for the frame that is arriving.
     admitted: bool,
     pub output: Output,
     /// How many bytes came before `output`.
@@ -138,7 +151,7 @@ impl Wire {
             input_bytes: 0,
             lease,
             cramped: false,
-            room: None,
+            room: Room::default(),
             admitted: false,
             output: Output::default(),
             sent: 0,
@@ -206,7 +219,8 @@ impl Wire {
         let missing = length - self.input.len();
         match Box::pin(admission_queue.enter(length * FRAME_COPIES)).await {
             Ok(admission) => {
-                (self.room, self.admitted) = (Some(Room { admission, allowance: MAX_STALL }), true);
+                (self.room.frame, self.room.lag) = (Some(admission), Duration::ZERO);
+                self.admitted = true;
                 self.input.reserve(missing + READ_BYTES);
                 Ok(())
             }
@@ -216,14 +230,19 @@ impl Wire {
 
     /// Gives up the room of a frame that has been handled.
     pub(crate) fn leave_room(&mut self) {
-        self.room.take_if(|_| !self.admitted);
+        self.room.frame.take_if(|_| !self.admitted);
+    }
+
+    /// Notes the room that the client's session has just taken to parse a text, if any.
+    pub(crate) fn note_trees(&mut self, trees: Weak<Admission>) {
+        (self.room.trees, self.room.lag) = (trees, Duration::ZERO);
     }
 
     /// Drops the large frame that is arriving, and gives the error to answer it with.
     async fn skip_frame(&mut self, refusal: Error) -> Error {
         let missing = self.large_frame().expect("one is arriving") - self.input.len();
-        (self.input, self.input_bytes, self.room, self.admitted) =
-            (BytesMut::new(), 0, None, false);
+        (self.input, self.input_bytes) = (BytesMut::new(), 0);
+        (self.room.frame, self.admitted) = (None, false);
         let mut rest = (&mut self.socket).take(missing as u64);
         let skipped = tokio::io::copy(&mut rest, &mut tokio::io::sink()).await;
         if skipped.is_ok_and(|n| n == missing as u64) { refusal } else { self.lose() }
@@ -238,9 +257,9 @@ impl Wire {
         self.input_bytes = self.input_bytes.max(self.input.capacity());
         self.count_buffers();
         let read = self.socket.read_buf(&mut self.input);
-        let read = match &mut self.room {
-            Some(room) => Box::pin(room.pace(read)).await,
-            None => Some(read.await),
+        let read = match self.admitted {
+            true => Box::pin(self.room.pace(read)).await,
+            false => Some(read.await),
         };
         match read {
             Some(Ok(1..)) => Ok(()),
@@ -286,9 +305,9 @@ impl Wire {
     pub(crate) async fn flush(&mut self) -> Result<()> {
         self.count_buffers();
         let (socket, output) = (&mut self.socket, &self.output.0[..]);
-        let result = match &mut self.room {
-            Some(room) => Box::pin(write_paced(socket, output, room)).await,
-            None => {
+        let result = match self.room.is_held() {
+            true => Box::pin(write_paced(socket, output, &mut self.room)).await,
+            false => {
                 async {
                     socket.write_all(output).await?;
                     socket.flush().await

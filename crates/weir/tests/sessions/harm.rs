@@ -150,7 +150,7 @@ fn a_large_message_that_stops_halfway_gives_up_its_room() {
     let large = query(&format!("SELECT 1 -- {}", "x".repeat(7 << 20)));
     let (start, rest) = large.split_at(100_000);
     // They are more than there is room for, so some must wait for others that never go on.
-    let mut clients = [(); 4].map(|()| Client::connect(cluster.workers[0].sql()));
+    let mut clients = [(); 2].map(|()| Client::connect(cluster.workers[0].sql()));
     clients.iter_mut().for_each(|client| client.send(&[start.to_vec()]));
     let mut other = Client::connect(cluster.workers[0].sql());
     sleep(Duration::from_millis(200));
@@ -161,6 +161,18 @@ fn a_large_message_that_stops_halfway_gives_up_its_room() {
     for mut client in clients {
         assert!(client.exchange(&[rest.to_vec()], 1).ends_with("ready I"));
     }
+}
+
+#[test]
+fn a_client_that_does_not_read_gives_up_the_room_for_its_long_text() {
+    let (cluster, mut other) = start(1);
+    // It is not a large message, but its tree takes most of the room for trees.
+    let list = ["1"; 24_000].join(",");
+    let mut deaf = Client::connect(cluster.workers[0].sql());
+    let endless = "SELECT repeat('x', 9999) FROM generate_series(1, 1000000000)";
+    deaf.send(&[query(&format!("{endless} WHERE 1 IN ({list})"))]);
+    deaf.receive_until(b"T", 1);
+    assert_eq!(other.ask(&format!("SELECT 1 IN ({list})")), "(t); SELECT 1; ready I");
 }
 
 #[test]

@@ -20,7 +20,7 @@ mod transaction;
 mod view_reads;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tokio::time::Instant;
 use weir_exec::{LastValues, Lease, SavedValues};
@@ -132,7 +132,7 @@ pub struct Session {
     /// Whether the error that is about to be reported has ended a block.
     has_lost_block: bool,
     /// Room for the last long text that was parsed, until the session rests.
-    parsing: Option<Admission>,
+    parsing: Option<Arc<Admission>>,
     notices: Vec<Notice>,
 }
 
@@ -200,6 +200,11 @@ impl Session {
     /// What the session's statements, cursors and portals are charged to.
     pub fn budget(&self) -> &weir_types::Budget {
         self.grant.budget()
+    }
+
+    /// The room that it holds for the last long text that was parsed, until it [rests](Self::rest).
+    pub fn parsing_room(&self) -> Weak<Admission> {
+        self.parsing.as_ref().map_or_else(Weak::new, Arc::downgrade)
     }
 
     /// What a large message must pass before it is read from the client.

@@ -49,7 +49,8 @@ impl Session {
         }
         if text.len() > SHORT_TEXT_BYTES {
             self.parsing = None;
-            self.parsing = Some(self.worker.shares().trees.enter(weir_sql::footprint(text)).await?);
+            let room = self.worker.shares().trees.enter(weir_sql::footprint(text)).await?;
+            self.parsing = Some(Arc::new(room));
         }
         let parse = || {
             fuel::foresee(text.len() as u64 * BYTE_FUEL)?;
