@@ -81,6 +81,12 @@ fn expect_stored(world: &mut World, expected: i64) -> Result<()> {
     Ok(())
 }
 
+fn leader(world: &World) -> Result<Name> {
+    let leads =
+        |voter: &Name| world.nodes[voter].metrics().lines().any(|it| it == "weir_log_leading 1");
+    world.voters().into_iter().find(leads).context("there is a leader")
+}
+
 /// The worker that moves the windows.
 fn mover(world: &World) -> Result<usize> {
     let placement = world.placement().context("there is a placement")?;
@@ -143,12 +149,18 @@ pub fn windows_stand_still(world: &mut World) -> Result<String> {
 pub fn log_stands_still(world: &mut World) -> Result<String> {
     create_logins(world)?;
     execute(world, 0, "UPDATE logins SET expires = now() + interval '8 s' WHERE id = 1")?;
-    for voter in world.voters() {
-        if let (false, Disk::Log(disk)) = (world.node(voter).leads(), &world.node(voter).disk) {
+    let leader = leader(world)?;
+    for voter in world.voters().into_iter().filter(|&voter| voter != leader) {
+        if let Disk::Log(disk) = &world.node(voter).disk {
             disk.set_fault(Some(ErrorKind::StorageFull));
         }
     }
-    world.run_for(15_000);
+    let head =
+        |world: &mut World| Some(world.node(Name::Worker(1)).worker()?.stream().head().position);
+    world.run_for(1000);
+    let stopped_at = head(world);
+    world.run_for(14_000);
+    ensure!(head(world) == stopped_at, "the log has gone on");
     for consistency in ["strict", "session", "bounded"] {
         with_client(world, (1, consistency), async |client| expect_logins(&client, 19).await)?;
     }
@@ -157,8 +169,7 @@ pub fn log_stands_still(world: &mut World) -> Result<String> {
 
 pub fn clock_jumps(world: &mut World) -> Result<String> {
     create_logins(world)?;
-    let leader = world.voters().into_iter().find(|&voter| world.node(voter).leads());
-    let (leader, is_alone) = (leader.context("there is a leader")?, world.shape.voters == 1);
+    let (leader, is_alone) = (leader(world)?, world.shape.voters == 1);
     let mut left = 20;
     for (node, jump) in [leader, Name::Worker(1)].map(|it| [(it, YEAR_MS), (it, -YEAR_MS)]).concat()
     {
