@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, Roster, Status, Submission, SubmissionId};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
@@ -17,6 +17,9 @@ use crate::voter::types::term;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A voter whose disk has taken this long over one write does not count as sound.
+const STALL_REPORTED: Duration = Duration::from_secs(3);
 
 /// How long a command waits for a leader.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -132,6 +135,8 @@ async fn confirm_health(endpoint: &Endpoint, leader: &Address, status: &mut Stat
 type Answer = Result<Standing, CallError>;
 
 async fn inquire(endpoint: &Endpoint, voters: &[Address]) -> Vec<Answer> {
+    let names = voters.iter().map(|voter| endpoint.host().look_up(voter));
+    let _ = timeout(PATIENCE, join_all(names)).await;
     join_all(voters.iter().map(|voter| inquire_of(endpoint, voter))).await
 }
 
@@ -212,6 +217,13 @@ fn describe(
         Ok(Standing { applied: None, obstacle, .. }) => {
             (VoterRole::Recovering, Some(format!("takes no part yet: {obstacle}")))
         }
+        Ok(Standing { disk_stall, disk_full: false, .. }) if *disk_stall >= STALL_REPORTED => (
+            if leader == Some(voter) { VoterRole::Leader } else { VoterRole::Follower },
+            Some(format!(
+                "has waited {} s for its disk: check it, and restart no other voter",
+                disk_stall.as_secs()
+            )),
+        ),
         Ok(_) if leader == Some(voter) => (VoterRole::Leader, None),
         Ok(_) => (
             VoterRole::Follower,
@@ -359,6 +371,7 @@ pub async fn replace_voter(
 /// goes ahead without those instead.
 pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> {
     let unreachable = |error| Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{voter}: {error}"));
+    endpoint.host().look_up(voter).await;
     endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)
 }
 

@@ -1,8 +1,8 @@
 //! The machine under a node. Everything that would stop a simulator seed from replaying comes from here.
 
-use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
+use std::{io, net::SocketAddr};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::Instant;
 
-use crate::{Address, Tls, traffic::Traffic};
+use crate::{Address, Tls, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -44,6 +44,8 @@ pub trait Machine: Send + Sync {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
     /// Opens a connection.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>>;
+    /// Waits until connections to `address` need not wait for its name to be looked up.
+    async fn look_up(&self, _address: &Address) {}
     /// Microseconds since 1970, by a clock that may be wrong and may jump.
     fn wall_clock_micros(&self) -> i64;
     /// The time since it was started, if that differs from what timers go by. They stand still while a machine
@@ -78,12 +80,12 @@ struct Shared {
 impl Host {
     /// The machine that this process runs on.
     pub fn real() -> Self {
-        Self::new(RealMachine, StdRng::from_os_rng(), None)
+        Self::new(RealMachine::default(), StdRng::from_os_rng(), None)
     }
 
     /// The same, for a member of a cluster that has certificates.
     pub fn secured(tls: Tls) -> Self {
-        Self::new(RealMachine, StdRng::from_os_rng(), Some(tls))
+        Self::new(RealMachine::default(), StdRng::from_os_rng(), Some(tls))
     }
 
     /// A host whose random numbers follow from `seed`. Each life of a node needs a seed of its own.
@@ -120,6 +122,11 @@ impl Host {
     /// Opens a connection.
     pub async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
         self.0.machine.connect(address).await
+    }
+
+    /// Looks a name up ahead of a call, for a caller that will not try again. This may take long.
+    pub async fn look_up(&self, address: &Address) {
+        self.0.machine.look_up(address).await;
     }
 
     /// Microseconds since 1970. No promise may depend on this clock being right.
@@ -193,7 +200,22 @@ impl Host {
     }
 }
 
-struct RealMachine;
+#[derive(Default)]
+struct RealMachine {
+    names: Names,
+}
+
+impl RealMachine {
+    async fn resolve(&self, address: &Address) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(literal) = address.as_str().parse() {
+            return Ok(vec![literal]);
+        }
+        let name = address.to_string();
+        self.names
+            .resolve(address, async { Ok(tokio::net::lookup_host(name).await?.collect()) })
+            .await
+    }
+}
 
 #[async_trait]
 impl Machine for RealMachine {
@@ -207,7 +229,11 @@ impl Machine for RealMachine {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        without_delay(TcpStream::connect(address.as_str()).await?)
+        without_delay(TcpStream::connect(&self.resolve(address).await?[..]).await?)
+    }
+
+    async fn look_up(&self, address: &Address) {
+        let _ = self.resolve(address).await;
     }
 
     fn wall_clock_micros(&self) -> i64 {

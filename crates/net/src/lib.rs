@@ -11,6 +11,7 @@ mod caller;
 mod endpoint;
 mod frame;
 mod host;
+mod names;
 mod outbox;
 mod promptness;
 mod server;

@@ -77,6 +77,7 @@ struct Wires {
     /// A link is in here once for each fault that cuts it.
     cuts: Vec<(Name, Name)>,
     unpowered: BTreeSet<Name>,
+    deaf: BTreeSet<Name>,
     congestion: BTreeMap<Name, Millis>,
     garbling: BTreeSet<Name>,
     seen_outside: Xxh3,
@@ -115,6 +116,7 @@ impl Network {
             arrivals: BTreeSet::new(),
             cuts: Vec::new(),
             unpowered: BTreeSet::new(),
+            deaf: BTreeSet::new(),
             congestion: BTreeMap::new(),
             garbling: BTreeSet::new(),
             seen_outside: Xxh3::new(),
@@ -163,7 +165,7 @@ impl Network {
         let mut wires = self.0.lock();
         let port = wires.ports.get(address).ok_or(io::ErrorKind::ConnectionRefused)?;
         let to = port.owner;
-        if wires.is_cut(from, to) || wires.is_cut(to, from) {
+        if wires.is_cut(from, to) || wires.is_cut(to, from) || wires.deaf.contains(&to) {
             return Ok(None);
         }
         let backlog = port.backlog.clone().ok_or(io::ErrorKind::ConnectionRefused)?;
@@ -190,6 +192,12 @@ impl Network {
         wires.pipes.retain(|_, pipe| pipe.to != name);
         let outgoing = wires.pipes.values_mut().filter(|pipe| pipe.from == name);
         outgoing.for_each(|pipe| pipe.in_flight.clear());
+    }
+
+    /// From now on no connection can be made to a machine, though it can make its own.
+    pub fn deafen(&self, name: Name) {
+        self.0.lock().deaf.insert(name);
+        self.reset(name);
     }
 
     pub fn power_on(&self, name: Name) {

@@ -81,6 +81,8 @@ pub enum Scene {
     RolledBackLog,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     PartedWorker,
+    /// A leader that nobody can connect to gives way to another.
+    DeafLeader,
 }
 
 impl Scene {
@@ -127,6 +129,7 @@ impl Scene {
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::PartedWorker => crate::rollback::parted_worker(world),
+            Scene::DeafLeader => deaf_leader(world),
         }
     }
 }
@@ -217,6 +220,16 @@ fn setval_while_cut_off(world: &mut World) -> Result<String> {
     links.iter().for_each(|&link| world.network.mend(link));
     await_health(world)?;
     execute(world, 1, draw_anew).map(|()| "it refused, and then drew anew".to_owned())
+}
+
+fn deaf_leader(world: &mut World) -> Result<String> {
+    let leader = world.voters().into_iter().find(|voter| world.nodes[voter].leads());
+    let leader = leader.context("nobody leads")?;
+    world.network.deafen(leader);
+    world.run_for(10_000);
+    let insert = |worker| format!("INSERT INTO quiet VALUES ({worker}, 0)");
+    (0..4).try_for_each(|worker| execute(world, worker, &insert(worker)))?;
+    Ok(format!("every worker writes without {leader}"))
 }
 
 fn change_while_down(world: &mut World) -> Result<String> {

@@ -49,6 +49,7 @@ fn every_scene_passes() {
         "every-way-to-answer",
         "rolled-back-log",
         "parted-worker",
+        "deaf-leader",
     ] {
         simulate(&["0..2", "--scene", scene]);
     }

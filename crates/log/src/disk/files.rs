@@ -85,6 +85,13 @@ impl LogDisk for FileDisk {
         .await
     }
 
+    async fn space(&self) -> Option<(u64, u64)> {
+        let directory = self.directory.clone();
+        let found = self.host.blocking(move || rustix::fs::statvfs(&*directory)).await.ok()?;
+        let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
+        (found.f_blocks > 0).then(|| (bytes(found.f_bavail), bytes(found.f_blocks)))
+    }
+
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {
         self.with_file(segment, move |path, _| {
             let file = File::options().write(true).open(path)?;

@@ -30,6 +30,9 @@ pub trait LogDisk: Send + Sync + 'static {
     /// error nothing is known about the disk.
     async fn append(&self, segment: u64, end: u64, bytes: bytes::Bytes) -> io::Result<()>;
 
+    /// The bytes that are free, and all that the disk has, if that can be told.
+    async fn space(&self) -> Option<(u64, u64)>;
+
     /// Shortens a segment, and makes what remains of it durable.
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()>;
 

@@ -25,6 +25,13 @@ struct Contents {
     random: StdRng,
     fault: Option<io::ErrorKind>,
     delay: Duration,
+    capacity: Option<usize>,
+}
+
+impl Contents {
+    fn free(&self) -> Option<usize> {
+        Some(self.capacity?.saturating_sub(self.segments.values().map(Vec::len).sum()))
+    }
 }
 
 impl SimulatedDisk {
@@ -34,7 +41,8 @@ impl SimulatedDisk {
     }
 
     fn sound(segments: BTreeMap<u64, Vec<u8>>, random: StdRng) -> Self {
-        let contents = Contents { segments, random, fault: None, delay: Duration::ZERO };
+        let contents =
+            Contents { segments, random, fault: None, delay: Duration::ZERO, capacity: None };
         Self(Arc::new(Mutex::new(contents)))
     }
 
@@ -63,6 +71,11 @@ impl SimulatedDisk {
     /// Makes each append take this much longer.
     pub fn set_delay(&self, delay: Duration) {
         self.0.lock().delay = delay;
+    }
+
+    /// Makes it full at this many bytes.
+    pub fn set_capacity(&self, bytes: usize) {
+        self.0.lock().capacity = Some(bytes);
     }
 
     /// The space in use.
@@ -95,6 +108,9 @@ impl LogDisk for SimulatedDisk {
             if let Some(fault) = contents.fault {
                 return Err(fault.into());
             }
+            if contents.free().is_some_and(|free| free < bytes.len()) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let file = contents.segments.entry(segment).or_default();
             assert_eq!(file.len() as u64, end, "an append goes at the end of its segment");
             file.extend_from_slice(&bytes[..contents.random.random_range(0..=bytes.len())]);
@@ -109,6 +125,11 @@ impl LogDisk for SimulatedDisk {
         file.truncate(end as usize);
         file.extend_from_slice(&bytes);
         Ok(())
+    }
+
+    async fn space(&self) -> Option<(u64, u64)> {
+        let contents = self.0.lock();
+        Some((contents.free()? as u64, contents.capacity? as u64))
     }
 
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {

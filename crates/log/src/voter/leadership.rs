@@ -1,6 +1,7 @@
 //! What a voter does for as long as it leads: it sequences, keeps the cluster's clock, proves freshness
 //! and runs the [`Controller`]. Nothing here outlasts the term.
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
@@ -78,6 +79,10 @@ pub struct Leadership {
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
     intake: Intake,
+    max_unwritten_bytes: u64,
+    /// The count of this voter's bytes at which most disks have only their reserve left.
+    last_byte: AtomicU64,
+    is_waiting_for_room: AtomicBool,
 }
 
 impl Leadership {
@@ -85,6 +90,8 @@ impl Leadership {
         let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
         let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
         let voters = member.ledger.applied().voters.seats().len();
+        let room = member.storage.room().unwrap_or(u64::MAX);
+        let last_byte = member.storage.bytes_queued().0.saturating_add(room).into();
         let leadership = Self {
             id,
             proofs: Proofs::new(host.clone()),
@@ -101,6 +108,9 @@ impl Leadership {
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             intake: Intake::new(intake_bytes),
+            max_unwritten_bytes: intake_bytes as u64,
+            last_byte,
+            is_waiting_for_room: AtomicBool::new(false),
         };
         (leadership, Queues { commands: queued_commands, writes: queued_writes })
     }
@@ -151,6 +161,25 @@ impl Leadership {
 
     pub fn policy(&self) -> Policy {
         *self.policy.lock()
+    }
+
+    pub fn limit_bytes(&self, last_byte: u64) {
+        self.last_byte.store(last_byte, Relaxed);
+    }
+
+    /// Whether most disks have room for these writes, and this voter's is keeping up.
+    pub fn can_store(&self, tickets: &[Ticket]) -> bool {
+        let bytes: usize = tickets.iter().map(|ticket| ticket.envelope.submission.size()).sum();
+        let (queued, unwritten) = self.member.storage.bytes_queued();
+        let fits = queued + bytes as u64 <= self.last_byte.load(Relaxed);
+        self.is_waiting_for_room.store(!fits, Relaxed);
+        fits && unwritten <= self.max_unwritten_bytes
+    }
+
+    pub fn hears_most_workers(&self) -> bool {
+        let members = self.member.ledger.applied().state.placement.workers.len();
+        self.heard.lock().values().filter(|heard| heard.at.elapsed() < IN_TOUCH).count()
+            > members / 2
     }
 
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
@@ -206,6 +235,9 @@ impl Leadership {
             controller.observe_cut(released);
             controller.status(&applied.state, applied.position(), self.elected.elapsed())
         })?;
+        if self.is_waiting_for_room.load(Relaxed) {
+            status.add_problem("writes are waiting for room on the voters' disks");
+        }
         for (worker, (head, at)) in &*self.parted.lock() {
             if at.elapsed() < PARTING_SHOWN {
                 status.add_problem(describe_parting(worker, *head));

@@ -96,8 +96,7 @@ impl Ledger {
         let (after, mut applied) = (last.position, self.0.applied.subscribe());
         let _ = timeout(HOLD, applied.wait_for(|applied| applied.position() > after)).await.is_ok();
         let head = applied.borrow().position();
-        // A read that fails, or starts late, has lost a race with truncation.
-        let read = self.0.storage.read(after.0 + 1..head.0 + 1).await.unwrap_or_default();
+        let read = self.0.storage.read(after.0 + 1..head.0 + 1).await;
         let notes = self.0.notes.lock();
         if applied.borrow().contradicts(last) {
             return Fetched::Forgotten;
@@ -109,6 +108,8 @@ impl Ledger {
             let (position, time, state) = (base.position(), base.time, base.state.clone());
             return Fetched::Start { position, time, state };
         }
+        // It has not lost a race with truncation, so the disk is at fault. The workers will turn to the others.
+        let read = read.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
         let entries = read.into_iter().map_while(|entry| {
             let blank = notes.blanks.get(&Position(entry.log_id.index)).cloned();
             proposal_of(entry).map(|proposal| proposal.entry).or(blank)

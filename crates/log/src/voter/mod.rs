@@ -4,7 +4,9 @@
 //! A voter first [recovers](recovery), then runs Raft, and [leads](leadership) when elected.
 
 mod admission;
+mod backoff;
 mod contents;
+mod fitness;
 mod intake;
 mod leadership;
 mod ledger;
@@ -49,7 +51,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The history of the conflict check gets one part in this many of the node's memory.
 const HISTORY_DIVISOR: u64 = 5;
-/// And this part is for submissions that wait for their verdicts.
+/// And this part is for submissions that wait for their verdicts, and as much for entries that wait for the disk.
 const INTAKE_DIVISOR: u64 = 8;
 /// And this part for large requests that are still arriving.
 const ARRIVING_DIVISOR: u64 = 8;
@@ -75,6 +77,8 @@ struct Shared {
     member: OnceLock<Member>,
     leadership: Mutex<Option<Arc<Leadership>>>,
     leader_heard: Mutex<Option<(u64, Instant)>>,
+    /// When it last tried to pass a worker's request on to the leader, if that failed.
+    relay_failed: Mutex<Option<Instant>>,
 }
 
 /// The parts of a voter that has caught up.
@@ -82,6 +86,7 @@ struct Shared {
 struct Member {
     seat: u64,
     raft: Raft,
+    storage: Storage,
     ledger: Ledger,
     metrics: Metrics,
 }
@@ -145,6 +150,7 @@ impl Voter {
             member: OnceLock::new(),
             leadership: Mutex::default(),
             leader_heard: Mutex::default(),
+            relay_failed: Mutex::default(),
         });
         shared.serve_standing();
         shared.serve_recovery();
@@ -165,11 +171,9 @@ impl Voter {
     /// Prepares to stop: if this voter leads, it passes that on, so that writes pause for moments
     /// instead of an election timeout. It will not stand again.
     pub async fn hand_over(&self) {
-        let Some(Member { seat, raft, .. }) = self.0.member.get() else { return };
+        let Some(member @ Member { raft, .. }) = self.0.member.get() else { return };
         raft.runtime_config().elect(false);
-        let replication = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let others = replication.into_iter().filter(|(id, _)| id != seat);
-        let Some((heir, _)) = others.max_by_key(|(_, matched)| *matched) else { return };
+        let Some(heir) = member.furthest_follower() else { return };
         let began = Instant::now();
         if raft.trigger().transfer_leader(heir).await.is_ok() {
             let succeeded = || self.0.leader_heard.lock().is_some_and(|(_, at)| at >= began);
@@ -188,10 +192,10 @@ impl Shared {
         let ledger =
             Ledger::new(self.host.clone(), storage.clone(), memory_bytes / HISTORY_DIVISOR);
         let peers = Peers::new(self.endpoint.clone(), storage.clone());
-        let raft = Raft::new(seat, types::config(), peers, storage, ledger.clone()).await;
+        let raft = Raft::new(seat, types::config(), peers, storage.clone(), ledger.clone()).await;
         let raft = raft.unwrap_or_else(|error| panic!("the log cannot start: {error}"));
         tracing::info!("this voter has caught up");
-        let member = self.member.get_or_init(|| Member { seat, raft, ledger, metrics });
+        let member = self.member.get_or_init(|| Member { seat, raft, storage, ledger, metrics });
         let intake_bytes = (memory_bytes / INTAKE_DIVISOR) as usize;
         tokio::join!(biased; self.lead_when_elected(member, intake_bytes), member.keep_house());
     }
@@ -208,6 +212,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 _ = member.until_leading(|leading| leading != Some(id)) => {}
+                () = self.watch_fitness(&leadership) => {}
                 () = leadership.run(queues, &self.endpoint, || self.voters()) => {}
             }
             tracing::info!("no longer leading the log");
@@ -263,7 +268,9 @@ impl Shared {
                 Ok(Ok(leadership)) => leadership.confirm(request).await,
                 // The extra hop goes uncounted, which only makes the proof look older.
                 Ok(Err(leader)) if request.unreachable.contains(&leader) => {
-                    voter.endpoint.call(&leader, request, HOLD).await.unwrap_or(Confirmed::Pending)
+                    let reply = voter.endpoint.call(&leader, request, HOLD).await;
+                    *voter.relay_failed.lock() = reply.is_err().then(Instant::now);
+                    reply.unwrap_or(Confirmed::Pending)
                 }
                 Ok(Err(leader)) => Confirmed::Redirect(leader),
                 Err(_) => Confirmed::Pending,

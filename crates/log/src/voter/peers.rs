@@ -7,6 +7,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
+use openraft::EntryPayload;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::impls::EmptyNode;
 use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
@@ -86,6 +87,11 @@ impl Shared {
             if pipelined {
                 timeout(REORDER_TIMEOUT, voter.storage.reached(request.prev_log_id)).await.ok()?;
             }
+            let bytes = request.entries.iter().map(|entry| match &entry.payload {
+                EntryPayload::Normal(proposal) => proposal.entry.size() as u64,
+                _ => 0,
+            });
+            voter.storage.can_take(bytes.sum()).then_some(())?;
             voter.append(request).await
         });
         self.serve(|voter, Heartbeat(request)| async move { voter.append(request).await });
@@ -125,8 +131,9 @@ pub struct Peers {
 /// This voter's latest bid to lead, and its uptime when it first asked anyone for a vote.
 type Candidacy = Mutex<Option<(Vote, Duration)>>;
 
-/// No vote counts that comes later than this after a candidate's first request. Recovery relies on it.
-pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(1);
+/// No vote counts that comes later than this after a candidate's first request. Recovery relies on it,
+/// and waits it out, so its length is a matter of time alone. It allows for two slow syncs at the voter.
+pub const CANDIDACY_LIFETIME: Duration = Duration::from_secs(3);
 
 impl Peers {
     pub fn new(endpoint: Endpoint, storage: Storage) -> Self {
@@ -228,6 +235,9 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if !self.storage.may_stand() {
+            return Err(unreachable("the last election may still be under way").into());
+        }
         Ok(self.call(Canvass { request, is_pre_vote: true }, CONTROL_TIMEOUT).await?)
     }
 

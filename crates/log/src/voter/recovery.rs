@@ -179,8 +179,9 @@ impl Shared {
     async fn survey(&self, voters: &Roster) -> (Vec<Standing>, Vec<String>) {
         let me = self.endpoint.address();
         let is_blank = self.storage.contents().base.is_none();
-        // An heir whose copy of the log is still short knows the present voters only by its list.
-        let listed = self.listed.seats().iter().filter(|_| voters.seat_of(me).is_none());
+        // An heir whose copy of the log is still short, or a voter with an old disk, may know the present
+        // voters only by its list. They can bring it a better log, but only those with a seat make it sure.
+        let listed = self.listed.seats().iter().filter(|voter| !voters.retired().contains(voter));
         let known: BTreeSet<_> = voters.seats().iter().chain(voters.heir()).chain(listed).collect();
         // A blank voter has no cluster to tell a stranger by, and only its list to go on.
         let is_kin = |answer: &Standing| match (is_blank, answer.cluster) {

@@ -72,6 +72,8 @@ impl<'a> Sequencer<'a> {
         // The time of the last entry may be from before an outage.
         self.propose(Vec::new(), self.leadership.policy().floor).await?;
         self.in_flight.next().await??;
+        // Writes that wait for the disks. Other entries go on, since they may be what makes room.
+        let mut held = Vec::new();
         loop {
             let policy = self.leadership.policy();
             let interval = policy.interval.max(MIN_INTERVAL);
@@ -80,13 +82,20 @@ impl<'a> Sequencer<'a> {
             let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
             let is_due = is_idle || Instant::now() >= next_due;
             let has_room = self.in_flight.len() < ENTRIES_IN_FLIGHT;
-            let is_admitted = !policy.slow_writers && self.leadership.admission.lock().has_room();
+            if has_room && !held.is_empty() && self.leadership.can_store(&held) {
+                self.propose(std::mem::take(&mut held), policy.floor).await?;
+                continue;
+            }
+            let is_admitted = held.is_empty()
+                && !policy.slow_writers
+                && self.leadership.admission.lock().has_room();
             let tickets = tokio::select! {
                 biased;
                 Some(settled) = self.in_flight.next() => { settled?; continue }
                 ticket = queues.commands.recv(), if has_room => vec![ticket?],
                 ticket = queues.writes.recv(), if has_room && is_due && is_admitted => {
-                    ticket?.gather(&mut queues.writes)
+                    held = ticket?.gather(&mut queues.writes);
+                    continue;
                 }
                 () = sleep_until(next_due), if has_room && !is_due => continue,
                 () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),

@@ -1,6 +1,7 @@
 //! What a voter says about itself, and what an operator may ask of it. It answers in any state.
 
 use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Roster, Status};
@@ -9,6 +10,9 @@ use weir_types::Position;
 
 use super::Shared;
 use super::types::{Checkpoint, LogId, Vote};
+
+/// A failure to relay counts for this long. Workers try each voter in turn, well within it.
+const RELAY_FAILURE_LASTS: Duration = Duration::from_secs(2);
 
 /// Asks a voter how it stands.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +33,12 @@ pub struct Standing {
     pub obstacle: String,
     /// Whether its log is waiting for space.
     pub disk_full: bool,
+    /// How long its disk has been at its present write, or took for the last.
+    pub disk_stall: Duration,
+    /// The bytes that its disk can take without touching the reserve, if that is known.
+    pub disk_room: Option<u64>,
+    /// Whether workers that cannot reach the leader have just turned to it, and it could not either.
+    pub cannot_relay: bool,
     /// The other voter that leads, if it has just heard from one.
     pub follows: Option<Address>,
 }
@@ -97,6 +107,9 @@ impl Shared {
         let applied = self.member().map(|member| member.ledger.applied().position());
         let obstacle = self.obstacle.lock().clone();
         let (disk_full, follows) = (self.storage.is_full(), self.live_leader());
+        let (disk_stall, disk_room) = (self.storage.stall(), self.storage.room());
+        let cannot_relay =
+            self.relay_failed.lock().is_some_and(|at| at.elapsed() < RELAY_FAILURE_LASTS);
         // Nobody may copy a log that has parted.
         let (contents, is_sound) = (self.storage.contents(), !self.has_parted());
         Standing {
@@ -108,6 +121,9 @@ impl Shared {
             applied,
             obstacle,
             disk_full,
+            disk_stall,
+            disk_room,
+            cannot_relay,
             follows,
         }
     }

@@ -4,6 +4,9 @@
 //! whatever gathers during one fsync shares the next. A full disk delays it. Any other failure
 //! stops the node, because what the disk holds is then unknown.
 //!
+//! To drop old segments it must first append: the entries that allow it, and a base. So part of the disk is a
+//! *reserve* for those, and the leader lets writes wait rather than take it.
+//!
 //! Each append begins with a mark that all before it is durable, by which damage can be told from a
 //! write that a crash has torn. A lone voter has nobody to get a record back from, so it calls nothing
 //! durable until such a mark follows it on the disk. That takes one more fsync.
@@ -16,8 +19,10 @@ use futures::{Stream, StreamExt, stream};
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 use weir_planted::Bug;
 
+use super::backoff::Backoff;
 use super::contents::{Contents, Place, Slot};
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
@@ -31,6 +36,11 @@ const CACHE_ENTRIES: usize = 8192;
 /// and another voter takes over.
 const MAX_UNWRITTEN_BYTES: usize = 3 * MAX_SUBMISSION_BYTES;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+
+/// The reserve is one part in this many of the disk, up to a limit. An idle log takes hours to use that up.
+const RESERVE_DIVISOR: u64 = 8;
+const MAX_RESERVE_BYTES: u64 = 64 << 20;
+const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Clones are the same log.
 #[derive(Clone)]
@@ -56,6 +66,16 @@ struct State {
     has_records: bool,
     /// Whether an append is waiting for space.
     is_full: bool,
+    /// When the disk was given the work that it has not finished.
+    busy_since: Option<Instant>,
+    /// How long the work before that took.
+    last_took: Duration,
+    /// The bytes that have been queued in this life, and those of them that are on the disk.
+    queued_bytes: u64,
+    written_bytes: u64,
+    /// At what count of those the disk would be full, and the size of the reserve.
+    space: Option<(u64, u64)>,
+    backoff: Backoff,
 }
 
 enum Job {
@@ -77,6 +97,7 @@ impl Storage {
         // The last life may have ended between saving a base and dropping what it replaces.
         base.inspect(|base| storage.start_from(base));
         tokio::spawn(storage.clone().write_behind());
+        tokio::spawn(storage.clone().measure_space());
         Ok(storage)
     }
 
@@ -84,9 +105,57 @@ impl Storage {
         MutexGuard::map(self.0.state.lock(), |state| &mut state.contents)
     }
 
-    /// Whether an append has found the disk full, and is waiting for space.
+    /// Whether an append is waiting for space, or only the reserve is left.
     pub fn is_full(&self) -> bool {
-        self.0.state.lock().is_full
+        self.room() == Some(0) || self.0.state.lock().is_full
+    }
+
+    /// The bytes that it can take without touching the reserve, if that is known.
+    pub fn room(&self) -> Option<u64> {
+        let state = self.0.state.lock();
+        state.space.map(|(end, reserve)| end.saturating_sub(state.queued_bytes + reserve))
+    }
+
+    /// Whether entries of this size leave it enough for a base. A follower that takes no others can
+    /// still be sent one, and so be rid of its log, however far the rest have gone on.
+    pub fn can_take(&self, bytes: u64) -> bool {
+        let state = self.0.state.lock();
+        state.space.is_none_or(|(end, reserve)| {
+            state.queued_bytes + bytes + reserve / RESERVE_DIVISOR <= end
+        })
+    }
+
+    /// The bytes that it has been given in this life, and how many of them still wait for the disk.
+    pub fn bytes_queued(&self) -> (u64, u64) {
+        let state = self.0.state.lock();
+        (state.queued_bytes, state.queued_bytes - state.written_bytes)
+    }
+
+    /// How long the disk has been at its present piece of work, or took for the last if that is more.
+    pub fn stall(&self) -> Duration {
+        let state = self.0.state.lock();
+        state.busy_since.map_or(Duration::ZERO, |since| since.elapsed()).max(state.last_took)
+    }
+
+    /// Whether the elections that this voter has voted in have had time to end.
+    pub fn may_stand(&self) -> bool {
+        self.0.state.lock().backoff.is_over(Instant::now())
+    }
+
+    async fn measure_space(self) {
+        let mut had_room = true;
+        loop {
+            let written = self.0.state.lock().written_bytes;
+            let space = self.0.disk.space().await;
+            self.0.state.lock().space = space.map(|(free, total)| {
+                (written.saturating_add(free), (total / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES))
+            });
+            let has_room = self.room() != Some(0);
+            if std::mem::replace(&mut had_room, has_room) && !has_room {
+                tracing::error!("the log's disk is full; waiting for space");
+            }
+            tokio::time::sleep(MEASURE_INTERVAL).await;
+        }
     }
 
     pub fn write(&self, record: Record) {
@@ -189,11 +258,17 @@ impl Storage {
                 )
             };
             for job in jobs {
-                let done = match job {
-                    Job::Append(place, bytes) => self.append_patiently(place, bytes.into()).await,
-                    Job::Remove(segment) => self.0.disk.remove(segment).await,
+                self.0.state.lock().busy_since = Some(Instant::now());
+                let (bytes, done) = match job {
+                    Job::Append(place, bytes) => {
+                        (bytes.len(), self.append_patiently(place, bytes.into()).await)
+                    }
+                    Job::Remove(segment) => (0, self.0.disk.remove(segment).await),
                 };
                 done.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
+                let state = &mut *self.0.state.lock();
+                state.written_bytes += bytes as u64;
+                state.last_took = state.busy_since.take().expect("it was set above").elapsed();
             }
             // These jobs began with the mark that the last round's callbacks were waiting for.
             let mut due = std::mem::take(&mut awaiting_mark);
@@ -268,6 +343,7 @@ impl State {
 
     fn queue(&mut self, bytes: Vec<u8>) {
         let end = self.contents.end;
+        self.queued_bytes += bytes.len() as u64;
         match self.jobs.last_mut() {
             Some(Job::Append(place, earlier)) if place.segment == end.segment => {
                 earlier.extend(bytes)
@@ -362,8 +438,10 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let began = Instant::now();
         self.write(Record::Vote(*vote));
         self.flush().await;
+        self.0.state.lock().backoff.voted(!vote.committed, began..Instant::now());
         Ok(())
     }
 

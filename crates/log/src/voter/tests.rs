@@ -3,11 +3,12 @@
 use std::{io, sync::Arc, time::Duration};
 
 use openraft::EntryPayload;
-use openraft::storage::RaftLogReader;
+use openraft::storage::{RaftLogReader, RaftStateMachine};
 use weir_cluster::Roster;
 use weir_net::{Address, Host};
 use weir_types::Position;
 
+use super::ledger::Ledger;
 use super::record::Record;
 use super::recovery::suffices;
 use super::standing::Standing;
@@ -174,6 +175,23 @@ async fn nothing_is_called_durable_after_a_failed_sync() {
     founded(disk).await.flush().await;
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the log's disk has failed")]
+async fn a_log_that_cannot_be_read_is_not_passed_off_as_empty() {
+    let disk = SimulatedDisk::new(0);
+    let (storage, blank) = (founded(disk.clone()).await, || RaftEntry {
+        log_id: id(1, 1),
+        payload: EntryPayload::Blank,
+    });
+    storage.write(Record::Entry(blank()));
+    storage.flush().await;
+    let reopened = Storage::open(Box::new(disk.clone())).await.unwrap();
+    let mut ledger = Ledger::new(Host::real(), reopened, 1 << 20);
+    ledger.apply(futures::stream::iter([Ok((blank(), None))])).await.unwrap();
+    disk.cut(0, 8).await.unwrap();
+    ledger.fetch(Default::default()).await;
+}
+
 #[test]
 fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
     let seats = Vec::from_iter((0..5).map(|id| Address::from(format!("v{id}"))));
@@ -189,6 +207,9 @@ fn a_majority_ends_recovery_only_with_its_leader_and_after_the_quarantine() {
         applied: caught_up.then_some(Position(1)),
         obstacle: String::new(),
         disk_full: false,
+        disk_stall: Duration::ZERO,
+        disk_room: None,
+        cannot_relay: false,
         follows: None,
     };
     let led = Vote::new_committed(3, 1);

@@ -27,6 +27,8 @@ struct Voters {
     /// Those that have lost data, and not yet got it back.
     forgetful: BTreeSet<String>,
     stopping: Option<String>,
+    /// What a node that starts is given as `--log`.
+    listed: Vec<Address>,
 }
 
 pub struct Cluster {
@@ -71,11 +73,13 @@ impl Cluster {
     }
 
     fn add(&mut self, name: String, index: u64) {
-        let (seed, addresses) = (self.seed << 8 | index, self.addresses());
+        let seed = self.seed << 8 | index;
+        self.voters.borrow_mut().listed = self.addresses();
         let (disk, voters, record) =
             (self.disks.get(&name).cloned(), self.voters.clone(), self.record.clone());
         self.sim.host(name.clone(), move || {
-            let (name, disk, addresses) = (name.clone(), disk.clone(), addresses.clone());
+            let (name, disk, addresses) =
+                (name.clone(), disk.clone(), voters.borrow().listed.clone());
             let (voters, record) = (voters.clone(), record.clone());
             async move {
                 let host = sim::skewed_host(seed, (index as i64 % 3 - 1) * 2_000_000);
@@ -100,6 +104,20 @@ impl Cluster {
                 std::future::pending().await
             }
         });
+    }
+
+    /// Has a voter go for good, and a new one take its seat.
+    pub fn replace(&mut self, old: &str, heir: &str) {
+        self.crash(old);
+        self.crashed.remove(old);
+        let (from, to) = (address(old), address(heir));
+        let replace = async move |endpoint, voters: Vec<_>| {
+            weir_log::replace_voter(&endpoint, &voters, from, to).await
+        };
+        self.operate(replace).unwrap();
+        self.disks.remove(old);
+        self.disks.insert(heir.into(), SimulatedDisk::new(self.seed));
+        self.add(heir.into(), self.operators);
     }
 
     pub fn voters(&self) -> Vec<String> {

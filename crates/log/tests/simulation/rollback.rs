@@ -134,3 +134,15 @@ fn a_voter_cannot_be_seated_again_under_another_name() {
     };
     assert!(cluster.operate(replace).unwrap_err().to_string().contains("leads to voter v1:1"));
 }
+
+#[test]
+fn a_disk_from_before_two_replacements_recovers_by_the_list() {
+    let mut cluster = Cluster::running(25, 3, 1);
+    let old = cluster.disk("v2").copy();
+    for (gone, heir) in [("v0", "v3"), ("v1", "v4")] {
+        cluster.replace(gone, heir);
+        cluster.converge();
+    }
+    cluster.restart_on("v2", Some(&old));
+    cluster.converge();
+}

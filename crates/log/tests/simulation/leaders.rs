@@ -1,0 +1,83 @@
+//! Voters that are half alive: slow, hung or full, or in touch with only some.
+
+use std::time::Duration;
+
+use crate::SECOND;
+use crate::cluster::Cluster;
+
+fn followers(cluster: &mut Cluster) -> Vec<String> {
+    let leader = cluster.leader();
+    cluster.voters().into_iter().filter(|voter| *voter != leader).collect()
+}
+
+#[test]
+fn a_majority_with_slow_disks_elects_a_leader() {
+    for (slow, delay_ms) in [(1, 300), (1, 1200), (2, 200), (2, 600)] {
+        let mut cluster = Cluster::running(30 + delay_ms, 3, 1);
+        let (leader, followers) = (cluster.leader(), followers(&mut cluster));
+        let delay = Duration::from_millis(delay_ms);
+        followers[..slow].iter().for_each(|voter| cluster.disk(voter).set_delay(delay));
+        cluster.run_for(SECOND);
+        cluster.crash(&leader);
+        cluster.run_for(SECOND);
+        cluster.wait_for_writes();
+        let elections = cluster.status().voters.iter().map(|voter| voter.term).max();
+        assert!(elections < Some(10), "{elections:?} with {slow} disks at {delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_leader_whose_workers_are_down_stays() {
+    let mut cluster = Cluster::running(32, 3, 1);
+    let before = cluster.status().voters[0].term;
+    cluster.crash("w0");
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.status().voters[0].term, before);
+}
+
+#[test]
+fn a_leader_without_a_majority_lets_the_majority_elect() {
+    let mut cluster = Cluster::running(33, 5, 2);
+    let (leader, followers) = (cluster.leader(), followers(&mut cluster));
+    cluster.crash(&followers[0]);
+    followers[2..].iter().for_each(|far| cluster.cut(&leader, far, false));
+    cluster.run_for(SECOND);
+    cluster.wait_for_writes();
+    cluster.converge();
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_up_and_is_not_called_healthy() {
+    let mut cluster = Cluster::running(34, 3, 2);
+    let leader = cluster.leader();
+    cluster.disk(&leader).set_delay(30 * SECOND);
+    cluster.run_for(6 * SECOND);
+    assert_ne!(cluster.leader(), leader);
+    let problems = cluster.status().problems;
+    assert!(
+        problems.iter().any(|it| it.contains(&leader) && it.contains("for its disk")),
+        "{problems:?}"
+    );
+    cluster.wait_for_writes();
+    cluster.disk(&leader).set_delay(Duration::ZERO);
+    cluster.converge();
+}
+
+#[test]
+fn a_log_that_has_filled_its_disks_is_cut_once_the_workers_are_back() {
+    for full in [3, 1] {
+        let mut cluster = Cluster::running(35, 3, 2);
+        let voters = Vec::from_iter([cluster.leader()].into_iter().chain(followers(&mut cluster)));
+        voters[..full].iter().for_each(|voter| cluster.disk(voter).set_capacity(400 << 10));
+        // Without the second worker, nothing may be dropped.
+        cluster.crash("w1");
+        for _ in 0..100 {
+            if cluster.status().voters.iter().all(|voter| !voter.disk_full) {
+                cluster.run_for(5 * SECOND);
+            }
+        }
+        assert!(cluster.status().voters.iter().any(|voter| voter.disk_full));
+        cluster.run_for(if full == 1 { 30 * SECOND } else { SECOND });
+        cluster.converge();
+    }
+}
