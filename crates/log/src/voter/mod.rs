@@ -137,6 +137,7 @@ impl Voter {
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let storage = Storage::open(disk).await?;
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
+        let heads = Heads::new(storage.contents().base.is_some().then(Instant::now)).into();
         let shared = Arc::new(Shared {
             host,
             endpoint,
@@ -145,7 +146,7 @@ impl Voter {
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
             parted: AtomicBool::new(false),
-            heads: Mutex::default(),
+            heads,
             founding: Mutex::new(()),
             member: OnceLock::new(),
             leadership: Mutex::default(),

@@ -130,7 +130,12 @@ impl Shared {
             return Err(format!("to be sure that it has lost nothing, it needs {missing}"));
         }
         let mut clusters = answers.iter().chain([&ours]).filter_map(|answer| answer.cluster);
-        let cluster = clusters.next().ok_or("the cluster has not been created: run `weir init`")?;
+        let Some(cluster) = clusters.next() else {
+            return Err(match self.revive().await {
+                Some(()) => "it has just learned who the voters are".into(),
+                None => "the cluster has not been created: run `weir init`".into(),
+            });
+        };
         if clusters.any(|other| other != cluster) {
             return Err("the other voters belong to different clusters".into());
         }

@@ -45,6 +45,8 @@ pub struct Heads {
     latest: BTreeMap<Address, (CompareHead, Instant)>,
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
+    /// When the voter started, unless that was on a blank disk.
+    restarted: Option<Instant>,
     /// The last placement looked up in the log, and the log's end then.
     placement: Option<(LogId, Arc<Placement>)>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
@@ -60,6 +62,10 @@ enum Start {
 }
 
 impl Heads {
+    pub fn new(restarted: Option<Instant>) -> Self {
+        Self { restarted, ..Self::default() }
+    }
+
     fn hear(&mut self, head: CompareHead, now: Instant) {
         self.forget_silent(now);
         self.heard_since.get_or_insert(now);
@@ -87,6 +93,9 @@ impl Heads {
         let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
         let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
         let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
+        if shards == 0 && self.restarted.is_some_and(|at| now - at < LISTENING) {
+            return Err("its log has no shards yet, but the workers may know better".into());
+        }
         let covers = |held: BTreeSet<&ShardId>| held.len() >= shards;
         let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
         let all_spoke = heads().all(|head| head.members <= self.latest.len())
@@ -115,6 +124,16 @@ impl Heads {
         }
         self.is_stuck = true;
         Err(NEEDS_WORKERS.into())
+    }
+
+    /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
+    /// created, so that takes every member of the old one, unless it `is_forced`.
+    fn choose_for_blank(&mut self, is_forced: bool, now: Instant) -> Option<(Address, Stamp)> {
+        let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
+        self.is_stuck = false;
+        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        let with_shards = self.latest.values().filter(|(head, _)| head.shards > 0).count();
+        (is_forced || with_shards >= self.latest[&worker].0.members).then_some((worker, head))
     }
 }
 
@@ -146,15 +165,7 @@ impl Shared {
             known.in_new_epoch(self.host.wall_clock_micros(), self.host.random());
         self.storage.write(Record::Vote(Vote::new(number, seat)));
         let voters = self.voters();
-        if let Some(base) = base {
-            tracing::warn!(
-                "the log ended at position {}, and goes on from the workers' position {}: \
-                 only writes that were acknowledged after that, if any, are lost",
-                last.index,
-                base.position()
-            );
-            self.storage.start_from(&base);
-        }
+        base.inspect(|base| self.go_on_from(base));
         self.storage.flush().await;
         if self.voters() == voters {
             Ok(())
@@ -163,12 +174,36 @@ impl Shared {
         }
     }
 
+    /// Gives a blank voter, whose peers are all blank too, the head of workers that name it as theirs.
+    pub(super) async fn revive(&self) -> Option<()> {
+        let (worker, head) =
+            self.heads.lock().choose_for_blank(self.is_forced(), Instant::now())?;
+        let base = self.copy_head(&worker, head).await.ok()?;
+        base.voters.seat_of(self.endpoint.address())?;
+        let _one_at_a_time = self.founding.lock();
+        let is_blank = self.storage.contents().base.is_none();
+        is_blank.then(|| {
+            self.storage.write(Record::Vote(Vote::new(head.term.number, head.term.seat)));
+            self.go_on_from(&base);
+        })
+    }
+
+    fn go_on_from(&self, base: &Checkpoint) {
+        let last = self.storage.contents().last().map_or(0, |last| last.index);
+        tracing::warn!(
+            "the log ended at position {last}, and goes on from the workers' position {}: \
+             only writes that were acknowledged after that, if any, are lost",
+            base.position()
+        );
+        self.storage.start_from(base);
+    }
+
     async fn copy_head(&self, worker: &Address, wanted: Stamp) -> Result<Checkpoint, String> {
         let reply = self.endpoint.call(worker, CopyHead, COPY_TIMEOUT).await;
         let (head, time, state) =
             reply.map_err(|error| format!("its log is behind worker {worker}: {error}"))?;
         let ours = self.storage.contents().base.as_ref().map(|base| base.cluster);
-        let cluster = state.id.filter(|_| state.id == ours && head == wanted);
+        let cluster = state.id.filter(|_| (ours.is_none() || state.id == ours) && head == wanted);
         let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }

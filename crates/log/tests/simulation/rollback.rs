@@ -146,3 +146,13 @@ fn a_disk_from_before_two_replacements_recovers_by_the_list() {
     cluster.restart_on("v2", Some(&old));
     cluster.converge();
 }
+
+#[test]
+fn voters_that_have_all_lost_their_disks_go_on_from_the_workers() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(26, voters, 3);
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        cluster.voters().iter().for_each(|voter| cluster.disk(voter).wipe());
+        cluster.converge();
+    }
+}
