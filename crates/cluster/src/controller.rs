@@ -206,6 +206,8 @@ impl Controller {
                 && placement.shards_of(worker).next().is_none()
             {
                 adjustments.push(Adjustment::Remove(worker));
+            } else if report.is_some_and(|report| report.disk_full != member.disk_full) {
+                adjustments.push(Adjustment::DiskFull(worker, !member.disk_full));
             }
             known.insert((&member.address, &member.zone));
         }

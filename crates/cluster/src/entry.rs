@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::{Amendment, Changes, Derived, Edit, Read, Upkeep};
-use weir_types::{Change, Error, IndexId, Position, SequenceId, TableId};
+use weir_types::{Change, Error, IndexId, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Loaded, Migration, MigrationId, Rival, Setting, Stamp,
@@ -104,6 +104,13 @@ impl Submission {
             derived: Derived::default(),
             precedence: None,
         }
+    }
+
+    /// Whether it writes rows, and does not take away more than it adds.
+    pub fn needs_room(&self) -> bool {
+        let size = |row: &Option<PackedRow>| row.as_ref().map_or(0, |row| row.as_bytes().len());
+        let added: usize = self.changes.iter().map(|change| size(&change.after)).sum();
+        added > 0 && added >= self.changes.iter().map(|change| size(&change.before)).sum()
     }
 
     /// Whether it leaves every row and the cluster's state as they are, whatever the leader makes of it.

@@ -38,6 +38,8 @@ pub struct Member {
     pub up: bool,
     /// Whether its shards are to move elsewhere.
     pub draining: bool,
+    /// Whether its disk has only its reserve left, or not even that.
+    pub disk_full: bool,
 }
 
 /// One worker's part in one shard.
@@ -70,6 +72,8 @@ pub enum Adjustment {
     Assign(ShardId, Vec<Replica>),
     /// Like `Join`, for a drained worker that was removed while it was silent.
     JoinDrained(Address, String),
+    /// Records whether a member's disk is full.
+    DiskFull(WorkerId, bool),
 }
 
 /// Members and shards.
@@ -174,6 +178,24 @@ impl Placement {
         serving.map(|replica| replica.worker).filter(|&worker| self.is_up(worker))
     }
 
+    /// Fails if some shard has no live replica with room for more rows.
+    ///
+    /// A worker applies entries in order, so one that had no room for a write could never get to the
+    /// entry that frees some. The reserve is kept for that entry.
+    pub fn check_room(&self) -> Result<()> {
+        if !self.workers.values().any(|member| member.disk_full) {
+            return Ok(());
+        }
+        let has_room = |worker| !self.workers[&worker].disk_full;
+        let mut full = self.shards().filter(|&(shard, _)| !self.live_replicas(shard).any(has_room));
+        let Some(worker) = full.find_map(|(shard, _)| self.shard_home(shard)) else {
+            return Ok(());
+        };
+        Err(Error::new(SqlState::DISK_FULL, "the workers' disks are full")
+            .with_detail(format!("Worker {} is one of those with no room.", self.address(worker)))
+            .with_hint("Drop or truncate a table, grow the disks, or add workers."))
+    }
+
     /// The shards that `worker` is to hold, in order.
     pub fn shards_of(&self, worker: WorkerId) -> impl Iterator<Item = ShardId> {
         let held = move |replicas: &[Replica]| replicas.iter().any(|r| r.worker == worker);
@@ -269,6 +291,7 @@ impl Placement {
                 Adjustment::JoinDrained(address, zone) => self.join(address, zone, true),
                 Adjustment::Up(worker) => self.set_up(*worker, true),
                 Adjustment::Down(worker) => self.set_up(*worker, false),
+                Adjustment::DiskFull(worker, full) => self.member_mut(*worker).disk_full = *full,
                 Adjustment::Remove(worker) => {
                     let member = self.workers.remove(worker).expect("adjustments name members");
                     Arc::make_mut(&mut self.by_address).remove(&member.address);
@@ -310,8 +333,13 @@ impl Placement {
             return;
         }
         Arc::make_mut(&mut self.by_address).insert(address.clone(), WorkerId(self.next_worker));
-        let member =
-            Member { address: address.clone(), zone: zone.to_owned(), up: false, draining };
+        let member = Member {
+            address: address.clone(),
+            zone: zone.to_owned(),
+            up: false,
+            draining,
+            disk_full: false,
+        };
         self.workers.insert(WorkerId(self.next_worker), member);
         self.next_worker += 1;
     }

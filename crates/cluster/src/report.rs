@@ -29,7 +29,7 @@ pub struct Report {
     pub stopping: bool,
     /// It has been drained in this life, and must get no shards if it has to join again.
     pub drained: bool,
-    /// Its store is waiting for space.
+    /// Its disk has only its reserve left, or its store is waiting for space.
     pub disk_full: bool,
     /// A flush of its store has taken far too long, and has not ended.
     pub disk_stalled: bool,

@@ -45,7 +45,7 @@ pub struct WorkerStatus {
     pub up: bool,
     /// Whether its shards are to move elsewhere. It may be stopped once it has none.
     pub draining: bool,
-    /// Whether its store is waiting for space.
+    /// Whether its disk has only its reserve left, or not even that.
     pub disk_full: bool,
     /// Whether a flush of its store does not end.
     pub disk_stalled: bool,

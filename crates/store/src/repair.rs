@@ -50,7 +50,7 @@ const LEAST_RATE: f32 = 8e6;
 
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
-    let mut rewrite = None;
+    let (mut rewrite, mut had_room) = (None, true);
     loop {
         let copying: Vec<ShardId> = {
             let writer = replica.writer.lock().await;
@@ -64,7 +64,9 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
         if let Some(error) = server.take_corruption().or_else(|| replica.engine.take_damage()) {
             replica.write(move |writer| writer.suffer(&error, Condition::Damaged)).await;
         }
-        match replace_unsound_store(&replica, &mut rewrite, &backfills).await {
+        let replaced = replace_unsound_store(&replica, &mut rewrite, had_room, &backfills).await;
+        had_room = !matches!(replaced, Err(EngineError::Full(_)));
+        match replaced {
             Ok(false) => {}
             Ok(true) => {
                 // Whatever was found meanwhile was in the old store.
@@ -90,6 +92,9 @@ async fn copy(replica: &Replica, shard: ShardId, backfills: &Backfills) {
     let mut failures = 0;
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
+            if replica.is_short_of_room().await {
+                return;
+            }
             let began = Instant::now();
             let Some((at, from)) = replica.writer.lock().await.begin_page(shard) else { return };
             let mut page = ask(replica, peer, CopyPage { at, shard, from: from.clone() }).await;
@@ -137,14 +142,16 @@ async fn yield_to_clients(backfills: &Backfills, began: Instant, bytes: usize) {
 type Rewrite = Vec<((IndexId, ShardId), Bytes)>;
 
 /// Does what can be done now towards replacing a store that is damaged or stale, and tells whether it
-/// has been replaced. After an error there is no `rewrite`.
+/// has been replaced. After an error there is no `rewrite`. The room that one takes is only a guess, so
+/// unless the last `had_room`, it looks first whether the store may be emptied instead.
 async fn replace_unsound_store(
     replica: &Replica,
     rewrite: &mut Option<Rewrite>,
+    had_room: bool,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let condition = replica.writer.lock().await.condition();
-    if condition == Condition::Damaged && rewrite.is_none() {
+    if condition == Condition::Damaged && rewrite.is_none() && had_room {
         let start = |(index, shard)| Bytes::copy_from_slice(&keys::shard_prefix(index, shard));
         let parts = replica.write(Writer::begin_rewrite).await?;
         *rewrite = parts.map(|parts| parts.into_iter().map(|part| (part, start(part))).collect());

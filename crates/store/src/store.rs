@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -87,6 +88,7 @@ impl Store {
                 .metric("store_rows_backfilled", "Rows of tables covered for new indexes"),
             writer: Arc::new(tokio::sync::Mutex::new(writer)),
             flushing: tokio::sync::Mutex::default(),
+            is_stalled: AtomicBool::default(),
             rows_copied: host.metric("store_rows_copied", "Rows copied here from other replicas"),
             rebuilds: host
                 .metric("store_rebuilds", "Times that a stale or damaged store was replaced"),
@@ -100,6 +102,7 @@ impl Store {
         tokio::spawn(replica.clone().expire_history());
         tokio::spawn(replica.clone().reclaim_disk());
         tokio::spawn(replica.clone().report_disk_space());
+        tokio::spawn(replica.clone().tend_engine());
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
@@ -139,6 +142,8 @@ pub struct Replica {
     /// Held by a flush, and while the store is replaced, so that no flush of the old one is taken for
     /// a flush of the new.
     pub flushing: tokio::sync::Mutex<()>,
+    /// Whether a flush has taken far too long, and has not ended.
+    pub is_stalled: AtomicBool,
     pub rows_copied: Counter,
     pub rows_backfilled: Counter,
     pub rebuilds: Counter,
@@ -209,11 +214,16 @@ impl Replica {
             let mut flush = pin!(self.flush_if_due(&mut due, &durable));
             if timeout(STALLED_FLUSH, &mut flush).await.is_err() {
                 tracing::warn!("a flush of the store has not ended in {STALLED_FLUSH:?}");
-                self.stream.report_disk_stalled(true);
+                self.note_stalled(true);
                 flush.await;
-                self.stream.report_disk_stalled(false);
+                self.note_stalled(false);
             }
         }
+    }
+
+    fn note_stalled(&self, is_stalled: bool) {
+        self.is_stalled.store(is_stalled, Ordering::Relaxed);
+        self.stream.report_disk_stalled(is_stalled);
     }
 
     async fn flush_if_due(&self, due: &mut Instant, durable: &Gauge) {
@@ -236,8 +246,22 @@ impl Replica {
     /// A task of its own, since on a full disk the writer and the flushes stand still.
     async fn report_disk_space(self: Arc<Self>) {
         loop {
-            sleep(Duration::from_secs(1)).await;
-            self.stream.report_disk_full(self.engine.is_full());
+            sleep(UPKEEP_INTERVAL).await;
+            self.stream.report_disk_full(self.is_short_of_room().await);
+        }
+    }
+
+    /// Whether the disk has only its reserve left. Then nothing is written that could wait.
+    pub async fn is_short_of_room(&self) -> bool {
+        let engine = self.engine.clone();
+        self.engine.is_full() || !self.host.blocking(move || engine.has_room_for(&[])).await
+    }
+
+    async fn tend_engine(self: Arc<Self>) {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            let engine = self.engine.clone();
+            self.host.blocking(move || engine.tend()).await;
         }
     }
 

@@ -203,8 +203,8 @@ fn a_store_takes_writes_after_a_compaction_has_met_damage() {
         engine.flush().unwrap();
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
-    engine.spare_damage();
     for n in 0..50 {
+        engine.tend();
         write(&engine, Write::Put(&key(0, 0, 0, 0), &[n]));
         engine.flush().unwrap();
     }

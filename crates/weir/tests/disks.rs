@@ -209,6 +209,39 @@ fn a_load_that_is_too_large_for_the_disks_fails_and_harms_nothing() {
     assert_notes(&cluster.workers[0], 10);
 }
 
+#[test]
+fn a_disk_that_inserts_have_filled_is_freed_by_dropping_the_table() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: only root can mount a small disk");
+    }
+    let mut cluster = Cluster::launch(Options { workers: 1, ..Options::new(WEIR) }).unwrap();
+    let disk = SmallDisk::mount(&mut cluster.workers[0]);
+    fs::write(disk.0.join("ballast"), vec![1; 64 << 20]).unwrap();
+    cluster.init().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute("CREATE TABLE noise (id serial PRIMARY KEY, body bytea)").unwrap();
+
+    let error = loop {
+        let mut noise = vec![0u8; 100_000];
+        rand::fill(&mut noise[..]);
+        if let Err(error) = client.execute("INSERT INTO noise (body) VALUES ($1)", &[&noise]) {
+            break error;
+        }
+        // The reserve is for what is written while word of a full disk spreads.
+        std::thread::sleep(std::time::Duration::from_millis(30));
+    };
+    assert_eq!(error.code().map(|code| code.code()), Some("53100"), "{error:?}");
+    wait_for("the drop", || Ok(client.batch_execute("DROP TABLE IF EXISTS noise")?)).unwrap();
+    wait_for("room", || {
+        let files = files(&disk.0.join("store")).into_iter().flat_map(fs::metadata);
+        ensure!(files.map(|file| file.len()).sum::<u64>() < 16 << 20);
+        Ok(client.batch_execute(&format!("{} ON CONFLICT DO NOTHING", insert(1, 10)))?)
+    })
+    .unwrap();
+    assert_notes(&cluster.workers[0], 10);
+}
+
 /// To open a named pipe for writing waits for a reader, as a disk that has hung would.
 #[test]
 fn a_stalled_disk_is_named_and_holds_up_no_load() {

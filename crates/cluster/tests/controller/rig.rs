@@ -186,6 +186,7 @@ impl Rig {
             Adjustment::Remove(id) => {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
+            Adjustment::DiskFull(..) => {}
             Adjustment::Place(shards) => {
                 self.events.push(format!("{} shards are placed", shards.len()))
             }

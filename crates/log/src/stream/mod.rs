@@ -325,7 +325,7 @@ impl Stream {
         self.0.news.lock().own.progress = progress;
     }
 
-    /// Sets whether the leader is told that this worker's store is waiting for space.
+    /// Sets whether the leader is told that this worker's disk is full, or nearly.
     pub fn report_disk_full(&self, is_full: bool) {
         self.0.news.lock().own.disk_full = is_full;
     }
@@ -385,6 +385,11 @@ impl Stream {
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         let shared = &self.0;
+        if let Err(full) = self.head().state.placement.check_room()
+            && submission.needs_room()
+        {
+            return Err(Refusal::Rejected(full));
+        }
         if !shared.proofs.any_within(IN_TOUCH) {
             timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
         }

@@ -82,6 +82,8 @@ pub struct Account {
     complete: Vec<ShardId>,
     /// The rows of the table that its pass has covered, and a guess at them all.
     rows: Option<(u64, Option<u64>)>,
+    /// It has answered, and its disk is not full, stalled or damaged. So it will get to the end.
+    is_able: bool,
 }
 
 impl Request for Survey {
@@ -126,7 +128,7 @@ impl Backfills {
     }
 
     /// How far the slowest worker has come with a declared index. It is done once every shard has
-    /// a live replica, and all of those have every row. Takes under a second, less if it is done.
+    /// a live replica, and all of those have every row. One that is unable to go on is not waited for, if most have. Takes under a second, less if it is done.
     pub async fn survey(&self, index: IndexId) -> Backfill {
         let Replica { stream, endpoint, .. } = &*self.0.replica;
         let head = stream.head();
@@ -139,8 +141,10 @@ impl Backfills {
         let accounts: BTreeMap<_, _> =
             join_all(placement.up_workers().iter().map(ask)).await.into_iter().collect();
         let done = placement.shards().all(|(shard, _)| {
-            let mut live = placement.live_replicas(shard).peekable();
-            live.peek().is_some() && live.all(|worker| accounts[&worker].complete.contains(&shard))
+            let live = placement.live_replicas(shard).map(|worker| &accounts[&worker]);
+            let (complete, rest): (Vec<_>, Vec<_>) =
+                live.partition(|account| account.complete.contains(&shard));
+            complete.len() > rest.len() && rest.iter().all(|account| !account.is_able)
         });
         let counts = accounts.values().filter_map(|account| account.rows);
         let rows = counts.clone().map(|(rows, _)| rows).min().unwrap_or(0);
@@ -160,10 +164,17 @@ impl Backfills {
             let _ = passes.wait_for(|passes| !passes.contains_key(&index)).await;
         };
         let _ = timeout(SURVEY_HOLD, finished).await;
+        let replica = &self.0.replica;
+        let can_write =
+            !replica.is_stalled.load(Ordering::Relaxed) && !replica.is_short_of_room().await;
         let writer = writer.lock().await;
         let (progress, intake) = (writer.progress(), writer.intake());
         let serving = progress.serving.into_iter().filter(|_| progress.applied >= since);
         let complete = serving.filter(|&shard| !intake.debts().lacks(index, shard)).collect();
-        Account { complete, rows: intake.rows_covered(index) }
+        Account {
+            complete,
+            rows: intake.rows_covered(index),
+            is_able: can_write && !progress.unsound,
+        }
     }
 }

@@ -90,6 +90,9 @@ impl Pass<'_> {
         for ticket in tickets {
             let mut failures = 0;
             loop {
+                while replica.is_short_of_room().await {
+                    sleep(RETRY_AFTER).await;
+                }
                 let next = replica.writer.lock().await.intake().next_page(ticket);
                 let Some((from, not_before)) = next else { break };
                 let pull = Pull {

@@ -23,7 +23,19 @@ struct Disk {
     /// Shared with the snapshots, since damage reaches those already taken.
     damage: Arc<Mutex<Damage>>,
     rows_per_page: Option<usize>,
-    is_cramped: bool,
+    room: Room,
+}
+
+/// What a simulated disk has room for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Room {
+    /// Anything.
+    #[default]
+    Ample,
+    /// More rows, but no second copy of those that it has.
+    Tight,
+    /// Only what its reserve is for.
+    Reserve,
 }
 
 /// The rows that fail their checksums.
@@ -61,9 +73,9 @@ impl MemoryEngine {
         self.0.lock().damage.lock().keys.insert(key.to_vec());
     }
 
-    /// Sets whether the disk is too full for any work in bulk.
-    pub fn set_cramped(&self, is_cramped: bool) {
-        self.0.lock().is_cramped = is_cramped;
+    /// Sets how full the disk says that it is.
+    pub fn set_room(&self, room: Room) {
+        self.0.lock().room = room;
     }
 }
 
@@ -99,8 +111,9 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn has_room_for(&self, _: &[&[u8]]) -> bool {
-        !self.0.lock().is_cramped
+    fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
+        let room = self.0.lock().room;
+        room == Room::Ample || (room == Room::Tight && prefixes.is_empty())
     }
 
     fn begin_successor(&self) -> Result<(), EngineError> {

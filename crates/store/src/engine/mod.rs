@@ -9,7 +9,7 @@ mod rocks;
 
 use std::ops::ControlFlow;
 
-pub use memory::MemoryEngine;
+pub use memory::{MemoryEngine, Room};
 pub use rocks::RocksEngine;
 
 /// Why the disk could not do something.
@@ -58,9 +58,9 @@ pub trait Engine: Send + Sync {
     fn take_damage(&self) -> Option<EngineError> {
         None
     }
-    /// Stops rearranging what is on the disk, until a successor takes over: that would fail on the
-    /// damage again and again, and writes would come to wait for it.
-    fn spare_damage(&self) {}
+    /// Keeps the engine's own work from failing again and again, and writes from waiting for that.
+    /// Call it several times a second. It may block.
+    fn tend(&self) {}
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.

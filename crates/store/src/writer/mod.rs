@@ -174,7 +174,6 @@ impl Writer {
         self.inspections.void_all();
         if condition > self.condition {
             tracing::error!(%error, ?condition, "this store is to be replaced");
-            self.engine.spare_damage();
             (self.condition, self.unsound_since) = (condition, self.position);
             self.publish();
         }

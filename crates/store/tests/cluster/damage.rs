@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use weir_cluster::{Command, Setting};
 use weir_plan::{Lookup, Target};
+use weir_store::engine::Room;
 use weir_store::{Engine, MemoryEngine, Priority};
 use weir_types::ShardId;
 
@@ -66,9 +67,7 @@ fn a_lost_disk_is_rebuilt_from_two_damaged_ones() {
 #[test]
 fn a_damaged_store_with_no_room_is_emptied_only_once_all_its_peers_are_sound() {
     let mut world = World::new(3, 22);
-    let cramp =
-        |world: &World, worker: usize, on| world.machines[worker].disk.borrow().set_cramped(on);
-    (0..2).for_each(|worker| cramp(&world, worker, true));
+    (0..2).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
     damage(&mut world, &[0, 1, 2]);
     scan(&mut world);
     world.run_for(20 * SECOND);
@@ -76,7 +75,7 @@ fn a_damaged_store_with_no_room_is_emptied_only_once_all_its_peers_are_sound() {
     let problems = world.status().unwrap().problems.join("; ");
     assert!(problems.contains("worker w1:1 has a damaged or outdated store"), "{problems}");
 
-    cramp(&world, 0, false);
+    world.machines[0].disk.borrow().set_room(Room::Ample);
     world.audit();
     assert_eq!(rebuilds(&mut world), [1; 3]);
 }
@@ -100,4 +99,17 @@ fn a_replica_that_lacks_an_index_is_not_healthy_and_does_not_pass_the_lack_on() 
         rows(world, 1) == rows(world, 0)
     });
     assert_eq!(world.counter(1, "store_rows_backfilled"), 0);
+}
+
+#[test]
+fn a_backfill_neither_fills_a_disk_nor_waits_for_one_that_is_full() {
+    let mut world = World::new(3, 24);
+    world.machines[2].disk.borrow().set_room(Room::Reserve);
+    world.until("an index is built", |world| world.model.borrow().indexes_built == 1);
+    world.model.borrow_mut().pause = true;
+    world.run_for(SECOND);
+    let problems = world.status().unwrap().problems.join("; ");
+    assert!(problems.contains("w2:1 has a full disk; worker w2:1 lacks an index"), "{problems}");
+    world.machines[2].disk.borrow().set_room(Room::Ample);
+    world.audit();
 }

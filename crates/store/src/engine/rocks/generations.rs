@@ -9,12 +9,12 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::event_listener::{
-    DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
+    BackgroundErrorStatus, DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
 };
 use rust_rocksdb::{DB, Options, Range, ReadOptions, WriteBatch, properties};
 
@@ -32,8 +32,12 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const OPEN_ATTEMPTS: u32 = 3;
 
 /// Work in bulk leaves a fiftieth of the disk free, within these bounds, for the stream's writes.
+/// But never more than an eighth.
 const MIN_RESERVE: u64 = 16 * MIB;
 const MAX_RESERVE: u64 = 256 * MIB;
+
+/// How long there are no compactions after one has failed. Each would fill the disk again for a moment.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
 
 const COPY_BATCH_BYTES: usize = 1 << 20;
 
@@ -56,6 +60,7 @@ pub struct Generation {
     /// How many files of parcels there have been.
     pub parcel_files: AtomicU64,
     faults: Arc<Faults>,
+    compactions_paused_at: Mutex<Option<Instant>>,
     /// Declared after `db`, so that the database is closed first.
     pub directory: Directory,
 }
@@ -106,6 +111,10 @@ impl Directory {
 #[derive(Default)]
 struct Faults {
     damage: Mutex<Option<EngineError>>,
+    /// A compaction has failed since this was last looked at.
+    compaction_failed: AtomicBool,
+    /// One has met damage, and would again.
+    is_damaged: AtomicBool,
     /// It will never take another write.
     is_stopped: AtomicBool,
 }
@@ -114,22 +123,36 @@ struct FaultListener(Arc<Faults>);
 
 impl EventListener for FaultListener {
     fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
-        let Err(error) = status.result() else { return };
-        // RocksDB resumes from the lesser ones by itself, as from a full disk.
         use StatusSeverity::{KFatalError, KUnrecoverableError};
-        if !matches!(status.severity(), KFatalError | KUnrecoverableError) {
+        let Err(error) = status.result() else { return };
+        if !matches!(reason, DBBackgroundErrorReason::KCompaction) {
+            let is_final = matches!(status.severity(), KFatalError | KUnrecoverableError);
+            self.0.is_stopped.fetch_or(is_final, Ordering::SeqCst);
             return;
         }
-        if !matches!(reason, DBBackgroundErrorReason::KCompaction) {
-            return self.0.is_stopped.store(true, Ordering::SeqCst);
-        }
-        // A compaction that fails has changed nothing. The store may be the last copy of its other
-        // rows, so it must go on following the log.
+        // A compaction that fails has changed nothing. After damage RocksDB would stop all writes,
+        // though the store may be the last copy of its other rows. After a full disk it would refuse
+        // the very compactions that make room.
         status.reset();
         match error.clone().into() {
-            damage @ EngineError::Corrupt(_) => *self.0.damage.lock() = Some(damage),
+            damage @ EngineError::Corrupt(_) => {
+                self.0.is_damaged.store(true, Ordering::SeqCst);
+                *self.0.damage.lock() = Some(damage);
+            }
             error => tracing::warn!(%error, "a compaction failed, and will be tried again"),
         }
+        self.0.compaction_failed.store(true, Ordering::SeqCst);
+    }
+
+    /// RocksDB would wait for room for a whole memtable, however little it has to flush. So the writes
+    /// that are waiting resume it instead.
+    fn on_error_recovery_begin(
+        &self,
+        _: DBBackgroundErrorReason,
+        _: &BackgroundErrorStatus,
+        recovers_by_itself: &mut bool,
+    ) {
+        *recovers_by_itself = false;
     }
 }
 
@@ -216,7 +239,11 @@ impl Generations {
                     }
                 }
                 Ok(()) | Err(EngineError::Corrupt(_)) => return outcome,
-                Err(error) => self.pause_after(&error),
+                Err(error) => {
+                    self.pause_after(&error);
+                    // If this fails, the next attempt says why.
+                    let _ = generation.db.resume();
+                }
             }
         }
     }
@@ -236,16 +263,21 @@ impl Generations {
         let ends = Vec::from_iter(prefixes.iter().map(|prefix| end_of(prefix)));
         let ranges = prefixes.iter().zip(&ends).map(|(start, end)| Range::new(start, end));
         let sizes = self.current().db.get_approximate_sizes(&Vec::from_iter(ranges));
-        self.has_room(sizes.map_or(0, |sizes| sizes.iter().sum()))
+        let in_memory = if prefixes.is_empty() { 0 } else { self.bytes_in_memory() };
+        self.has_room(sizes.map_or(0, |sizes| sizes.iter().sum()) + in_memory)
     }
 
-    /// Whether so many bytes could be written, and what is in memory twice: it is yet to be flushed,
-    /// and may be part of what is to be copied.
+    /// Whether so many bytes could be written, besides what is yet to be flushed.
     fn has_room(&self, bytes: u64) -> bool {
         let Ok(disk) = rustix::fs::statvfs(&self.root) else { return true };
-        let reserve = (disk.f_blocks * disk.f_frsize / 50).clamp(MIN_RESERVE, MAX_RESERVE);
-        let in_memory = self.current().property(properties::CUR_SIZE_ALL_MEM_TABLES);
-        disk.f_bavail * disk.f_frsize >= reserve + 2 * in_memory + bytes
+        let size = disk.f_blocks * disk.f_frsize;
+        let reserve = (size / 50).clamp(MIN_RESERVE, MAX_RESERVE).min(size / 8);
+        // Some file systems give no size at all.
+        size == 0 || disk.f_bavail * disk.f_frsize >= reserve + self.bytes_in_memory() + bytes
+    }
+
+    fn bytes_in_memory(&self) -> u64 {
+        self.current().property(properties::CUR_SIZE_ALL_MEM_TABLES)
     }
 
     /// A database whose flush has failed never writes again, but still has every row, some of them in
@@ -370,8 +402,9 @@ impl Generation {
             fs::remove_dir_all(path.join(PARCELS))?;
         }
         directory.sync_root()?;
-        let (deleted, parcel_files) = Default::default();
-        let generation = Arc::new(Self { db, deleted, parcel_files, faults, directory });
+        let (deleted, parcel_files, compactions_paused_at) = Default::default();
+        let generation =
+            Arc::new(Self { db, deleted, parcel_files, faults, compactions_paused_at, directory });
         let snapshot =
             RocksSnapshot::new(generation.clone(), |generation| generation.db.snapshot());
         snapshot.get(keys::FORMAT)?;
@@ -383,6 +416,23 @@ impl Generation {
         let mut deleted = self.deleted.lock();
         deleted.truncate(MAX_DELETED);
         deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
+    }
+
+    /// Pauses compactions after one has failed, or lets them go on. While they are paused, no write
+    /// waits for them.
+    pub fn pace_compactions(&self) {
+        let mut paused_at = self.compactions_paused_at.lock();
+        let is_rested = paused_at.is_some_and(|at| at.elapsed() > COMPACTION_PAUSE);
+        let pause = if self.faults.compaction_failed.swap(false, Ordering::SeqCst) {
+            true
+        } else if is_rested && !self.faults.is_damaged.load(Ordering::SeqCst) {
+            false
+        } else {
+            return;
+        };
+        *paused_at = pause.then(Instant::now);
+        // It takes effect even if the disk refuses RocksDB's record of its options.
+        let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
     }
 
     pub fn take_damage(&self) -> Option<EngineError> {

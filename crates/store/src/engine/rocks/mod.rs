@@ -218,12 +218,8 @@ impl Engine for RocksEngine {
         self.generation().take_damage()
     }
 
-    fn spare_damage(&self) {
-        if let Err(error) =
-            self.generation().db.set_options(&[("disable_auto_compactions", "true")])
-        {
-            tracing::warn!(%error, "could not stop the compactions of a damaged store");
-        }
+    fn tend(&self) {
+        self.generation().pace_compactions();
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
