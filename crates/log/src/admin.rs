@@ -308,7 +308,14 @@ async fn empty(
     how: fn(Address) -> Command,
 ) -> Result<()> {
     let begin = || command(endpoint, voters, how(worker.clone()));
-    begin().await?;
+    // The worker that is to take over may have just been started, and be no member yet.
+    let deadline = Instant::now() + PATIENCE;
+    while let Err(refusal) = begin().await {
+        if refusal.code != SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE || Instant::now() > deadline {
+            return Err(refusal);
+        }
+        sleep(5 * POLL_INTERVAL).await;
+    }
     loop {
         if let Some(cluster) = status(endpoint, voters).await.cluster {
             match cluster.workers.iter().find(|member| member.address == worker) {
