@@ -7,12 +7,13 @@
 //! and how far the library will have to read, at a cost that depends on the pattern and the text alone.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
-use regex::{Captures, Regex, RegexBuilder};
-use regex_automata::Input;
+use regex::{Regex, RegexBuilder};
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson;
+use regex_automata::nfa::thompson::{self, pikevm::PikeVM};
+use regex_automata::{Anchored, Input, MatchKind};
 use weir_types::{Error, HashMap, Result, fuel};
 
 use super::regexp::Translation;
@@ -46,14 +47,50 @@ thread_local! {
 pub(super) struct Matcher {
     regex: Regex,
     dfa: DFA,
+    /// Present if the library's match may not be the longest.
+    longest: Option<Longest>,
     mixes_preferences: bool,
     /// What compiling it cost.
     compile_fuel: u64,
 }
 
-/// What a walk through the DFA found.
+/// The same pattern, for searches that go on past a match.
+struct Longest {
+    dfa: DFA,
+    groups: PikeVM,
+}
+
+/// A match, and what each of its groups matched.
+pub(super) struct Found<'a> {
+    text: &'a str,
+    pub whole: Range<usize>,
+    groups: Vec<Option<Range<usize>>>,
+}
+
+impl<'a> Found<'a> {
+    /// The text of a group. They are numbered from one, and zero is the whole.
+    pub fn group(&self, number: usize) -> Option<&'a str> {
+        let range =
+            number.checked_sub(1).map_or(Some(&self.whole), |at| self.groups.get(at)?.as_ref());
+        Some(&self.text[range?.clone()])
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups.len()
+    }
+}
+
+/// The tables of the two DFAs, which the searches of one text share.
+#[derive(Default)]
+struct Caches {
+    first: Option<Cache>,
+    longest: Option<Cache>,
+}
+
+/// What a walk through a DFA found.
 struct Walk {
-    has_match: bool,
+    /// Where the last match that it came to ends.
+    end: Option<usize>,
     /// How many bytes a search reads before it knows its match.
     bytes: usize,
 }
@@ -85,7 +122,8 @@ impl Matcher {
     }
 
     /// Compiles a pattern. It asks the library for no folding of case, which can take long.
-    pub fn new(&Translation { ref pattern, mixes_preferences }: &Translation) -> Result<Matcher> {
+    pub fn new(translation: &Translation) -> Result<Matcher> {
+        let Translation { ref pattern, mixes_preferences, may_match_more } = *translation;
         let meter = fuel::Meter::start();
         fuel::spend(COMPILE_FUEL * pattern.len() as u64)?;
         // One that turns out to be too large has taken its time too, and `OR` goes on to the next.
@@ -104,92 +142,113 @@ impl Matcher {
         if states * regex.captures_len() > MAX_STATES_TIMES_GROUPS {
             return Err(too_complex());
         }
-        Ok(Matcher { regex, dfa, mixes_preferences, compile_fuel: meter.spent() })
+        let longest = may_match_more.then(|| Longest::new(pattern, &dfa)).transpose()?;
+        Ok(Matcher { regex, dfa, longest, mixes_preferences, compile_fuel: meter.spent() })
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
         if self.worst_case(text.len()) > SHORT_FUEL
-            && let Some(walk) = self.walk(&mut self.dfa.create_cache(), text, 0)?
+            && let Some(walk) = self.walk(&self.dfa, &mut None, &Input::new(text))?
         {
-            return Ok(walk.has_match);
+            return Ok(walk.end.is_some());
         }
         fuel::spend(self.worst_case(text.len()))?;
         Ok(self.regex.is_match(text))
     }
 
-    pub fn first<'a>(&self, text: &'a str) -> Result<Option<Captures<'a>>> {
-        self.search(&mut None, text, 0)
+    pub fn first<'a>(&self, text: &'a str) -> Result<Option<Found<'a>>> {
+        self.search(&mut Caches::default(), text, 0)
     }
 
     /// The matches that do not overlap, from left to right. An empty one may touch the one before.
-    pub fn all<'a>(&self, text: &'a str) -> impl Iterator<Item = Result<Captures<'a>>> {
-        let (mut cache, mut from) = (None, Some(0));
+    pub fn all<'a>(&self, text: &'a str) -> impl Iterator<Item = Result<Found<'a>>> {
+        let (mut caches, mut from) = (Caches::default(), Some(0));
         std::iter::from_fn(move || {
-            let found = self.search(&mut cache, text, from.take()?).transpose()?;
-            from = found.as_ref().ok().map(Captures::get_match).and_then(|found| {
-                let skipped = if found.is_empty() {
-                    text[found.end()..].chars().next()?.len_utf8()
-                } else {
-                    0
-                };
-                Some(found.end() + skipped)
+            let found = self.search(&mut caches, text, from.take()?).transpose()?;
+            from = found.as_ref().ok().and_then(|Found { whole: found, .. }| {
+                let skipped =
+                    if found.is_empty() { text[found.end..].chars().next()?.len_utf8() } else { 0 };
+                Some(found.end + skipped)
             });
             Some(found)
         })
     }
 
-    /// The first match at or after `from`. The searches of one text share `cache`.
+    /// The first match at or after `from`.
     fn search<'a>(
         &self,
-        cache: &mut Option<Cache>,
+        caches: &mut Caches,
         text: &'a str,
         from: usize,
-    ) -> Result<Option<Captures<'a>>> {
+    ) -> Result<Option<Found<'a>>> {
         let mut bytes = text.len() - from;
-        if cache.is_some() || self.worst_case(bytes) > SHORT_FUEL {
-            match self.walk(cache.get_or_insert_with(|| self.dfa.create_cache()), text, from)? {
-                Some(Walk { has_match: false, .. }) => return Ok(None),
+        if caches.first.is_some() || self.worst_case(bytes) > SHORT_FUEL {
+            match self.walk(&self.dfa, &mut caches.first, &Input::new(text).range(from..))? {
+                Some(Walk { end: None, .. }) => return Ok(None),
                 Some(walk) => bytes = walk.bytes,
                 None => {}
             }
         }
-        // Following a state also copies the bounds of the groups.
-        fuel::spend(self.worst_case(bytes) * self.regex.captures_len().div_ceil(8) as u64)?;
-        match self.regex.captures_at(text, from) {
-            Some(_) if self.mixes_preferences => Err(Error::unsupported(
+        self.pay_for_groups(bytes)?;
+        let Some(found) = self.regex.captures_at(text, from) else { return Ok(None) };
+        if self.mixes_preferences {
+            return Err(Error::unsupported(
                 "taking text by a regular expression that is both greedy and not",
             )
-            .with_hint("Write [^x]* in place of .*? before x.")),
-            found => Ok(found),
+            .with_hint("Write [^x]* in place of .*? before x."));
         }
+        let groups = found.iter().skip(1).map(|group| Some(group?.range())).collect();
+        let found = Found { text, whole: found.get_match().range(), groups };
+        self.lengthened(caches, found).map(Some)
+    }
+
+    /// The longest match that starts where `found` does.
+    fn lengthened<'a>(&self, caches: &mut Caches, found: Found<'a>) -> Result<Found<'a>> {
+        let Some(Longest { dfa, groups }) = &self.longest else { return Ok(found) };
+        let (text, start) = (found.text, found.whole.start);
+        let input = Input::new(text).range(start..).anchored(Anchored::Yes);
+        let walk = self.walk(dfa, &mut caches.longest, &input)?.ok_or_else(too_complex)?;
+        let Some(end) = walk.end.filter(|&end| end > found.whole.end) else { return Ok(found) };
+        self.pay_for_groups(end - start)?;
+        let mut spans = groups.create_captures();
+        groups.search(&mut groups.create_cache(), &input.range(start..end), &mut spans);
+        let groups = spans.iter().skip(1).map(|span| Some(span?.range())).collect();
+        Ok(Found { text, whole: start..end, groups })
+    }
+
+    /// Following a state also copies the bounds of the groups.
+    fn pay_for_groups(&self, bytes: usize) -> Result<()> {
+        fuel::spend(self.worst_case(bytes) * self.regex.captures_len().div_ceil(8) as u64)
     }
 
     /// Reads the text as a search would. There is no answer if the DFA gives up.
-    fn walk(&self, cache: &mut Cache, text: &str, from: usize) -> Result<Option<Walk>> {
-        let Ok(mut state) = self.dfa.start_state_forward(cache, &Input::new(text).range(from..))
-        else {
-            return Ok(None);
-        };
-        let mut has_match = false;
-        for (at, &byte) in text.as_bytes()[from..].iter().enumerate() {
+    fn walk(&self, dfa: &DFA, cache: &mut Option<Cache>, input: &Input) -> Result<Option<Walk>> {
+        let cache = cache.get_or_insert_with(|| dfa.create_cache());
+        let Ok(mut state) = dfa.start_state_forward(cache, input) else { return Ok(None) };
+        let (text, from, mut end) = (input.haystack(), input.start(), None);
+        for (at, &byte) in text[from..].iter().enumerate() {
             // A step that is not yet in the table follows every state. From a tagged state, such as
             // a match, the table cannot be asked beforehand, but a new step reads as growth.
             let is_new =
-                !state.is_tagged() && self.dfa.next_state_untagged(cache, state, byte).is_unknown();
+                !state.is_tagged() && dfa.next_state_untagged(cache, state, byte).is_unknown();
             let size = state.is_tagged().then(|| cache.memory_usage());
-            let Ok(next) = self.dfa.next_state(cache, state, byte) else { return Ok(None) };
+            let Ok(next) = dfa.next_state(cache, state, byte) else { return Ok(None) };
             let is_new = is_new || size.is_some_and(|size| size != cache.memory_usage());
             fuel::spend(if is_new { 4 * self.worst_case(1) } else { STEP_FUEL })?;
             state = next;
-            has_match |= state.is_match();
+            // A match shows one byte late.
+            end = state.is_match().then_some(from + at).or(end);
             if state.is_quit() {
                 return Ok(None);
             } else if state.is_dead() {
-                return Ok(Some(Walk { has_match, bytes: at + 1 }));
+                return Ok(Some(Walk { end, bytes: at + 1 }));
             }
         }
-        let Ok(last) = self.dfa.next_eoi_state(cache, state) else { return Ok(None) };
-        Ok(Some(Walk { has_match: has_match || last.is_match(), bytes: text.len() - from }))
+        let Ok(last) = dfa.next_eoi_state(cache, state) else { return Ok(None) };
+        Ok(Some(Walk {
+            end: last.is_match().then_some(text.len()).or(end),
+            bytes: text.len() - from,
+        }))
     }
 
     fn states(&self) -> usize {
@@ -198,6 +257,23 @@ impl Matcher {
 
     fn worst_case(&self, bytes: usize) -> u64 {
         SEARCH_FUEL + STATE_FUEL * self.states() as u64 * bytes as u64
+    }
+}
+
+impl Longest {
+    fn new(pattern: &str, first: &DFA) -> Result<Longest> {
+        fuel::spend(COMPILE_FUEL * first.get_nfa().states().len() as u64)?;
+        let dfa = DFA::builder()
+            .configure(DFA::config().skip_cache_capacity_check(true).match_kind(MatchKind::All))
+            .build_from_nfa(first.get_nfa().clone());
+        let groups = PikeVM::builder()
+            .thompson(thompson::Config::new().nfa_size_limit(Some(2 * MAX_COMPILED_BYTES)))
+            .configure(PikeVM::config().match_kind(MatchKind::All))
+            .build(pattern);
+        dfa.ok()
+            .zip(groups.ok())
+            .map(|(dfa, groups)| Longest { dfa, groups })
+            .ok_or_else(too_complex)
     }
 }
 
@@ -210,8 +286,8 @@ fn a_walk_finds_the_matches_that_the_library_does() {
     let text = "ab é  aab\nb ".repeat(2000);
     for pattern in ["a+", r"\s+", "^b|b$", r"\ya", "", "é", "x", "(a|ab)(b?) $", "(?n)^"] {
         let matcher = Matcher::new(&super::regexp::translate(pattern, "").unwrap()).unwrap();
-        let ours = matcher.all(&text).map(|found| found.unwrap().get_match());
-        assert!(ours.eq(matcher.regex.find_iter(&text)), "{pattern}");
+        let ours = matcher.all(&text).map(|found| found.unwrap().whole);
+        assert!(ours.eq(matcher.regex.find_iter(&text).map(|found| found.range())), "{pattern}");
         assert_eq!(matcher.is_match(&text), Ok(matcher.regex.is_match(&text)), "{pattern}");
     }
 }

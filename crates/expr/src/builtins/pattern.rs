@@ -6,11 +6,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use regex::Captures;
 use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
 use super::array::collect;
-use super::matcher::Matcher;
+use super::matcher::{Found, Matcher};
 use super::regexp::translate;
 use super::{Args, count, ok};
 use crate::function::{Builtin, lenient, strict};
@@ -36,7 +35,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("!~*(text, text) -> bool", |a| ok(!regex(a, "i")?.is_match(a.text(0))?)),
     strict("regexp_like(text, text, text?) -> bool", |a| ok(flagged(a)?.is_match(a.text(0))?)),
     strict("regexp_count(text, text) -> int4", |a| count(regex(a, "")?.all(a.text(0)).try_fold(0, |count, found| found.map(|_| count + 1))?)),
-    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.map(|found| found.get_match().as_str()))),
+    strict("regexp_substr(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.and_then(|found| found.group(0)))),
     strict("regexp_match(text, text, text?) -> text[]", |a| flagged(a)?.first(a.text(0))?.map_or(Ok(Value::Null), |found| collect(groups(&found)))),
     strict("substring(text, text) -> text", |a| ok(regex(a, "")?.first(a.text(0))?.and_then(|found| groups(&found).next()))),
     strict("regexp_replace(text, text, text, text?) -> text", regexp_replace),
@@ -218,11 +217,9 @@ fn regex(a: Args, flags: &str) -> Result<Rc<Matcher>> {
 }
 
 /// What the groups matched, or the whole match if there are none.
-fn groups(found: &Captures) -> impl Iterator<Item = Value> {
-    found
-        .iter()
-        .skip(usize::from(found.len() > 1))
-        .map(|group| group.map(|group| group.as_str()).into())
+fn groups(found: &Found) -> impl Iterator<Item = Value> {
+    let count = found.group_count();
+    (count.min(1)..=count).map(|number| found.group(number).into())
 }
 
 fn regexp_replace(a: Args) -> Result<Value> {
@@ -232,14 +229,14 @@ fn regexp_replace(a: Args) -> Result<Value> {
     for found in regex(a, &flags.replace('g', ""))?.all(text).take(limit) {
         let found = found?;
         fuel::spend(4 * a.text(2).len() as u64)?;
-        out.push_str(&text[copied..found.get_match().start()]);
-        copied = found.get_match().end();
+        out.push_str(&text[copied..found.whole.start]);
+        copied = found.whole.end;
         let mut template = a.text(2).chars();
         while let Some(c) = template.next() {
             match (c, if c == '\\' { template.next() } else { None }) {
-                (_, Some('&')) => out.push_str(&found[0]),
+                (_, Some('&')) => out.extend(found.group(0)),
                 (_, Some(digit @ '1'..='9')) => {
-                    out.extend(found.get(digit as usize - '0' as usize).map(|group| group.as_str()))
+                    out.extend(found.group(digit as usize - '0' as usize))
                 }
                 (_, Some('\\')) => out.push('\\'),
                 (c, other) => out.extend([c].into_iter().chain(other)),
@@ -254,7 +251,7 @@ fn regexp_split(a: Args) -> Result<Value> {
     let (text, regex) = (a.text(0), flagged(a)?);
     let (mut delimiters, mut last_end) = (Vec::new(), 0);
     for found in regex.all(text) {
-        let at = found?.get_match().range();
+        let at = found?.whole;
         check_size(delimiters.len() * size_of::<Value>())?;
         // An empty match parts nothing at either end of the text, or just after another match.
         if std::mem::replace(&mut last_end, at.end) < at.end && at.start < text.len() {

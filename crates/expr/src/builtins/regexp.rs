@@ -24,6 +24,9 @@ pub(super) struct Translation {
     /// Whether some parts prefer long matches and others short ones. PostgreSQL then lets the first
     /// decide for the whole, so it agrees with the library only on whether there is a match.
     pub mixes_preferences: bool,
+    /// Whether it is greedy, and has alternatives or a repeated group. The library takes the first choice
+    /// that matches, where PostgreSQL takes the one that matches most.
+    pub may_match_more: bool,
 }
 
 #[derive(Default)]
@@ -85,6 +88,7 @@ struct Translator<'a> {
     out: String,
     prefers_long: bool,
     prefers_short: bool,
+    has_choices: bool,
 }
 
 /// Translates a pattern under the option letters that a function was given.
@@ -101,7 +105,8 @@ pub(super) fn translate(pattern: &str, options: &str) -> Result<Translation> {
         translator.alternatives(0)?;
     }
     let mixes_preferences = translator.prefers_long && translator.prefers_short;
-    Ok(Translation { pattern: translator.out, mixes_preferences })
+    let may_match_more = translator.has_choices && !translator.prefers_short;
+    Ok(Translation { pattern: translator.out, mixes_preferences, may_match_more })
 }
 
 impl Translator<'_> {
@@ -170,7 +175,7 @@ impl Translator<'_> {
                 Some(')') if depth > 0 => return Ok(()),
                 None | Some(')') => return Err(malformed("parentheses () not balanced")),
                 Some('|') => {
-                    self.prefers_long = true;
+                    (self.prefers_long, self.has_choices) = (true, true);
                     Item::Anchor("|")
                 }
                 Some('^') => {
@@ -198,6 +203,7 @@ impl Translator<'_> {
                 }
                 Some(c) => Item::Char(c),
             };
+            let is_group = matches!(&item, Item::Class(text) if text == ")");
             match item {
                 // No quantifier may follow, which the top of the loop sees to.
                 Item::Anchor(text) => {
@@ -208,6 +214,7 @@ impl Translator<'_> {
                 Item::Char(c) => self.literal(c),
             }
             let quantifier = self.quantifier()?;
+            self.has_choices |= quantifier.is_some() && is_group;
             self.out.extend(quantifier);
         }
     }

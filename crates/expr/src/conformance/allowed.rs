@@ -13,10 +13,13 @@ pub fn differs_as_documented(subject: &str, sql: &str, ours: &str, theirs: &str)
 }
 
 /// A pattern with alternatives or a repeated group can match in several ways from one place.
-/// Whether it matches at all is never a choice.
+/// That shows only in what its groups take, or if one is not greedy. Whether it matches at all is never a choice.
 fn is_choice_of_match(subject: &str, sql: &str, ty: &str) -> bool {
     let offers_choice = ["|", ")*", ")+", ")?", "){"].iter().any(|mark| sql.contains(mark));
-    (subject.contains("regexp") || subject == "substring") && ty != "boolean" && offers_choice
+    let shows = matches!(subject, "regexp_match" | "regexp_replace" | "substring")
+        || subject.contains("regexp")
+            && ["*?", "+?", "??", "}?"].iter().any(|lazy| sql.contains(lazy));
+    shows && ty != "boolean" && offers_choice
 }
 
 /// Powers and logarithms of over twenty digits, which agree in length and in all but the last tenth.

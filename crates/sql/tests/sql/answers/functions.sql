@@ -13,3 +13,6 @@ SELECT 2 = ANY ('1 2'::int2vector::int2[]), cardinality('1 2'::int2vector), '1 2
 SELECT to_regtype('int'), to_regtype('INTEGER'), to_regtype('char'), to_regtype('"char"'), to_regtype('"int4"'), to_regtype('no_such'), pg_size_pretty(123456::numeric);
 SELECT generate_series('1', '2');
 SELECT unnest('{1}');
+-- Of the matches that start at one place, the longest wins.
+SELECT substring('1234.56' from '\d+|\d+\.\d+'), regexp_replace('http https', 'http|https', 'x', 'g'), regexp_count('abab', 'a|ab|b');
+SELECT regexp_match('abcd é', '(a|ab)(c|bcd)?'), regexp_match('xabc', 'a?(abc)?'), regexp_split_to_array('a<=b<c', '<|<='), regexp_substr('aé b', 'a|aé\Y|aé b\y');
