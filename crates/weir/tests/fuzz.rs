@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use weir_fuzzer::history::{self, Tester};
-use weir_fuzzer::{Pair, Tally, play};
+use weir_fuzzer::{Pair, Tally, choices, play};
 
 fn agrees(view_memory: &str, seeds: Range<u64>) {
     let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
@@ -25,6 +25,13 @@ fn random_views_agree_with_postgres_while_their_keys_are_held() {
 #[test]
 fn random_views_agree_with_postgres_while_their_keys_are_evicted() {
     agrees("16KiB", 8..16);
+}
+
+#[test]
+fn whichever_rows_a_limit_keeps_are_the_same_wherever_they_are_read() {
+    let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    let broken = Vec::from_iter((0..4).flat_map(|seed| choices::play(&mut pair, seed).unwrap()));
+    assert!(broken.is_empty(), "{}", broken.join("\n\n"));
 }
 
 /// Races can change what a seed plays, so a failure here may not recur. The script that it prints will.

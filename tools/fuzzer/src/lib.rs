@@ -1,7 +1,8 @@
 //! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
-//! There are two tests. That of [`history`] has many connections, and changes the schema under them.
+//! There are three tests. That of [`history`] has many connections, and changes the schema under them.
+//! That of [`choices`] asks what has several right answers.
 //! The rest of this crate is the test of views, which has one writer and tries the whole language.
 //!
 //! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
@@ -20,6 +21,7 @@
 //! are exact; an expression that can fail stands only in a view's outermost select list; and a write
 //! can break several constraints only with one row.
 
+pub mod choices;
 mod dice;
 mod expression;
 pub mod history;

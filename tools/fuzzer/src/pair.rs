@@ -89,6 +89,11 @@ impl Pair {
         &self.cluster
     }
 
+    /// A connection to Weir and one to PostgreSQL, with their names.
+    pub(crate) fn both(&mut self) -> [(&'static str, &mut Client); 2] {
+        [("Weir", &mut self.workers[0]), ("PostgreSQL", &mut self.oracle)]
+    }
+
     /// Empties both databases.
     pub(crate) fn reset(&mut self) -> Result<()> {
         for client in [&mut self.workers[0], &mut self.oracle] {

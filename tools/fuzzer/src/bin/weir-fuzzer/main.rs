@@ -1,5 +1,6 @@
-//! Runs the test of histories and then the test of views, and fails if Weir ever differs from PostgreSQL.
+//! Runs the tests of histories, of views and of choices, and fails if Weir ever differs from PostgreSQL.
 
+mod choices;
 mod histories;
 mod views;
 
@@ -24,6 +25,9 @@ struct Flags {
     /// Stop once this many views have been compared.
     #[arg(long, default_value_t = 100_000)]
     views: usize,
+    /// Stop after this many rounds of choices.
+    #[arg(long, default_value_t = 400)]
+    choices: u64,
     /// The first seed. To play only that one, add `--clusters 1 --histories 1 --views 1`.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -57,6 +61,7 @@ struct Flags {
 enum Test {
     Histories,
     Views,
+    Choices,
 }
 
 impl Flags {
@@ -75,9 +80,11 @@ fn main() -> Result<ExitCode> {
     let has_passed = match &flags.replay {
         Some(file) => histories::replay(&flags, file)?,
         None => {
-            let histories = flags.test == Some(Test::Views) || histories::run(&flags)?;
-            let views = flags.test == Some(Test::Histories) || views::run(&flags)?;
-            histories && views
+            let skips = |test| flags.test.is_some_and(|only| only != test);
+            let histories = skips(Test::Histories) || histories::run(&flags)?;
+            let views = skips(Test::Views) || views::run(&flags)?;
+            let choices = skips(Test::Choices) || choices::run(&flags)?;
+            histories && views && choices
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
