@@ -23,7 +23,7 @@ pub(crate) struct Basis {
 impl Basis {
     /// That of `step`, which computes `plan` in `catalog`.
     pub fn of(plan: &Plan, step: &Step, catalog: &Catalog) -> Basis {
-        let read = step.all().filter_map(Step::access);
+        let read = step.accesses().into_iter();
         let tables = read.flat_map(|access| catalog.beneath(access.table)).collect();
         let (mut basis, mut unvisited) = (Basis { views: BTreeSet::new(), tables }, vec![plan]);
         while let Some(plan) = unvisited.pop() {

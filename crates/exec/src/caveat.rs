@@ -234,7 +234,9 @@ impl<'a> Review<'a> {
             Step::Pushdown(pushdown) => is_one_row(&pushdown.access, origins(&pushdown.project)),
             Step::System(_) | Step::Values(_) => true,
             Step::Project { input, exprs } => self.has_few(input, &origins(exprs)),
-            Step::Filter { input, .. } => self.has_few(input, columns),
+            Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => {
+                self.has_few(input, columns)
+            }
             Step::Sort(sort) => self.has_few(&sort.input, columns),
             Step::Union { inputs, .. } => inputs.iter().all(|input| self.has_few(input, columns)),
             Step::Limit { limit, .. } if limit.count.is_some() => {
@@ -292,7 +294,7 @@ impl Step {
             Step::System(_) => 0,
             Step::Values(rows) => rows.first().map_or(0, Vec::len),
             Step::Project { exprs, .. } => exprs.len(),
-            Step::Filter { input, .. } => input.width(),
+            Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => input.width(),
             Step::Sort(sort) => sort.input.width(),
             Step::Union { inputs, .. } => inputs.iter().map(Step::width).max().unwrap_or(0),
             Step::Limit { input, limit } => input.width() + usize::from(limit.numbering.is_some()),

@@ -149,6 +149,7 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
             clause("giving", &pushdown.project),
             pushdown.first.iter().map(limit).join(""),
         ),
+        Step::Fallback { .. } => "Try with the subquery's value first".to_owned(),
         Step::System(_) => "System table".to_owned(),
         Step::Values(rows) => format!(
             "Values{}",

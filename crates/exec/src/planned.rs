@@ -16,7 +16,6 @@ use crate::cursor::Evaluation;
 use crate::limits::{MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, WASTE_FACTOR};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
 use crate::scope::{Scope, Shared};
-use crate::step::Step;
 use crate::{RowStream, Snapshot};
 
 /// A query of views, planned once for all values of its parameters. Its rows depend only on those, on
@@ -50,8 +49,7 @@ impl Program {
         let (width, mut hasher) = (query.columns.len(), Fingerprinter(Sha256::new()));
         (&compiled, width).hash(&mut hasher);
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
-        let is_windowed = |step: &Step| step.access().is_some_and(|a| catalog.is_windowed(a.table));
-        let reads_windows = compiled.step.all().any(is_windowed);
+        let reads_windows = compiled.step.accesses().iter().any(|a| catalog.is_windowed(a.table));
         // Each row that it gives may take one from each of its tables, but a sort can always be spared.
         let reads_per_row = match compiled.step.all().any(crate::caveat::sorts_for_limit) {
             true => 1,
@@ -107,7 +105,7 @@ impl Program {
 
     /// The tables of SQL that its rows come from.
     pub fn tables(&self) -> BTreeSet<TableId> {
-        let read = self.compiled.step.all().filter_map(|step| Some(step.access()?.table));
+        let read = self.compiled.step.accesses().into_iter().map(|access| access.table);
         let beneath = read.flat_map(|table| self.catalog.beneath(table));
         beneath
             .filter(|&id| self.catalog.table(id).is_some_and(|t| t.derivation.is_none()))

@@ -41,6 +41,12 @@ pub(crate) enum Step {
         input: Box<Step>,
         function: TableFunction,
     },
+    /// The rows of `eager`, which computes a subquery's value before it is known that any row needs it. If it
+    /// fails on its data before it has given a row, then those of `lazy`, which is slower but waits for such a row.
+    Fallback {
+        eager: Box<Step>,
+        lazy: Box<Step>,
+    },
 }
 
 /// The rows of an index that have certain values in its leading columns.
@@ -194,14 +200,15 @@ impl Step {
         }
     }
 
-    /// Its inputs, left to right.
+    /// Its inputs, left to right, but for one that it only falls back on.
     pub fn inputs(&self) -> Vec<&Step> {
         match self {
             Step::Scan(_) | Step::Pushdown(_) | Step::System(_) | Step::Values(_) => Vec::new(),
             Step::Filter { input, .. }
             | Step::Project { input, .. }
             | Step::Limit { input, .. }
-            | Step::FlatMap { input, .. } => vec![input],
+            | Step::FlatMap { input, .. }
+            | Step::Fallback { eager: input, .. } => vec![input],
             Step::Join(join) => vec![&join.left, &join.right],
             Step::Aggregate(grouping) => vec![&grouping.input],
             Step::Sort(sort) => vec![&sort.input],
@@ -217,6 +224,18 @@ impl Step {
             stack.extend(step.inputs().into_iter().rev());
             Some(step)
         })
+    }
+
+    /// All that it could read, even if it has to fall back.
+    pub fn accesses(&self) -> Vec<&Access> {
+        let mut accesses = Vec::new();
+        for step in self.all() {
+            accesses.extend(step.access());
+            if let Step::Fallback { lazy, .. } = step {
+                accesses.extend(lazy.accesses());
+            }
+        }
+        accesses
     }
 
     /// What it reads, if it reads an index.

@@ -20,7 +20,7 @@ mod sort;
 
 use weir_expr::Expr;
 use weir_plan::TableFunction;
-use weir_types::{Lease, Result, Row, Value};
+use weir_types::{Error, Lease, Result, Row, Value};
 
 pub(crate) use self::evaluation::{Evaluation, Run, Ticket};
 pub(crate) use self::pushdown::in_turn;
@@ -111,6 +111,9 @@ pub(crate) fn open<'a>(step: &'a Step, params: &Row) -> BoxCursor<'a> {
         }
         Step::FlatMap { input, function } => {
             Box::new(FlatMap { input: open(input, params), function, params: own(), current: None })
+        }
+        Step::Fallback { eager, lazy } => {
+            Box::new(Fallback { input: open(eager, params), lazy: Some(lazy), params: own() })
         }
     }
 }
@@ -306,6 +309,32 @@ impl Cursor for Chain<'_> {
                 other => return Ok(other),
             }
         }
+    }
+}
+
+struct Fallback<'a> {
+    input: BoxCursor<'a>,
+    /// Absent once it is the input, or a row has been given.
+    lazy: Option<&'a Step>,
+    params: Row,
+}
+
+impl Cursor for Fallback<'_> {
+    fn next(&mut self, run: &mut Run, out: &mut Vec<Value>) -> Result<Next> {
+        let start = out.len();
+        let said = self.input.next(run, out);
+        // The classes of cardinality violations and of data exceptions.
+        let is_of_data = |error: &Error| matches!(&error.code.as_str()[..2], "21" | "22");
+        match &said {
+            Err(error) if let Some(lazy) = self.lazy.take().filter(|_| is_of_data(error)) => {
+                out.truncate(start);
+                self.input = open(lazy, &self.params);
+                return self.input.next(run, out);
+            }
+            Ok(Next::Row(())) => self.lazy = None,
+            _ => {}
+        }
+        said
     }
 }
 

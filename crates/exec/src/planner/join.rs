@@ -11,12 +11,12 @@ use weir_expr::{Expr, SortKey};
 use weir_plan::{JoinKind, Plan, is_system_table};
 use weir_types::{Result, fuel};
 
-use super::Planner;
 use super::block::{Block, Sources};
 use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, MOST, Planned, Want};
 use super::facts::{as_equality, equality, is_unique};
+use super::{Planner, sorted};
 use crate::limits::{MAX_STARTS_TRIED, PLANNED_NODE_FUEL};
-use crate::step::{HashKey, Join, Method, Step};
+use crate::step::{HashKey, Join, Limit, Method, Step};
 
 /// Some of a block's sources, joined.
 #[derive(Default)]
@@ -37,6 +37,8 @@ struct Visit {
     uses: Sources,
     /// Whether it only adds columns, and so is best left until after a limit.
     is_lookup: bool,
+    /// Whether it has at most one row, whatever the other sources hold.
+    is_value: bool,
 }
 
 /// A way to join one more source. Its expressions read the block's columns.
@@ -78,28 +80,50 @@ struct Task<'t, 'p> {
     used: BTreeSet<usize>,
     /// The places in the wanted order of the keys that can differ.
     keys: Vec<usize>,
+    /// Whether a source that might fail must wait for all those that were written before it.
+    is_lazy: bool,
 }
 
 impl Planner<'_> {
     /// The best way to join the sources of `block`.
     pub(super) fn arrange(&mut self, block: &Block, want: &Want) -> Result<Planned> {
         let keys = block.order.iter().positions(|(expr, _)| !block.is_fixed(expr)).collect();
-        let task = Task { block, want, used: block.columns_used(), keys };
+        let task = Task { block, want, used: block.columns_used(), keys, is_lazy: false };
         if block.sources.len() == 1 {
             return Ok(self.join_all(&task, &[0], Some(0))?.0);
         }
-        let (mut best, mut visits) = self.join_all(&task, &[], None)?;
+        let (best, visits) = self.cheapest(&task)?;
+        let mut joined: Sources = 0;
+        let is_eager = visits.iter().any(|visit| {
+            joined |= 1 << visit.source;
+            visit.is_value && might_fail_early(block, visit.source, joined)
+        });
+        // Nothing is built for a fallback, and what is volatile cannot be run again.
+        let is_repeatable = || !block.sources.iter().any(|source| self.is_volatile(&source.plan));
+        if !is_eager || self.advisor.is_some() || !is_repeatable() {
+            return Ok(best);
+        }
+        let (lazy, _) = self.join_all(&Task { is_lazy: true, ..task }, &[], None)?;
+        let order = want.order.iter().copied().take(best.ordered).collect();
+        let lazy = Box::new(sorted(lazy, Limit { order, ..Limit::default() }).step);
+        Ok(best.wrap(|eager| Step::Fallback { eager, lazy }))
+    }
+
+    fn cheapest(&mut self, task: &Task) -> Result<(Planned, Vec<Visit>)> {
+        let Task { block, want, .. } = *task;
+        let (mut best, mut visits) = self.join_all(task, &[], None)?;
         let inner = block.sources.iter().positions(|source| source.kind == JoinKind::Inner);
         // When no source is keyed, what matters is which can then be looked up from which.
         for start in inner.clone().take(MAX_STARTS_TRIED) {
             if !best.is_keyed() && self.tries_left > 0 && start != visits[0].source {
-                let other = self.join_all(&task, &[start], None)?;
+                let other = self.join_all(task, &[start], None)?;
                 let margin = if self.is_fallible_value(block, start) { 2.0 } else { 1.0 };
                 if margin * other.0.cost < best.cost {
                     (best, visits) = other;
                 }
             }
         }
+        let mut chosen = visits.clone();
         let may_lead = !best.is_single && self.tries_left > 0;
         let leaders = inner.filter(|&nth| may_lead && !task.order_of(nth).is_empty());
         for leader in leaders.collect_vec() {
@@ -108,17 +132,17 @@ impl Planner<'_> {
             let counts = (0..needed.len().min(MAX_STARTS_TRIED)).chain([needed.len() - 1]).dedup();
             for start in counts.map(|count| [&needed[..count], &[leader]].concat()) {
                 if self.tries_left == 0 {
-                    return Ok(best);
+                    return Ok((best, chosen));
                 }
-                let (mut led, _) = self.join_all(&task, &start, Some(leader))?;
+                let (mut led, visits) = self.join_all(task, &start, Some(leader))?;
                 // However they are joined, the rows are the same. The least guess has seen every key.
                 led.rows = led.rows.min(best.rows);
                 if led.ordered > 0 && led.effort(want) < best.effort(want) {
-                    best = led;
+                    (best, chosen) = (led, visits);
                 }
             }
         }
-        Ok(best)
+        Ok((best, chosen))
     }
 
     /// Whether source `nth` is like a subquery's one value, which might fail. That comes first only if it
@@ -145,7 +169,9 @@ impl Planner<'_> {
         while joined.sources != block.all() {
             let mut best: Option<Candidate> = None;
             for nth in (0..block.sources.len()).filter(|&nth| joined.may_add(block, nth)) {
-                if joined.sources == 0 && self.is_fallible_value(block, nth) {
+                if joined.sources == 0 && self.is_fallible_value(block, nth)
+                    || task.is_lazy && might_fail_early(block, nth, joined.sources)
+                {
                     continue;
                 }
                 let candidate = self.candidate(task, &joined, nth, false)?;
@@ -180,9 +206,8 @@ impl Planner<'_> {
         // Each condition of the block is looked at, and there is about one for each source.
         fuel::foresee(task.block.sources.len() as u64 * PLANNED_NODE_FUEL)?;
         let (block, source) = (task.block, &task.block.sources[nth]);
-        let due = joined.due(block, nth);
+        let (due, want) = (joined.due(block, nth), task.want_of(nth, leads, joined));
         let is_own = |column: &usize| source.columns.contains(column);
-        let want = task.want_of(nth, leads, joined);
         let linked = due.linking.iter().chain(&due.linking_risky).flat_map(Expr::columns);
         let uses = linked.fold(block.prerequisites(nth), |all, c| all | 1 << block.source_of(c));
 
@@ -221,8 +246,9 @@ impl Planner<'_> {
                 JoinKind::Semi | JoinKind::Anti => FILTER_SHARE,
             };
         let is_lookup = probe.is_single && source.kind.keeps_right() && !due.filters;
+        let is_value = probe.is_single && arguments.is_empty();
         let mut candidate = Candidate {
-            visit: Visit { source: nth, uses: uses & !(1 << nth), is_lookup },
+            visit: Visit { source: nth, uses: uses & !(1 << nth), is_lookup, is_value },
             method: Method::Probe(arguments.iter().copied().map(Expr::Column).collect()),
             residual: due.linking_risky.clone(),
             then: [&due.then[..], &due.then_risky].concat(),
@@ -467,6 +493,12 @@ impl Task<'_, '_> {
 
 fn localized(expr: &Expr, layout: &[usize]) -> Expr {
     expr.map_columns(|c| layout.iter().position(|&known| known == c).expect("it has been joined"))
+}
+
+/// Whether source `nth` might fail, and one that was written before it is not among those `joined`.
+fn might_fail_early(block: &Block, nth: usize, joined: Sources) -> bool {
+    !joined & ((1 << nth) - 1) != 0
+        && block.sources[nth].plan.operators().flat_map(Plan::exprs).any(Expr::can_fail)
 }
 
 /// The sources up to `leader`, without the lookups that can be left until after it.

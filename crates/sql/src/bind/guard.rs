@@ -116,7 +116,8 @@ enum Reach {
     All,
     /// Those that do not depend on the outer row already.
     Uncorrelated,
-    /// Those that do, and the select list. For the rest a view would have to hold an aggregate's rows.
+    /// All but those that could only overflow, use nothing of the outer row, and are not in the select list.
+    /// A guard on one of those, as in `sum(price * count)`, would keep a view's aggregate from being stored.
     Cheap,
 }
 
@@ -166,7 +167,7 @@ impl Guard {
         match self.reach {
             Reach::All => true,
             Reach::Uncorrelated => !self.level.is_in(expr),
-            Reach::Cheap => is_last || self.level.is_in(expr),
+            Reach::Cheap => is_last || self.level.is_in(expr) || may_refuse(expr),
         }
     }
 
@@ -207,6 +208,17 @@ fn may_fail(expr: &Expr) -> bool {
         Expr::Cast(cast, _) => {
             !cast.from.is_integer() || cast.to != weir_types::Type::Numeric(None)
         }
+        _ => matches!(node, Expr::Fail(_)),
+    })
+}
+
+/// Whether it may fail on ordinary values, as a division or a cast of text may.
+fn may_refuse(expr: &Expr) -> bool {
+    expr.contains(&|node| match node {
+        Expr::Call(function, _) => {
+            !HARMLESS.contains(&function.name()) && !matches!(function.name(), "+" | "-" | "*")
+        }
+        Expr::Cast(cast, _) => !cast.from.is_integer() || cast.to == weir_types::Type::Int2,
         _ => matches!(node, Expr::Fail(_)),
     })
 }

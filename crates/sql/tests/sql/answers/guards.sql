@@ -45,3 +45,16 @@ SELECT id FROM events WHERE data ->> 'type' = 'number' AND (data ->> 'value')::i
 SELECT id FROM events WHERE kind > 0 AND data ->> 'type' = 'number' AND (data ->> 'value')::int > 5;
 CREATE MATERIALIZED VIEW large AS SELECT id FROM events WHERE data ->> 'type' = 'number' AND (data ->> 'value')::int > 5;
 SELECT * FROM large;
+-- In a view too, a subquery does not fail for a row that a CASE keeps from it.
+CREATE TABLE kinds (id int PRIMARY KEY, is_number boolean);
+INSERT INTO kinds VALUES (1, true), (2, false);
+CREATE MATERIALIZED VIEW sums AS SELECT id, CASE WHEN is_number THEN (SELECT sum((data ->> 'value')::int) FROM events WHERE kind = kinds.id) END FROM kinds;
+SELECT * FROM sums;
+SELECT * FROM sums WHERE id = 2;
+-- A subquery's value that could bound an index fails only if a row comes to it.
+CREATE TABLE bids (id int PRIMARY KEY, lot int);
+CREATE MATERIALIZED VIEW busy AS SELECT lot FROM bids GROUP BY lot HAVING count(*) >= (SELECT count(*) / count(DISTINCT lot) FROM bids);
+SELECT * FROM busy;
+SELECT id FROM events WHERE kind = 9 AND id = (SELECT 1 / count(*) FROM bids) + 0 * kind;
+SELECT lot FROM bids GROUP BY lot HAVING lot = (SELECT 1 / count(*) FROM bids) ORDER BY lot LIMIT 1;
+SELECT id FROM events WHERE id = (SELECT 1 / count(*) FROM bids);
