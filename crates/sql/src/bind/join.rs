@@ -15,6 +15,7 @@ use crate::algebra::{columns, conjunction, extend, filter, truncate};
 use crate::ast::{self, bail};
 use crate::decorrelate::{Correlation, Spelling};
 use crate::limits;
+use crate::optimize::is_never_null;
 use crate::symbol::Level;
 
 /// A column of `USING`, with both sides converted to one type.
@@ -50,8 +51,10 @@ impl Binder<'_> {
 
     pub(super) fn join(&mut self, join: &JoinExpr, base: usize) -> Result<Source> {
         let mut left = self.item(ast::required(&join.larg)?, base)?;
+        let marker = (join.jointype() == JoinType::JoinFull).then(|| self.mark_rows(&mut left));
         let mut right = self.right_side(&mut left, ast::required(&join.rarg)?, base)?;
         let order = self.order_of_join(join.jointype(), &left, &right);
+        let order = order.then(Order::arbitrary(marker.flatten()));
         let spellings =
             self.spellings(left.scope.types().into_iter().chain(right.scope.types()))?;
         let tables = Vec::from_iter(left.scope.tables().chain(right.scope.tables()));
@@ -123,6 +126,17 @@ impl Binder<'_> {
             scope = Scope::of(whole.aliased(Some(alias))?);
         }
         Ok(Source { plan, scope, order })
+    }
+
+    /// Adds a column that tells the rows of `left` from padding, unless one of its keys does. A full join could
+    /// otherwise have an unmatched row from each side whose keys are all NULL, and which so tie.
+    fn mark_rows(&self, left: &mut Source) -> Option<usize> {
+        if left.order.needed().iter().any(|&key| is_never_null(&left.plan, key, self.catalog)) {
+            return None;
+        }
+        let (plan, places) = extend(std::mem::replace(&mut left.plan, Plan::unit()), [Expr::TRUE]);
+        left.plan = plan;
+        Some(places[0])
     }
 
     fn order_of_join(&self, kind: JoinType, left: &Source, right: &Source) -> Order {

@@ -109,6 +109,15 @@ impl Order {
         self.up_to_last(|_| true)
     }
 
+    fn columns(&self) -> Vec<usize> {
+        self.keys.iter().map(|(key, _)| key.column).collect()
+    }
+
+    /// The columns that are enough to tell the rows apart.
+    pub fn needed(&self) -> Vec<usize> {
+        self.columns().into_iter().filter(|column| !self.spare.contains(column)).collect()
+    }
+
     /// `aggregate`, taking rows in this order wherever its own leaves a choice.
     pub fn feed(&self, mut aggregate: Aggregate) -> Aggregate {
         // PostgreSQL sorts by the arguments to find the distinct ones.
@@ -209,8 +218,7 @@ impl Binder<'_> {
     /// Finds the keys of `order` that the rows of `plan` can be told apart without. An index can then give the
     /// order of a top-k, though its rows are joined to others or are those of a view.
     pub(super) fn find_spare_keys(&mut self, plan: &Plan, order: &mut Order) -> Result<()> {
-        let columns = order.keys.iter().map(|(key, _)| key.column);
-        let mut needed = Vec::from_iter(columns.filter(|column| !order.spare.contains(column)));
+        let mut needed = order.needed();
         if needed.len() < 2 {
             return Ok(());
         }
@@ -229,12 +237,15 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Numbers the rows of `plan` that tie in `order`, if any might, and says whether it did. Only a
-    /// materialized view has rows that no key tells apart.
+    /// Whether rows of `plan` might tie in `order`. Only a materialized view has rows that no key tells apart.
+    pub(super) fn may_have_equal_rows(&self, plan: &Plan, order: &Order) -> bool {
+        plan.operators().any(|plan| self.reads_materialized_view(plan))
+            && !is_unique(&with_join_keys(plan), &order.columns(), self.catalog)
+    }
+
+    /// Numbers the rows of `plan` that tie in `order`, if any might, and says whether it did.
     pub(super) fn number_equal_rows(&self, plan: &mut Plan, order: &mut Order) -> bool {
-        let partition = Vec::from_iter(order.all().iter().map(|key| key.column));
-        let may_tie = plan.operators().any(|plan| self.reads_materialized_view(plan))
-            && !is_unique(&with_join_keys(plan), &partition, self.catalog);
+        let (partition, may_tie) = (order.columns(), self.may_have_equal_rows(plan, order));
         if may_tie {
             *order = std::mem::take(order).in_full().then(Order::arbitrary([plan.width()]));
             let top = Top { partition, numbering: Some(Numbering::RowNumber), ..Top::default() };

@@ -189,9 +189,18 @@ impl Binder<'_> {
         } else if has_limit || !windows.is_empty() || matches!(distinct, Distinct::On(_)) {
             self.find_spare_keys(&stage.plan, &mut stage.order)?;
         }
+        // Equal rows are so no longer once they have their numbers, or their neighbours' values.
+        let has_equal_rows =
+            !windows.is_empty() && self.may_have_equal_rows(&stage.plan, &stage.order);
+        let mut places = Vec::new();
         for &window in &windows {
-            self.realize(&mut stage, Symbol::Deferred(window).expr())?;
+            let value = self.realize(&mut stage, Symbol::Deferred(window).expr())?;
+            if matches!(&self.deferred[window].kind, Kind::Window { function, .. } if function.tells_place())
+            {
+                places.extend(value.as_column().filter(|_| has_equal_rows));
+            }
         }
+        stage.order = stage.order.then(Order::arbitrary(places));
         if sorted.is_empty() {
             self.leave_in_window_order(&mut stage, &windows)?;
         }

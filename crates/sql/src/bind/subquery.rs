@@ -52,7 +52,11 @@ impl Binder<'_> {
                 Ok((value, rows.columns[0].ty.clone()))
             }
             SubLinkType::ExistsSublink => {
-                let plan = without_limit(self.sublink_rows(select)?.plan).select([]);
+                // The select list is not computed, so it draws from no sequence either.
+                let plan = match without_limit(self.sublink_rows(select)?.plan) {
+                    Plan::Project { input, .. } => input.select([]),
+                    plan => plan.select([]),
+                };
                 Ok((self.defer_subquery(plan, Question::Exists, Vec::new())?, Type::Bool))
             }
             SubLinkType::AnySublink => Ok((self.quantified(link, false)?, Type::Bool)),

@@ -31,6 +31,11 @@ pub(super) enum WindowFunction {
 }
 
 impl WindowFunction {
+    /// Whether rows that tie in its order can get different values.
+    pub fn tells_place(&self) -> bool {
+        matches!(self, Self::Numbering(Numbering::RowNumber, _) | Self::Neighbour(..))
+    }
+
     /// Whether it goes by the order in which rows come, for lack of its own.
     pub fn follows_rows(&self) -> bool {
         matches!(self, Self::Numbering(_, order) | Self::Neighbour(_, order) | Self::First(order) if order.is_empty())
