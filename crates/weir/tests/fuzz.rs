@@ -133,7 +133,13 @@ fn a_transaction_gives_way_to_a_migration_that_read_its_table_and_changed_what_i
 #[test]
 fn only_a_read_by_another_transaction_than_the_migration_leaves_a_history_undecided() {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
-    for (between, refusals, undecided) in [("", 1, 0), ("b: COMMIT\nb: BEGIN\n", 0, 1)] {
+    let (apart, copy) =
+        ("b: COMMIT\nb: BEGIN\n", "INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0");
+    // The log remembers that a writer has read a whole table, but not that it has read a key.
+    let by_key = &*format!("{copy} WHERE id = 1");
+    for (between, read, refusals, undecided) in
+        [("", copy, 1, 0), (apart, copy, 1, 0), (apart, by_key, 0, 1)]
+    {
         let script = format!(
             "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int)\n\
              a: CREATE TABLE t1 (id int PRIMARY KEY, i1 int)\n\
@@ -142,7 +148,7 @@ fn only_a_read_by_another_transaction_than_the_migration_leaves_a_history_undeci
              b: BEGIN\n\
              b: ALTER TABLE t0 RENAME i1 TO i2\n\
              {between}\
-             b: INSERT INTO t1 (id, i1) SELECT 1, count(i2) FROM t0\n\
+             b: {read}\n\
              b: COMMIT\n\
              a: COMMIT"
         );
