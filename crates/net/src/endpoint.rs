@@ -94,7 +94,7 @@ impl Endpoint {
     pub async fn bind(host: Host, listen: &Address, advertise: Address) -> io::Result<Self> {
         let listener = host.listen(listen).await?;
         let endpoint = Self::new(host, advertise);
-        tokio::spawn(endpoint.0.server.clone().listen(listener, endpoint.host().tls().cloned()));
+        tokio::spawn(endpoint.0.server.clone().listen(listener, endpoint.host().clone()));
         Ok(endpoint)
     }
 

@@ -17,6 +17,7 @@ use crate::{Address, Tls, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
+const MAX_PENDING: usize = 2048;
 
 /// A peer that has been silent this long is probed, at this interval. One whose machine has died is thus
 /// noticed within about two minutes, and loses its transaction and whatever else it held.
@@ -75,6 +76,7 @@ struct Shared {
     metrics: Mutex<Registry>,
     traffic: Traffic,
     tls: Option<Tls>,
+    max_pending: OnceLock<usize>,
 }
 
 impl Host {
@@ -102,12 +104,23 @@ impl Host {
             traffic: Traffic::register(&mut metrics),
             metrics: Mutex::new(metrics),
             tls,
+            max_pending: OnceLock::new(),
         }))
     }
 
     /// Its certificates. If it has any, every port must be guarded.
     pub fn tls(&self) -> Option<&Tls> {
         self.0.tls.as_ref()
+    }
+
+    /// Lowers [`max_pending`](Self::max_pending) to `connections`. To be called before any port is bound.
+    pub fn limit_pending(&self, connections: usize) {
+        self.0.max_pending.set(connections.min(MAX_PENDING)).expect("it is set once");
+    }
+
+    /// How many connections each port may have that have yet to prove who they are.
+    pub fn max_pending(&self) -> usize {
+        self.0.max_pending.get().copied().unwrap_or(MAX_PENDING)
     }
 
     pub(crate) fn traffic(&self) -> &Traffic {

@@ -13,6 +13,7 @@ mod frame;
 mod host;
 mod names;
 mod outbox;
+mod pending;
 mod promptness;
 mod server;
 #[cfg(feature = "sim")]
@@ -24,5 +25,6 @@ pub use address::Address;
 pub use endpoint::{CallError, Endpoint, Method, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use host::{Host, Listener, Machine, Socket};
+pub use pending::{Pending, PendingConnections};
 pub use promptness::{Promptness, Stopwatch};
 pub use tls::{Tls, Trust};

@@ -18,7 +18,10 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_types::decode;
 
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
-use crate::{Address, Listener, Method, Request, Socket, Tls, outbox::Outbox, traffic::Traffic};
+use crate::{
+    Address, Host, Listener, Method, Pending, PendingConnections, Request, Socket, Tls,
+    outbox::Outbox, traffic::Traffic,
+};
 
 const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -128,14 +131,16 @@ impl Server {
         self.handlers.read().values().map(|(method, _)| *method).collect()
     }
 
-    pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, tls: Option<Tls>) {
+    pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, host: Host) {
         let _handlers = DropHandlers(self.clone());
+        let unproven = PendingConnections::new(host.max_pending());
         loop {
             match listener.accept().await {
                 Ok(socket) => {
-                    let (server, tls) = (self.clone(), tls.clone());
+                    let pending = unproven.admit().await;
+                    let (server, tls) = (self.clone(), host.tls().cloned());
                     tokio::spawn(async move {
-                        if let Err(error) = server.converse(socket, tls).await {
+                        if let Err(error) = server.converse(socket, tls, pending).await {
                             tracing::debug!(%error, "a caller's connection ended");
                         }
                     });
@@ -148,19 +153,14 @@ impl Server {
         }
     }
 
-    async fn converse(&self, mut socket: Box<dyn Socket>, tls: Option<Tls>) -> io::Result<()> {
-        if let Some(tls) = tls {
-            socket = tls.admit(socket).await?;
-        }
-        let mut greeting = [0; GREETING.len()];
-        socket.read_exact(&mut greeting).await?;
-        if greeting != *GREETING {
-            let (ours, theirs) = (GREETING.escape_ascii(), greeting.escape_ascii());
-            let reason = format!("this port speaks {ours} between nodes, not \"{theirs}\"");
-            tracing::warn!("refused a connection: {reason}");
-            socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
-            return socket.flush().await;
-        }
+    async fn converse(
+        &self,
+        socket: Box<dyn Socket>,
+        tls: Option<Tls>,
+        pending: Pending,
+    ) -> io::Result<()> {
+        let socket = pending.run(greet(socket, tls)).await.ok_or(io::ErrorKind::TimedOut)??;
+        drop(pending);
         let (reader, writer) = tokio::io::split(socket);
         let outbox = Arc::new(Outbox::default());
         tokio::select! {
@@ -257,6 +257,24 @@ impl Server {
         });
         checked.boxed()
     }
+}
+
+/// Has the caller show its certificate, if one is needed, and that it speaks this protocol.
+async fn greet(mut socket: Box<dyn Socket>, tls: Option<Tls>) -> io::Result<Box<dyn Socket>> {
+    if let Some(tls) = tls {
+        socket = tls.admit(socket).await?;
+    }
+    let mut greeting = [0; GREETING.len()];
+    socket.read_exact(&mut greeting).await?;
+    if greeting == *GREETING {
+        return Ok(socket);
+    }
+    let (ours, theirs) = (GREETING.escape_ascii(), greeting.escape_ascii());
+    let reason = format!("this port speaks {ours} between nodes, not \"{theirs}\"");
+    tracing::warn!("refused a connection: {reason}");
+    socket.write_all(&frame::encode(&Header::Unwelcome, &reason)).await?;
+    socket.flush().await?;
+    Err(frame::damaged(&reason))
 }
 
 fn mismatch(ours: u64, theirs: u64) -> Option<String> {

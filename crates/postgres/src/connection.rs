@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
+use weir_net::Pending;
 use weir_types::{Error, Result, SqlState, Value, aside};
 use weir_worker::{
     Company, Formats, Input, Outcome, Portal, Prepared, Rows, Session, Source, TransactionStatus,
@@ -25,8 +26,6 @@ use crate::startup::{self, Purpose};
 use crate::tentative::Tentative;
 use crate::wire::{Delivery, Wire};
 
-/// How long a client may take to say who it is.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often migrations may change the columns of a statement that its client has not prepared, while it runs.
 pub(crate) const MAX_REBINDS: u32 = 32;
 /// About what an idle connection takes: its task, its session, and small buffers.
@@ -94,7 +93,7 @@ fn no_room() -> Error {
 
 impl Connection {
     /// Talks to a client until it leaves.
-    pub(crate) async fn serve(wire: Wire, worker: Worker, sessions: &Sessions) {
+    pub(crate) async fn serve(wire: Wire, worker: Worker, sessions: &Sessions, pending: Pending) {
         let random = worker.host().random();
         let key = CancelKey { process: (random >> 33) as i32, secret: random as i32 };
         let mut connection = Connection {
@@ -107,7 +106,7 @@ impl Connection {
             pipelines: false,
             last_ahead: 0,
         };
-        if let Err(error) = connection.converse(&worker, key, sessions).await {
+        if let Err(error) = connection.converse(&worker, key, sessions, pending).await {
             connection.wire.output.fatal(&error);
         }
         // If the client has gone there is nobody left to tell.
@@ -119,10 +118,12 @@ impl Connection {
         worker: &Worker,
         key: CancelKey,
         sessions: &Sessions,
+        pending: Pending,
     ) -> Result<()> {
-        let greeting = startup::greet(&mut self.wire, worker, &mut self.session);
-        let purpose = tokio::time::timeout(STARTUP_TIMEOUT, Box::pin(greeting)).await;
-        if let Purpose::Cancel(key) = purpose.map_err(|_| violation("startup timed out"))?? {
+        let greeting = startup::greet(&mut self.wire, worker, &mut self.session, &pending);
+        let purpose = Box::pin(pending.run(greeting)).await;
+        drop(pending);
+        if let Purpose::Cancel(key) = purpose.ok_or_else(|| violation("startup timed out"))?? {
             sessions.cancel(key);
             return Ok(());
         }

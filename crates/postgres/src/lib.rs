@@ -21,7 +21,7 @@ mod wire;
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
-use weir_net::Listener;
+use weir_net::{Listener, PendingConnections};
 use weir_worker::Worker;
 
 use crate::cancel::Sessions;
@@ -31,8 +31,6 @@ use crate::wire::Wire;
 
 /// How many sessions a worker serves at once, unless it is told otherwise.
 pub const MAX_CONNECTIONS: usize = 1 << 14;
-/// How many more connections there may be: starting up, cancelling, or being told of the limit.
-const SPARE_CONNECTIONS: usize = 4096;
 /// How long to leave the listener alone after it fails, which is mostly for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -40,12 +38,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections: usize) {
     let sessions = Sessions::new(max_connections);
     let open: Gauge = worker.host().metric("connections", "Open SQL connections");
+    let unproven = PendingConnections::new(worker.host().max_pending());
     let mut tasks = TaskPool::new(worker.threads());
     loop {
         match listener.accept().await {
-            Ok(_) if (open.get() as usize).saturating_sub(SPARE_CONNECTIONS) >= max_connections => {
-            }
             Ok(socket) => {
+                let pending = unproven.admit().await;
                 let (worker, sessions, open) = (worker.clone(), sessions.clone(), open.clone());
                 open.inc();
                 let aside = worker.aside().clone();
@@ -53,7 +51,7 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
                     None,
                     Box::pin(async move {
                         let wire = Wire::new(socket, worker.buffer_budget().lease());
-                        Connection::serve(wire, worker, &sessions).await;
+                        Connection::serve(wire, worker, &sessions, pending).await;
                         open.dec();
                     }),
                 )));

@@ -5,7 +5,7 @@
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
-use weir_net::Trust;
+use weir_net::{Pending, Trust};
 use weir_types::{Error, Result, SqlState};
 use weir_worker::{Session, Worker};
 
@@ -33,11 +33,13 @@ pub(crate) async fn greet(
     wire: &mut Wire,
     worker: &Worker,
     session: &mut Session,
+    pending: &Pending,
 ) -> Result<Purpose> {
     let mut trust = Trust::Plain;
     // A client may ask for each kind of encryption before it starts up.
     for _ in 0..3 {
         let packet = packet(wire).await?;
+        pending.begin_login();
         let mut fields = Fields(&packet[4..]);
         match fields.i32()? {
             SSL if let (Trust::Plain, Some(tls)) = (trust, worker.host().tls()) => {

@@ -21,7 +21,7 @@ use weir_worker::{Config, Worker};
 use crate::admin::Voters;
 use crate::folder::Folder;
 use crate::http::Pages;
-use crate::resources::{Limits, Memory, tune_allocator, watch_resident_size};
+use crate::resources::{Connections, Limits, Memory, tune_allocator, watch_resident_size};
 use crate::security::resolve;
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
@@ -120,6 +120,7 @@ impl Node {
     async fn serve(&self, address: Address, folder: &Folder, memory: Memory) -> Result<()> {
         let stop = crate::stop_requested()?;
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
+        host.limit_pending(connections(&memory).pending);
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await
             .with_context(|| format!("cannot bind --listen {}", self.listen))?;
@@ -193,7 +194,11 @@ impl Node {
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }
-        tokio::spawn(weir_postgres::serve(sql, worker.clone(), self.max_connections));
+        let sessions = self.max_connections.min(connections(&memory).sessions);
+        if sessions < self.max_connections {
+            tracing::info!(sessions, "the limit on open files allows fewer than --max-connections");
+        }
+        tokio::spawn(weir_postgres::serve(sql, worker.clone(), sessions));
         Ok(Role::Worker(worker))
     }
 }
@@ -218,6 +223,10 @@ fn set_store_aside(folder: &Folder) -> std::io::Result<()> {
         std::fs::File::open(folder.join("."))?.sync_all()?;
     }
     std::fs::remove_file(folder.join(SET_ASIDE))
+}
+
+fn connections(memory: &Memory) -> Connections {
+    Connections::within(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX), memory)
 }
 
 /// The way of keeping keys that a test has forced on every node that it starts, if it has.

@@ -6,6 +6,7 @@ use std::process::{Command, Output};
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -514,4 +515,51 @@ async fn a_missing_privilege_is_reported_before_what_postgres_checks_later() {
             assert_eq!(error.code().unwrap().code(), expected, "{sql}");
         }
     }
+}
+
+#[tokio::test]
+async fn strangers_hold_few_connections_of_any_port_and_others_are_served_meanwhile() {
+    let certs = Certs::new();
+    let (folder, memory) = (Some(certs.path("127.0.0.1")), "128MiB".to_owned());
+    let cluster = Cluster::start(Options { certs: folder, memory, workers: 1, ..small() }).unwrap();
+    let worker = &cluster.workers[0];
+    let descriptors =
+        || std::fs::read_dir(format!("/proc/{}/fd", worker.pid().unwrap())).unwrap().count();
+    let (before, mut held) = (descriptors(), Vec::new());
+    for (port, opening) in
+        [(worker.http(), b"G"), (worker.sql(), b"\0"), (worker.listen(), b"\x16")]
+    {
+        for _ in 0..250 {
+            let mut socket = TcpStream::connect(port).await.unwrap();
+            socket.write_all(opening).await.unwrap();
+            held.push(socket);
+        }
+    }
+    // Each of these is accepted after all the strangers of its port.
+    assert_eq!(http(TcpStream::connect(worker.http()).await.unwrap(), "/ready", "").await, "200");
+    assert_eq!(printed(&mut certs.psql(worker.sql(), &certs.operator(), "SELECT 1")), "1\n");
+    let taken = descriptors().saturating_sub(before);
+    assert!(taken < 3 * 128 + 50, "{taken}");
+
+    let mut socket = TcpStream::connect(worker.http()).await.unwrap();
+    let endless = format!("GET /ready HTTP/1.1\r\nX: {}\r\n\r\n", "a".repeat(200_000));
+    let (_, mut reply) = (socket.write_all(endless.as_bytes()).await, [0; 12]);
+    assert!(socket.read_exact(&mut reply).await.is_err() || reply.ends_with(b"431"));
+}
+
+#[test]
+fn a_voter_that_has_no_descriptor_left_waits_for_one() {
+    let cluster = Cluster::start(Options { workers: 1, ..small() }).unwrap();
+    let (voter, mut client) = (&cluster.voters[0], cluster.workers[0].connect().unwrap());
+    let pid = Pid::from_raw(voter.pid().unwrap() as i32);
+    let none = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(pid, Resource::Nofile, none).unwrap();
+    // Even an idle log is appended to.
+    wait_for("the voter to run out", || {
+        anyhow::ensure!(voter.log().contains("Too many open files"));
+        Ok(())
+    })
+    .unwrap();
+    prlimit(pid, Resource::Nofile, usual).unwrap();
+    wait_for("a write", || Ok(client.batch_execute("CREATE SEQUENCE IF NOT EXISTS s")?)).unwrap();
 }

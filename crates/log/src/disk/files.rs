@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::{io, ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +13,10 @@ use super::LogDisk;
 
 const SEGMENT_BYTES: u64 = 16 << 20;
 const SUFFIX: &str = ".log";
+/// The machine, or the process, has too many open files. These have no `io::ErrorKind`.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
+const DESCRIPTOR_RETRY: Duration = Duration::from_millis(100);
 
 /// A directory of segment files.
 pub struct FileDisk {
@@ -52,7 +56,7 @@ impl LogDisk for FileDisk {
         let directory = self.directory.clone();
         let list = move || {
             let mut segments = Vec::new();
-            for file in fs::read_dir(directory)? {
+            for file in patiently(|| fs::read_dir(&directory))? {
                 let file = file?;
                 let name = file.file_name();
                 let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
@@ -69,7 +73,7 @@ impl LogDisk for FileDisk {
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
         self.with_file(segment, move |path, _| {
             let mut bytes = vec![0; (range.end - range.start) as usize];
-            File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+            patiently(|| File::open(path))?.read_exact_at(&mut bytes, range.start)?;
             Ok(bytes)
         })
         .await
@@ -77,7 +81,9 @@ impl LogDisk for FileDisk {
 
     async fn append(&self, segment: u64, end: u64, bytes: Bytes) -> io::Result<()> {
         self.with_file(segment, move |path, directory| {
-            let file = File::options().write(true).create(end == 0).truncate(false).open(path)?;
+            let file = patiently(|| {
+                File::options().write(true).create(end == 0).truncate(false).open(path)
+            })?;
             file.write_all_at(&bytes, end)?;
             file.sync_data().map_err(failed_sync)?;
             if end == 0 { sync_directory(directory) } else { Ok(()) }
@@ -94,7 +100,7 @@ impl LogDisk for FileDisk {
 
     async fn cut(&self, segment: u64, length: u64) -> io::Result<()> {
         self.with_file(segment, move |path, _| {
-            let file = File::options().write(true).open(path)?;
+            let file = patiently(|| File::options().write(true).open(path))?;
             file.set_len(length)?;
             file.sync_all().map_err(failed_sync)
         })
@@ -110,8 +116,21 @@ impl LogDisk for FileDisk {
     }
 }
 
+/// Opens something once there is a descriptor for it. Having none says nothing about the disk.
+fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(error) if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
+                tracing::warn!(%error, "the log is waiting for a file descriptor");
+                std::thread::sleep(DESCRIPTOR_RETRY);
+            }
+            opened => return opened,
+        }
+    }
+}
+
 fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all().map_err(failed_sync)
+    patiently(|| File::open(directory))?.sync_all().map_err(failed_sync)
 }
 
 /// Hides the error's kind: the kernel may have dropped the pages, so it must never be retried.

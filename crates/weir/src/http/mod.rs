@@ -32,8 +32,8 @@ impl Pages {
             .route("/metrics", get(metrics))
             .route("/metrics/cluster", get(cluster_metrics))
             .route("/ready", get(ready));
-        let (tls, role) = (self.host.tls().cloned(), self.role.clone());
-        crate::gate::serve(listener, routes.with_state(self), tls, role).await;
+        let (host, role) = (self.host.clone(), self.role.clone());
+        crate::gate::serve(listener, routes.with_state(self), host, role).await;
     }
 
     fn readiness(&self) -> (StatusCode, &'static str) {

@@ -125,7 +125,7 @@ fn options(memory_bytes: u64) -> Options {
 /// descriptor that a client could have had.
 fn open_files(memory_bytes: u64) -> i32 {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (memory_bytes / (128 << 10)).min(descriptors / 4).clamp(512, 1 << 16) as i32
+    (memory_bytes / (128 << 10)).clamp(512, 1 << 16).min(descriptors / 4) as i32
 }
 
 /// Makes compactions give way to the threads that serve clients.
