@@ -66,7 +66,17 @@ fn no_value_of_a_sequence_is_reserved_twice() {
     let (mut state, sequence) = (placed(), SequenceId(1));
     assert!(state.check(&Command::Reserve { sequence, from: 0, to: 32 }).is_err());
     let (name, ty, owner) = ("s".to_owned(), Type::Int8, None);
-    let made = Sequence { id: sequence, name, ty, start: 1, increment: 1, min: 1, max: 99, owner };
+    let made = Sequence {
+        id: sequence,
+        name,
+        ty,
+        start: 1,
+        increment: 1,
+        min: 1,
+        max: 99,
+        owner,
+        cache: None,
+    };
     let edits = vec![Edit::Put(Object::Sequence(Arc::new(made)))];
     once(&mut state, Command::Declare { base: 0, edits, migration: None });
     once(&mut state, Command::Reserve { sequence, from: 0, to: 32 });

@@ -68,6 +68,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         implicit: false,
         partial: None,
         heir_of: None,
+        clauses: Default::default(),
         reordered: vec![],
         constraint: false,
     };

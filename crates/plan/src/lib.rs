@@ -31,7 +31,7 @@ pub use lookup::{
     Collector, Found, Group, Lookup, Reduce, Selection, Target, filter_project, total_order,
 };
 pub use object::{
-    Check, Column, Definition, ForeignKey, Identity, Index, Names, Partial, Reader,
+    Check, Column, Definition, ForeignKey, Identity, Index, IndexClauses, Names, Partial, Reader,
     ReferentialAction, Sequence, Table, Timing, View,
 };
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};

@@ -234,6 +234,22 @@ pub struct Index {
     pub partial: Option<Partial>,
     /// The first of the indexes whose rows it has taken over, if it did not start empty.
     pub heir_of: Option<IndexId>,
+    /// What else its maker asked for.
+    pub clauses: IndexClauses,
+}
+
+/// The clauses of an index that any index meets, being ordered, readable both ways, and made of whole
+/// rows. They are kept for the system catalogs, where tools compare a schema with what they asked for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexClauses {
+    /// `USING hash`.
+    pub is_hash: bool,
+    /// The columns that have `DESC` or `NULLS FIRST`.
+    pub orders: Vec<SortKey>,
+    /// The columns that have an operator class, each with its name.
+    pub classes: Vec<(usize, String)>,
+    /// The columns of `INCLUDE`, some of which may have been dropped since.
+    pub included: Vec<usize>,
 }
 
 /// The rows that a partial index is about.
@@ -262,6 +278,7 @@ impl Index {
             implicit: false,
             partial: None,
             heir_of: None,
+            clauses: IndexClauses::default(),
             reordered: Vec::new(),
         }
     }
@@ -423,6 +440,8 @@ pub struct Sequence {
     pub max: i64,
     /// The serial or identity column that it is dropped along with.
     pub owner: Option<(TableId, usize)>,
+    /// Its `CACHE`, if it was given one. With 1, no worker reserves a value before it is asked for.
+    pub cache: Option<i64>,
 }
 
 impl Sequence {

@@ -69,6 +69,7 @@ impl Bench {
                 implicit: false,
                 partial: None,
                 heir_of: None,
+                clauses: Default::default(),
                 reordered: vec![],
                 constraint: false,
             }

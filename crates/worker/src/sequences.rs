@@ -2,9 +2,13 @@
 //!
 //! A worker reserves blocks of draws through the log and hands them out from memory. Blocks grow
 //! while they are used up quickly, so a busy sequence seldom waits and a quiet one leaves few gaps.
+//!
+//! With `CACHE 1` the draws are in the order of time. A block then has only what those who were already
+//! waiting have asked for, and nobody who comes later takes from it.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +25,14 @@ const MAX_BLOCK: u64 = 1 << 16;
 
 /// This worker's block of each sequence that it has drawn from.
 #[derive(Default)]
-pub(crate) struct Sequences(Mutex<HashMap<SequenceId, Arc<tokio::sync::Mutex<Block>>>>);
+pub(crate) struct Sequences(Mutex<HashMap<SequenceId, Arc<Source>>>);
+
+#[derive(Default)]
+struct Source {
+    /// How many draws have been asked for in all. That numbers the requests.
+    asked: AtomicU64,
+    block: tokio::sync::Mutex<Block>,
+}
 
 #[derive(Default)]
 struct Block {
@@ -32,17 +43,32 @@ struct Block {
     position: Position,
     /// How often the sequence had been restarted before the reservation.
     restarts: u64,
+    /// How many draws had been asked for before the reservation.
+    asked: u64,
+}
+
+impl Block {
+    /// How many draws to reserve now, going by how long the last ones lasted.
+    fn next_size(&mut self) -> u64 {
+        let busy =
+            self.reserved.replace(Instant::now()).is_some_and(|at| at.elapsed() < BLOCK_LIFE);
+        self.size = if busy { self.size * 2 } else { self.size / 2 }.clamp(1, MAX_BLOCK);
+        self.size
+    }
 }
 
 impl Worker {
     /// `count` draws of a sequence, in ascending order.
     pub(crate) async fn draw(&self, sequence: SequenceId, count: usize) -> Result<Vec<u64>> {
-        let block = self.block(sequence);
-        let mut block = block.lock().await;
+        let source = self.source(sequence);
+        let first = source.asked.fetch_add(count as u64, SeqCst);
+        let mut block = source.block.lock().await;
         // A worker that is cut off may not have heard of a `setval` that has returned.
         let head = self.announced().await?;
         check_known(sequence, &head.state)?;
-        if block.restarts < head.state.restarts(sequence) {
+        let is_ordered =
+            head.state.catalog.sequence(sequence).is_some_and(|it| it.cache == Some(1));
+        if block.restarts < head.state.restarts(sequence) || (is_ordered && block.asked <= first) {
             block.unused = 0..0;
         }
         let mut draws = Vec::with_capacity(count);
@@ -51,7 +77,12 @@ impl Worker {
             if draws.len() == count {
                 return Ok(draws);
             }
-            self.reserve(sequence, &mut block, (count - draws.len()) as u64).await?;
+            block.asked = source.asked.load(SeqCst);
+            let size = match is_ordered {
+                true => block.asked - first - draws.len() as u64,
+                false => block.next_size().max((count - draws.len()) as u64),
+            };
+            self.reserve(sequence, &mut block, size).await?;
         }
     }
 
@@ -65,7 +96,7 @@ impl Worker {
         Ok(())
     }
 
-    fn block(&self, sequence: SequenceId) -> Arc<tokio::sync::Mutex<Block>> {
+    fn source(&self, sequence: SequenceId) -> Arc<Source> {
         let mut blocks = self.sequences().0.lock();
         if !blocks.contains_key(&sequence) {
             let head = self.stream().head();
@@ -75,15 +106,12 @@ impl Worker {
     }
 
     /// Tries once to renew an empty block. Losing to another worker leaves it empty.
-    async fn reserve(&self, sequence: SequenceId, block: &mut Block, at_least: u64) -> Result<()> {
-        let busy =
-            block.reserved.replace(Instant::now()).is_some_and(|at| at.elapsed() < BLOCK_LIFE);
-        block.size = if busy { block.size * 2 } else { block.size / 2 }.clamp(1, MAX_BLOCK);
+    async fn reserve(&self, sequence: SequenceId, block: &mut Block, size: u64) -> Result<()> {
         let head = self.reach(block.position).await?;
         check_known(sequence, &head.state)?;
         let from = head.state.drawn(sequence);
         block.restarts = head.state.restarts(sequence);
-        let to = from + block.size.max(at_least);
+        let to = from + size;
         let mut submission = Submission::new(self.stream().next_id(), head.position);
         submission.commands.push(Command::Reserve { sequence, from, to });
         match self.submit(submission).await {

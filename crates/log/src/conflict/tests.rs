@@ -53,6 +53,7 @@ fn index(id: IndexId, table: TableId, columns: &[usize], unique: bool) -> Edit {
         partial: None,
         constraint: false,
         heir_of: None,
+        clauses: Default::default(),
         reordered: vec![],
     }
     .into()

@@ -195,6 +195,7 @@ fn schema() -> Vec<Edit> {
         implicit: false,
         partial: None,
         heir_of: None,
+        clauses: Default::default(),
         reordered: vec![],
         constraint: false,
     };

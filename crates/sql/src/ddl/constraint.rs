@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pg_query::Node;
 use pg_query::protobuf::{ConstrType, Constraint};
-use weir_plan::{Check, ForeignKey, Index, Object, ReferentialAction, Table, Timing};
+use weir_plan::{Check, ForeignKey, Index, IndexClauses, Object, ReferentialAction, Table, Timing};
 use weir_types::{Error, IndexId, Notice, Result, SqlState, TableId, Type};
 
 use super::editor::{Editor, choose_name, name_parts, subject, wrong_kind};
@@ -97,8 +97,7 @@ impl Editor {
         refuse(!node.indexname.is_empty(), "USING INDEX")?;
         refuse(!node.options.is_empty(), "a storage parameter")?;
         refuse(!node.indexspace.is_empty(), "TABLESPACE")?;
-        // Every index holds whole rows, so INCLUDE only needs its columns to exist.
-        key_columns(table, &node.including)?;
+        let included = key_columns(table, &node.including)?;
         let columns = declared.columns(table, &node.keys)?;
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
         let (id, chosen) = if node.contype() == ConstrType::ConstrUnique {
@@ -118,6 +117,7 @@ impl Editor {
             name,
             unique: true,
             constraint: true,
+            clauses: IndexClauses { included, ..IndexClauses::default() },
             ..Index::new(id, table.id, columns)
         });
         Ok(())

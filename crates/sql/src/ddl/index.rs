@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use pg_query::protobuf::{IndexElem, IndexStmt, SortByDir, SortByNulls};
 use pg_query::{Node, NodeEnum};
-use weir_expr::Expr;
-use weir_plan::{Catalog, Definition, Index, Object, ObjectId, Partial, Table};
+use weir_expr::{Expr, SortKey};
+use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type};
 
-use super::editor::{Editor, name_parts, subject, wrong_kind};
+use super::editor::{Editor, column_of, name_parts, subject, wrong_kind};
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::{self, Text};
 
@@ -33,17 +33,18 @@ impl Editor {
         if !self.claim(&name, create.if_not_exists)? {
             return Ok(());
         }
-        // Indexes and readers hold whole rows, so INCLUDE only needs its columns to exist.
         let included = column_names(&create.index_including_params)?;
         match relation {
             Object::Table(table) => {
-                numbers(&included, |name| table.column_named(name))?;
+                let included = numbers(&included, |name| table.column_named(name))?;
                 let columns = numbers(&columns, |name| table.column_named(name))?;
                 let predicate = create.where_clause.as_deref();
                 let predicate = predicate.map(|node| {
                     bind::predicate(Text::New(node, &self.zone), &table, &self.catalog)
                 });
-                self.index_table(&table, name, columns, create.unique, predicate.transpose()?)
+                let (predicate, clauses) =
+                    (predicate.transpose()?, clauses(create, &table, included)?);
+                self.index_table(&table, name, (columns, clauses), create.unique, predicate)
             }
             Object::View(view) if view.materialized => {
                 refuse(create.unique, "a unique index on a materialized view")?;
@@ -58,7 +59,7 @@ impl Editor {
         &mut self,
         table: &Table,
         name: String,
-        columns: Vec<usize>,
+        (columns, clauses): (Vec<usize>, IndexClauses),
         unique: bool,
         predicate: Option<(Expr, Definition)>,
     ) -> Result<()> {
@@ -75,6 +76,7 @@ impl Editor {
             name,
             unique: unique && predicate.is_none(),
             implicit: false,
+            clauses,
             partial: predicate.map(|(predicate, definition)| Partial {
                 predicate,
                 definition,
@@ -112,6 +114,7 @@ impl Editor {
             constraint: false,
             implicit: true,
             partial: None,
+            clauses: IndexClauses::default(),
             ..index.clone()
         });
     }
@@ -193,7 +196,26 @@ fn check_classes(elements: &[Node], relation: &Object) -> Result<()> {
     Ok(())
 }
 
-/// The columns of an index. Their directions change no result, and are not kept.
+fn clauses(create: &IndexStmt, table: &Table, included: Vec<usize>) -> Result<IndexClauses> {
+    let is_hash = create.access_method == "hash";
+    let mut clauses = IndexClauses { is_hash, included, ..IndexClauses::default() };
+    for element in &create.index_params {
+        let element: &IndexElem = cast!(element, IndexElem);
+        let column = column_of(table, &element.name)?;
+        let descending = element.ordering() == SortByDir::SortbyDesc;
+        let nulls_first = match element.nulls_ordering() {
+            SortByNulls::SortbyNullsDefault => descending,
+            place => place == SortByNulls::SortbyNullsFirst,
+        };
+        let order = SortKey { column, descending, nulls_first };
+        clauses.orders.extend((descending || nulls_first).then_some(order));
+        let classes = ast::names(&element.opclass)?.into_iter();
+        clauses.classes.extend(classes.map(|class| (column, class.to_owned())));
+    }
+    Ok(clauses)
+}
+
+/// The columns of an index.
 fn column_names(elements: &[Node]) -> Result<Vec<&str>> {
     let mut names = Vec::new();
     for element in elements {

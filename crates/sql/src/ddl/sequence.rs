@@ -47,6 +47,7 @@ fn define(
     catalog: &Catalog,
 ) -> Result<Sequence> {
     let (mut start, mut increment, mut min, mut max) = (None, None, None, None);
+    let mut cache = None;
     let mut given = BTreeSet::new();
     for option in options {
         let option: &DefElem = cast!(option, DefElem);
@@ -59,11 +60,7 @@ fn define(
             "increment" => increment = number(option)?,
             "minvalue" => min = number(option)?,
             "maxvalue" => max = number(option)?,
-            // Values are always reserved in blocks, which is all that CACHE asks for.
-            "cache" if let Some(size @ ..=0) = number(option)? => {
-                return Err(invalid(format!("CACHE ({size}) must be greater than zero")));
-            }
-            "cache" => {}
+            "cache" => cache = number(option)?,
             "cycle" => refuse(ast::option_flag(option)?, "a sequence with CYCLE")?,
             other => return Err(Error::unsupported(format!("the sequence option {other}"))),
         }
@@ -75,6 +72,8 @@ fn define(
     let start = start.unwrap_or(if increment > 0 { min } else { max });
     if increment == 0 {
         Err(invalid("INCREMENT must not be zero"))
+    } else if let Some(size @ ..=0) = cache {
+        Err(invalid(format!("CACHE ({size}) must be greater than zero")))
     } else if min < -greatest - 1 || max > greatest {
         Err(invalid(format!("MINVALUE or MAXVALUE is out of range for sequence data type {ty}")))
     } else if min >= max {
@@ -82,7 +81,7 @@ fn define(
     } else if !(min..=max).contains(&start) {
         Err(invalid(format!("START value ({start}) must be between {min} and {max}")))
     } else {
-        Ok(Sequence { id, name, ty, start, increment, min, max, owner: None })
+        Ok(Sequence { id, name, ty, start, increment, min, max, owner: None, cache })
     }
 }
 

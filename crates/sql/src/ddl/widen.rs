@@ -134,7 +134,12 @@ impl Editor {
                 Index::clone(&index)
             };
             let partial = Some(Partial { predicate, definition, unique: old.unique });
-            self.put(Index { name: index.name.clone(), partial, ..base });
+            self.put(Index {
+                name: index.name.clone(),
+                partial,
+                clauses: index.clauses.clone(),
+                ..base
+            });
         }
         Ok(())
     }

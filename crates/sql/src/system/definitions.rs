@@ -7,7 +7,7 @@ use weir_expr::{Comparison, Expr, quote_ident};
 use weir_plan::{Catalog, Column, ReferentialAction, Table, View};
 use weir_types::{Type, Value};
 
-use super::objects::{Constraint, Key, Rule};
+use super::objects::{Constraint, Key, Rule, included};
 
 /// The default that a user gave to a column. An identity column is not said to have one.
 pub(crate) fn default(column: &Column, catalog: &Catalog) -> Option<String> {
@@ -35,6 +35,9 @@ pub(crate) fn constraint(constraint: &Constraint, catalog: &Catalog, pretty: boo
         return format!("{kind} ({})", check(&rule.expr, table, catalog, pretty));
     }
     let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
+    if let Rule::Primary(index) | Rule::Unique(index) = constraint.rule {
+        text += &include_clause(&list(table, &included(index, table)));
+    }
     if let Rule::Foreign { key, parent, index } = constraint.rule {
         text += &format!(
             " REFERENCES {}({})",
@@ -64,18 +67,36 @@ pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) 
 }
 
 pub(crate) fn index(name: &str, key: &Key, pretty: bool) -> String {
-    let columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
+    let mut columns: Vec<_> = key.described().iter().map(|c| quote_ident(&c.name)).collect();
+    let included = columns.split_off(key.columns.len());
+    for (text, &column) in columns.iter_mut().zip(key.columns) {
+        let class = key.clauses.classes.iter().find(|(of, _)| *of == column);
+        text.extend(class.map(|(_, class)| format!(" {class}")));
+        let order = key.order(column);
+        *text += match (order.descending, order.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, false) => " DESC NULLS LAST",
+            (true, true) => " DESC",
+        };
+    }
     let predicate =
         key.predicate.as_ref().map(|text| format!(" WHERE {}", text[usize::from(pretty)]));
     format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
         if pretty { "" } else { "public." },
         quote_ident(key.on.name()),
+        if key.clauses.is_hash { "hash" } else { "btree" },
         columns.join(", "),
+        include_clause(&included.join(", ")),
         predicate.unwrap_or_default()
     )
+}
+
+fn include_clause(columns: &str) -> String {
+    if columns.is_empty() { String::new() } else { format!(" INCLUDE ({columns})") }
 }
 
 pub(crate) fn view(view: &View) -> String {

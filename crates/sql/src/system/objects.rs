@@ -3,7 +3,10 @@
 //! Only what a user made and can use is shown. A tool that compares schemas would otherwise try to
 //! drop the indexes that Weir builds for itself.
 
-use weir_plan::{Catalog, Check, Column, ForeignKey, Index, Object, Table, Timing, View};
+use weir_expr::SortKey;
+use weir_plan::{
+    Catalog, Check, Column, ForeignKey, Index, IndexClauses, Object, Table, Timing, View,
+};
 use weir_types::Type;
 
 use super::{Schema, TABLES};
@@ -32,6 +35,7 @@ pub(crate) enum Kind<'a> {
 pub(crate) struct Key<'a> {
     pub on: &'a Object,
     pub columns: &'a [usize],
+    pub clauses: IndexClauses,
     pub unique: bool,
     pub primary: bool,
     /// The `WHERE` of a partial index, as SQL: in full, and pretty.
@@ -39,10 +43,26 @@ pub(crate) struct Key<'a> {
 }
 
 impl Key<'_> {
+    /// Its own columns, and then those that it includes.
+    pub fn all_columns(&self) -> Vec<usize> {
+        [self.columns, &self.clauses.included].concat()
+    }
+
     pub fn described(&self) -> Vec<Column> {
         let all = columns_of(self.on);
-        self.columns.iter().map(|&c| Column::new(&all[c].name, all[c].ty.clone())).collect()
+        self.all_columns().iter().map(|&c| Column::new(&all[c].name, all[c].ty.clone())).collect()
     }
+
+    /// The order that was asked for in one of its columns.
+    pub fn order(&self, column: usize) -> SortKey {
+        let asked = self.clauses.orders.iter().find(|order| order.column == column);
+        asked.copied().unwrap_or(SortKey::ascending(column))
+    }
+}
+
+/// The columns of its `INCLUDE` that `table` still has.
+pub(crate) fn included(index: &Index, table: &Table) -> Vec<usize> {
+    index.clauses.included.iter().copied().filter(|&c| !table.columns[c].dropped).collect()
 }
 
 fn columns_of(object: &Object) -> Vec<Column> {
@@ -105,8 +125,13 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                         [false, true]
                             .map(|pretty| super::definitions::check(test, table, catalog, pretty))
                     });
+                let table = catalog.table(index.table).expect("an index has a table");
                 let key = Key {
                     on,
+                    clauses: IndexClauses {
+                        included: included(index, table),
+                        ..index.clauses.clone()
+                    },
                     columns: &index.columns,
                     unique: index.is_exclusive(),
                     primary,
@@ -121,6 +146,7 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
                     let key = Key {
                         on: object,
                         columns: &reader.key,
+                        clauses: IndexClauses::default(),
                         unique: false,
                         primary: false,
                         predicate: None,

@@ -15,6 +15,7 @@ use super::{Declaration, Schema, definitions, row};
 const PG_CLASS: u32 = 1259;
 const HEAP: u32 = 2;
 const BTREE: u32 = 403;
+const HASH: u32 = 405;
 const DEFAULT_COLLATION: u32 = 100;
 
 #[rustfmt::skip]
@@ -46,7 +47,7 @@ pub(super) static TABLES: &[Declaration] = &[
         typarray:oid typinput:name typstorage:char typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
         typndims:int4=0 typcollation:oid typdefault:text=NULL typacl:text[]=NULL", Source::Catalog(types)),
     Declaration(2224, "pg_sequence", "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8
-        seqmin:int8 seqcache:int8=1 seqcycle:bool=f", Source::Catalog(sequences)),
+        seqmin:int8 seqcache:int8 seqcycle:bool=f", Source::Catalog(sequences)),
     Declaration(2608, "pg_depend", "classid:oid=1259 objid:oid objsubid:int4=0 refclassid:oid=1259 refobjid:oid
         refobjsubid:int4 deptype:char", Source::Catalog(owned_sequences)),
     Declaration(2609, "pg_description", "objoid:oid classoid:oid=1259 objsubid:int4 description:text",
@@ -54,7 +55,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2615, "pg_namespace", "oid:oid nspname:name nspowner:oid=10 nspacl:text[]=NULL",
         Source::Catalog(|_| Schema::ALL.iter().map(|schema| row![schema.oid(), schema.name()]).collect())),
     Declaration(2601, "pg_am", "oid:oid amname:name amtype:char",
-        Source::Catalog(|_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]])),
+        Source::Catalog(|_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"], row![HASH, "hash", "i"]])),
     Declaration(3456, "pg_collation", "oid:oid collname:name collnamespace:oid=11 collowner:oid=10",
         Source::Catalog(|_| vec![row![DEFAULT_COLLATION, "default"], row![950, "C"], row![951, "POSIX"]])),
     Declaration(1262, "pg_database", "oid:oid=1 datname:name=weir datdba:oid=10 encoding:int4=6
@@ -142,6 +143,7 @@ fn classes(catalog: &Catalog) -> Vec<Vec<Value>> {
                 options = (!all.is_empty()).then_some(all);
                 HEAP
             }
+            Kind::Index(ref key) if key.clauses.is_hash => HASH,
             Kind::Index(_) => BTREE,
             _ => 0,
         };
@@ -232,18 +234,23 @@ fn indexes(catalog: &Catalog) -> Vec<Vec<Value>> {
     let rows = relations(catalog).into_iter().filter_map(|relation| {
         let Kind::Index(key) = relation.kind else { return None };
         let (width, zeros) = (key.columns.len() as i64, vec![Value::Int(0); key.columns.len()]);
-        let collations = key.described().into_iter().map(|column| collation(&column.ty).into());
+        let own = key.described().into_iter().take(key.columns.len());
+        let collations = own.map(|column| collation(&column.ty).into());
+        let options = key.columns.iter().map(|&column| key.order(column)).map(|order| {
+            Value::Int(i64::from(order.descending) | i64::from(order.nulls_first) << 1)
+        });
+        let all = key.all_columns();
         Some(row![
             relation.oid,
             key.on.id().oid(),
-            width,
+            all.len() as i64,
             width,
             key.unique,
             key.primary,
-            numbers(key.columns),
+            numbers(&all),
             collations.collect::<Vec<Value>>(),
-            zeros.clone(),
             zeros,
+            options.collect::<Vec<Value>>(),
             key.predicate.map(|[full, _]| full),
         ])
     });
@@ -306,7 +313,7 @@ fn types(_: &Catalog) -> Vec<Vec<Value>> {
 fn sequences(catalog: &Catalog) -> Vec<Vec<Value>> {
     catalog
         .sequences()
-        .map(|s| row![s.id.0, s.ty.oid(), s.start, s.increment, s.max, s.min])
+        .map(|s| row![s.id.0, s.ty.oid(), s.start, s.increment, s.max, s.min, s.cache.unwrap_or(1)])
         .collect()
 }
 

@@ -1,6 +1,6 @@
 //! A backup's schema must mean to this build what it meant to the one that wrote it, or be refused.
 //!
-//! If this fails, the encoding of the catalog has changed. Raise `FORMAT` in `ddl/restore.rs`, and
+//! If this fails, the encoding of the catalog has changed. Raise `FORMAT` in `ddl/restore`, and
 //! run with `UPDATE_GOLDENFILES=1`, which writes an image only for a format that has none.
 
 use std::fs;
@@ -39,20 +39,31 @@ const USES: &[&str] = &[
     "ALTER TABLE posts ALTER price TYPE numeric",
     "ALTER TABLE posts RENAME day TO published",
     "SELECT * FROM days ORDER BY id",
+    "SELECT * FROM pg_indexes ORDER BY indexname",
     "SELECT reloptions FROM pg_class WHERE relname = 'days'",
 ];
 
 #[test]
 fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
-    let (mut made, mut restored) = (Database::default(), Database::default());
+    let mut made = Database::default();
     SCHEMA.iter().for_each(|statement| drop(made.run(statement).unwrap()));
     let fresh = weir_sql::ddl::image(made.catalog()).unwrap();
     let path = format!("tests/sql/images/{}", fresh.split_once(':').unwrap().0);
     if std::env::var_os("UPDATE_GOLDENFILES").is_some() && !fs::exists(&path).unwrap() {
         fs::write(&path, fresh + "\n").unwrap();
     }
+    assert_restores_the_schema(&path);
+}
 
-    let image = fs::read_to_string(&path).expect("this format has an image");
+#[test]
+fn so_does_an_image_of_the_previous_format() {
+    assert_restores_the_schema("tests/sql/images/5");
+}
+
+fn assert_restores_the_schema(path: &str) {
+    let (mut made, mut restored) = (Database::default(), Database::default());
+    SCHEMA.iter().for_each(|statement| drop(made.run(statement).unwrap()));
+    let image = fs::read_to_string(path).expect("this format has an image");
     for (call, runs) in [("weir_begin_restore", "1, 0"), ("weir_finish_restore", "1")] {
         let outcome = restored.run(&format!("CALL {call}('{}', {runs})", image.trim()));
         outcome.expect("the encoding is the same, or FORMAT was raised");
@@ -61,6 +72,7 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
         Vec::from_iter(restored.catalog().tables()),
         Vec::from_iter(made.catalog().tables())
     );
+    assert!(restored.catalog().sequences().eq(made.catalog().sequences()));
     for statement in USES {
         assert_eq!(restored.run(statement).unwrap(), made.run(statement).unwrap(), "{statement}");
     }

@@ -227,6 +227,7 @@ fn index(id: IndexId, column: usize, ready: bool) -> Edit {
         implicit: false,
         partial: None,
         heir_of: None,
+        clauses: Default::default(),
         reordered: vec![],
         constraint: false,
     }

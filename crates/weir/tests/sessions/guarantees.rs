@@ -208,3 +208,19 @@ fn a_raised_bound_does_not_delay_a_migration() {
         assert!(answer.contains(&edition.to_string()), "{answer}");
     }
 }
+
+#[test]
+fn a_sequence_with_a_cache_of_one_is_drawn_in_order() {
+    let (cluster, mut a, mut b) = counters();
+    a.must("CREATE SEQUENCE s CACHE 1");
+    let (draw, reply) = ("SELECT nextval('s')", |n| format!("({n}); SELECT 1; ready I"));
+    for n in 1..=20 {
+        assert_eq!(if n % 2 == 0 { a.ask(draw) } else { b.ask(draw) }, reply(n));
+    }
+    // Those who share a reservation leave nothing of it for anyone who comes later.
+    let drawn = crowd(&cluster, 30, |client| (0..10).map(|_| client.ask(draw)).collect());
+    assert_eq!(BTreeSet::from_iter(drawn).len(), 300);
+    let number = |reply: String| reply[1..reply.find(')').unwrap()].parse::<u32>().unwrap();
+    let later = [a.ask(draw), b.ask(draw), a.ask(draw)].map(number);
+    assert!(later.is_sorted() && later[0] > 320, "{later:?}");
+}

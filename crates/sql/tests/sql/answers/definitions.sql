@@ -50,3 +50,13 @@ VACUUM (NONSENSE) members;
 ANALYZE (FULL) members;
 ANALYZE members (nonesuch);
 CREATE MATERIALIZED VIEW toasted WITH (toast.key = 'id') AS SELECT id FROM members;
+
+CREATE TABLE shown (id int, a int, b text, c int, PRIMARY KEY (id) INCLUDE (c));
+CREATE INDEX shown_ordered ON shown (a DESC NULLS LAST, c NULLS FIRST, id DESC) INCLUDE (b);
+CREATE INDEX shown_hashed ON shown USING hash (a);
+CREATE INDEX shown_pattern ON shown (b text_pattern_ops DESC) WHERE a > 0;
+SELECT pg_get_indexdef(indexrelid), indnatts, indnkeyatts, indkey::text, indoption::text, amname
+  FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am m ON m.oid = relam WHERE indrelid = 'shown'::regclass;
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'shown_pkey';
+CREATE SEQUENCE cached CACHE 20;
+SELECT seqcache FROM pg_sequence WHERE seqrelid = 'cached'::regclass;

@@ -10,6 +10,8 @@
 //! later run drops it, and so does the finish. Every step of a run reads or names that table, so the
 //! log refuses a step that comes late.
 
+mod previous;
+
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -26,7 +28,7 @@ use crate::ast::{self, bail};
 
 /// To be raised whenever the encoding of anything in an [`Image`] changes. A test restores an image
 /// that is checked in, and fails if that no longer means what it did.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second. It starts at the current run's number.
@@ -46,10 +48,10 @@ pub fn superseded() -> Error {
 
 /// All that users have made. Stored tables and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
-struct Image {
+struct Image<Stored = Object> {
     ids: Ids,
     /// Tables, indexes and sequences.
-    stored: Vec<Object>,
+    stored: Vec<Stored>,
     views: Vec<(View, Vec<Key>)>,
     roles: Vec<Arc<Role>>,
 }
@@ -93,14 +95,21 @@ impl Image {
     fn decode(text: &str) -> Result<Image> {
         let damaged = || Error::new(SqlState::INVALID_PARAMETER_VALUE, "the schema is damaged");
         let (format, rest) = text.split_once(':').ok_or_else(damaged)?;
-        if format.parse::<u32>().map_err(|_| damaged())? != FORMAT {
+        let format = format.parse::<u32>().map_err(|_| damaged())?;
+        if ![FORMAT, previous::FORMAT].contains(&format) {
             return Err(Error::unsupported(format_args!("a schema in format {format}"))
                 .with_hint("Restore it with the version of Weir that made the backup."));
         }
         let (checksum, body) = rest.split_once(':').ok_or_else(damaged)?;
         let bytes = BASE64_STANDARD.decode(body).ok();
         let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
-        bytes.and_then(|bytes| weir_types::decode(&bytes).ok()).ok_or_else(damaged)
+        let bytes = bytes.ok_or_else(damaged)?;
+        if format == FORMAT {
+            return weir_types::decode(&bytes).map_err(|_| damaged());
+        }
+        let Image::<previous::Stored> { ids, stored, views, roles } =
+            weir_types::decode(&bytes).map_err(|_| damaged())?;
+        Ok(Image { ids, stored: stored.into_iter().map(Object::from).collect(), views, roles })
     }
 
     /// Whether `catalog` is as the first call left it, but for the ids that loads give to indexes.
@@ -182,6 +191,7 @@ impl Editor {
             min: 1,
             max: i64::MAX,
             owner: None,
+            cache: None,
         });
         self.put_fence(run)
     }
