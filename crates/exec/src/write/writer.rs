@@ -212,14 +212,14 @@ impl<'a> Writer<'a> {
         {
             return Err(violation::null(table, column, row));
         }
-        weir_types::printed_row_size(row.iter().zip(table.columns.iter().map(|it| &it.ty)))?;
         let context = Context { effects: Some(&self.transaction.scope), ..*self.context };
         for check in &table.checks {
             if check.expr.eval(row, &context)? == Value::Bool(false) {
                 return Err(violation::check(table, check, row));
             }
         }
-        Ok(())
+        weir_types::printed_row_size(row.iter().zip(table.columns.iter().map(|it| &it.ty)))
+            .map(drop)
     }
 
     /// The row that now has `key` in an exclusive index. Unless it has a NULL, it must have been fetched.
