@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::SinkExt;
 use tokio::task::JoinHandle;
 use weir_cluster::{Command, Entry};
+use weir_types::{Key, ShardId, Value};
 
 use super::{execute, links_of};
 use crate::convergence::await_health;
@@ -174,16 +175,20 @@ pub fn check_while_an_index_goes(world: &mut World) -> Result<String> {
     execute(world, 0, check)?;
     let takes = world.now() - began;
     execute(world, 0, "ALTER TABLE quiet DROP CONSTRAINT positive")?;
-    // Each offender is in other shards of the two indexes, and each drop comes at another point.
-    for n in 1..=24 {
+    // The bad row is in the shard of the primary key that is checked first, and in that of the index that is last.
+    let shards = world.placement().context("there is no placement")?.shard_count();
+    let in_shard = |shard| {
+        (1..).map(|n| -n).find(|&n| Key::of([&Value::Int(n)]).shard(shards) == ShardId(shard))
+    };
+    let (id, n) = in_shard(0).zip(in_shard(shards - 1)).expect("the search has no end");
+    execute(world, 0, &format!("INSERT INTO quiet VALUES ({id}, {n})"))?;
+    for delay in (0..takes).step_by(4) {
         execute(world, 0, "CREATE INDEX by_n ON quiet (n)")?;
-        execute(world, 0, &format!("INSERT INTO quiet VALUES (-{n}, -7 * {n})"))?;
         let task = start(world, &[check]);
-        world.run_for(takes * (n % 4 + 1) / 8);
+        world.run_for(delay);
         execute(world, 0, "DROP INDEX by_n")?;
         let code = code_of(world, task)?;
         ensure!(code == "23514", "the check of a table with a bad row was answered {code}");
-        execute(world, 0, &format!("DELETE FROM quiet WHERE id = -{n}"))?;
     }
     Ok(format!("a check takes {takes} ms, and each found its row"))
 }
