@@ -157,14 +157,14 @@ impl Connection {
                     self.ready();
                 }
                 if self.wire.is_full() {
-                    self.wire.flush().await?;
+                    self.flush().await?;
                 }
                 continue;
             }
             let Some(frame) = self.wire.take_frame()? else {
                 self.session.rest();
                 self.wire.leave_room();
-                self.wire.flush().await?;
+                self.flush().await?;
                 let tag = self.wire.input.first().copied().unwrap_or_default();
                 let received = match self.session.idle_limit() {
                     None => self.receive().await,
@@ -187,12 +187,16 @@ impl Connection {
             };
             pace(0).await;
             match result {
-                Ok(()) if self.wire.is_full() => self.wire.flush().await?,
+                Ok(()) if self.wire.is_full() => self.flush().await?,
                 Ok(()) => {}
                 Err(error) if self.wire.is_broken() => return Err(error),
                 Err(error) => self.fail(frame[0], error),
             }
         }
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.session.await_client(self.wire.flush()).await
     }
 
     /// Waits for more input. The session must hear of it, because reads are fresh as of sending.
@@ -235,7 +239,7 @@ impl Connection {
             }
             Message::Flush => {
                 self.start_portals().await?;
-                self.wire.flush().await
+                self.flush().await
             }
             Message::FunctionCall => Err(Error::unsupported("the function call protocol")),
             // What is left of a COPY that has failed.
@@ -482,7 +486,9 @@ impl Connection {
                 continue;
             }
             if self.wire.is_full() {
-                Box::pin(self.wire.flush_part(rows, &mut delivery, self.session.budget())).await?;
+                let budget = self.session.budget().clone();
+                let part = self.wire.flush_part(rows, &mut delivery, &budget);
+                Box::pin(self.session.await_client(part)).await?;
             }
         }
         self.wire.output.signal(Signal::PortalSuspended);

@@ -108,7 +108,7 @@ impl Connection {
         if let Some(result) = self.session.await_next_read(began).now_or_never() {
             return result;
         }
-        self.wire.flush_replies().await?;
+        self.session.await_client(self.wire.flush_replies()).await?;
         let mut unwatched = pin!(sleep_until(began + UNWATCHED));
         loop {
             tokio::select! {

@@ -124,18 +124,32 @@ fn endless_reads_in_a_pipeline_neither_shut_their_view_nor_outlive_their_client(
     reader.exchange(&[parse("s", endless), sync()], 1);
     let fills = || metric(&cluster, "weir_view_misses_total");
     let before = fills();
+    let mut miss = |id: u32| {
+        let read = || {
+            let reply = other.ask(&format!("SELECT n FROM v WHERE id = {id}"));
+            anyhow::ensure!(reply.starts_with("(1)"), "{reply}");
+            Ok(())
+        };
+        wait_for("a miss of the same view", read).unwrap()
+    };
     reader.send(&Vec::from_iter((0..260).map(|n| [call("s", &[&n.to_string()]), sync()].concat())));
     // On a slow machine they may be given up before all have begun.
     let sent = Instant::now();
     while fills() < before + 256.0 && sent.elapsed() < Duration::from_secs(5) {
         sleep(Duration::from_millis(50));
     }
-    wait_for("a miss of the same view", || {
-        let reply = other.ask("SELECT n FROM v WHERE id = 2");
-        anyhow::ensure!(reply.starts_with("(1)"), "{reply}");
-        Ok(())
-    })
-    .unwrap();
+    miss(2);
+    // Nor do those that are bound behind a read, and never run.
+    let idlers = [1, 2].map(|idler| {
+        let mut client = Client::connect(cluster.workers[0].sql());
+        let read = parse("read", "SELECT n FROM v WHERE id = $1");
+        client.exchange(&[parse("s", endless), read, sync()], 1);
+        let binds = (0..150).flat_map(|n| bind("", "s", &[&(1000 * idler + n).to_string()], 0));
+        client.exchange(&[call("read", &[&(10 * idler).to_string()]), binds.collect(), sync()], 1);
+        client
+    });
+    miss(3);
+    drop(idlers);
     drop(reader);
     wait_for("the end of the reader's session", || {
         anyhow::ensure!(metric(&cluster, "weir_connections") == 1.0);

@@ -4,6 +4,7 @@
 //! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use weir_types::{Error, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views};
 
@@ -127,6 +128,18 @@ impl Session {
             self.worker.traffic().reads.record(since.elapsed());
         }
         Ok(())
+    }
+
+    /// Awaits the sending of replies, and gives up the reads that were started ahead if the client is slow to take them.
+    pub async fn await_client<T>(&mut self, sending: impl Future<Output = T>) -> T {
+        let mut sending = pin!(sending);
+        if !self.ahead.is_empty() {
+            match timeout(MAX_HOLDUP, &mut sending).await {
+                Ok(sent) => return sent,
+                Err(_) => self.ahead.clear(),
+            }
+        }
+        sending.await
     }
 
     /// Like [`input_arrived`](Self::input_arrived), for input behind reads that have been started.

@@ -182,6 +182,7 @@ impl Session {
     /// Lets go of what only a busy session needs. To be called before waiting for the client.
     pub fn rest(&mut self) {
         self.parsing = None;
+        self.ahead.clear();
         self.horizon = None;
         self.count_unnamed();
         self.count_unnamed_portal();
@@ -226,6 +227,10 @@ impl Session {
         // The catalog can change what a statement does, but not what kind it is. So this binding tells
         // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
         let binding = statement.last_binding();
+        if binding.view_read.is_none() || self.transaction.is_some() {
+            // Any that are left were bound and not run, and must not go on for as long as this does.
+            self.ahead.clear();
+        }
         let only_reads = binding.reads_data
             && matches!(binding.statement, Statement::Query { locking: false, .. });
         if !only_reads || company == Company::Batch {
