@@ -37,6 +37,8 @@ pub type Script = Arc<[Arc<Source>]>;
 pub struct Source {
     pub(crate) parsed: Parsed,
     pub(crate) declared: Vec<Type>,
+    /// The zone of its literals, if it is one session's copy of a statement that was prepared in another.
+    pub(crate) literal_zone: Option<Zone>,
     /// About what its tree takes.
     pub(crate) bytes: usize,
     latest: Mutex<Option<Arc<Binding>>>,
@@ -46,10 +48,19 @@ pub struct Source {
 
 impl Source {
     pub(crate) fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
+        Source::in_zone(parsed, declared, None)
+    }
+
+    pub(crate) fn in_zone(
+        parsed: Parsed,
+        declared: Vec<Type>,
+        literal_zone: Option<Zone>,
+    ) -> Arc<Source> {
         let bytes = weir_sql::footprint(parsed.text()) + size_of_val(&declared[..]);
         Arc::new(Source {
             parsed,
             declared,
+            literal_zone,
             bytes,
             latest: Mutex::new(None),
             kept: OnceLock::new(),
@@ -218,6 +229,8 @@ pub struct Prepared {
     /// Kept here as well as in the source, so that reads on different threads share no lock.
     pub(crate) binding: Mutex<Arc<Binding>>,
     params: Vec<Type>,
+    /// The time zone that it was prepared in, if it depends on that.
+    zone: Option<Zone>,
     are_params_open: AtomicBool,
     columns: Option<Vec<OutputColumn>>,
     /// About what its source and its binding take, unless the binding has a lease of its own.
@@ -231,11 +244,16 @@ impl Prepared {
         binding: Arc<Binding>,
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
-        let params = binding.params.clone();
+        let (params, zone) = (binding.params.clone(), binding.zone.clone());
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
         let (binding, kept) = (Mutex::new(binding), OnceLock::new());
         let are_params_open = AtomicBool::new(false);
-        Arc::new(Prepared { source, binding, params, are_params_open, columns, bytes, kept })
+        Arc::new(Prepared { source, binding, params, zone, are_params_open, columns, bytes, kept })
+    }
+
+    /// The zone that its literals were read in, unless they would mean the same in `zone`.
+    pub(crate) fn zone_other_than(&self, zone: &Zone) -> Option<&Zone> {
+        self.zone.as_ref().filter(|own| *own != zone)
     }
 
     /// The binding that it was last run by, or else prepared with.

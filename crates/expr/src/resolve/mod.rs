@@ -27,8 +27,10 @@ pub struct Resolver {
     pub params: Vec<Type>,
     /// The session's time zone, which is written into the expressions that depend on it.
     pub zone: Zone,
-    /// For a definition, which outlives its session, the zone that its literals were written in.
+    /// For a definition or a prepared statement, the zone that its literals were written in.
     pub literal_zone: Option<Zone>,
+    /// Whether it is a definition, which outlives its session.
+    pub is_definition: bool,
     /// Whether another `zone` could have given another expression.
     pub used_zone: bool,
 }
@@ -118,7 +120,7 @@ impl Resolver {
             (Expr::Literal(Value::Text(text)), Type::Unknown)
                 if let Some(moment) = self.relative_moment(text, to) =>
             {
-                if self.literal_zone.is_some() {
+                if self.is_definition {
                     // PostgreSQL would keep the time at which the definition was made.
                     return Err(Error::unsupported(format!(
                         "the literal '{text}' in a definition"

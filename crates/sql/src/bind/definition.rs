@@ -147,6 +147,7 @@ impl<'a> Binder<'a> {
             }
         };
         (binder.resolver.zone, binder.resolver.literal_zone) = (zone.clone(), Some(zone.clone()));
+        binder.resolver.is_definition = true;
         binder
     }
 

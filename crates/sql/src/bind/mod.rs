@@ -83,6 +83,11 @@ pub trait Environment {
         Zone::default()
     }
 
+    /// The zone that the statement was prepared in, if that was another. Its literals keep their meaning.
+    fn literal_zone(&self) -> Option<Zone> {
+        None
+    }
+
     /// The settings that `SHOW ALL` lists, with their values.
     fn settings(&self) -> Vec<(&'static str, String)> {
         Vec::new()
@@ -100,6 +105,7 @@ pub fn bind(
     let attempt = |sharing| {
         let mut binder = Binder { sharing, ..Binder::new(catalog, Some(environment)) };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
+        binder.resolver.literal_zone = environment.literal_zone();
         let statement = match parsed.node.as_deref() {
             // Folding its constants cannot pause, so all of them share the fuel of one row.
             Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),

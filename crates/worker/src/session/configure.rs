@@ -31,6 +31,7 @@ pub(super) struct VisibleSettings {
     role: weir_plan::RoleId,
     process_id: i32,
     statement_time: Option<i64>,
+    pub literal_zone: Option<Zone>,
 }
 
 impl Environment for VisibleSettings {
@@ -59,6 +60,10 @@ impl Environment for VisibleSettings {
 
     fn zone(&self) -> Zone {
         self.values.zone.clone()
+    }
+
+    fn literal_zone(&self) -> Option<Zone> {
+        self.literal_zone.clone()
     }
 
     fn settings(&self) -> Vec<(&'static str, String)> {
@@ -119,6 +124,7 @@ impl Session {
             role: self.role,
             process_id: self.process_id,
             statement_time: transaction.map(|_| self.worker.now()),
+            literal_zone: None,
             values,
         }
     }

@@ -248,15 +248,21 @@ impl Session {
         if binding.suits(catalog, self.zone()) {
             return Ok(binding);
         }
-        let binding = self.bind_source(&statement.source, catalog).await?;
+        // As in PostgreSQL, its literals stay the instants that they were when it was prepared.
+        let zone = statement.zone_other_than(self.zone()).cloned();
+        let own = |types: &[Type]| {
+            Source::in_zone(statement.source.parsed.clone(), types.to_vec(), zone.clone())
+        };
+        let source =
+            if zone.is_some() { own(&statement.source.declared) } else { statement.source.clone() };
+        let binding = self.bind_source(&source, catalog).await?;
         if binding.params == statement.params() {
             return statement.rebind(binding);
         } else if statement.are_params_open() {
             return Err(Prepared::outdated());
         }
         // Clients encode parameters for the types that they were told at first.
-        let source = Source::new(statement.source.parsed.clone(), statement.params().to_vec());
-        statement.rebind(self.bind_source(&source, catalog).await?)
+        statement.rebind(self.bind_source(&own(statement.params()), catalog).await?)
     }
 
     /// Every binding that the session runs has come through here, or through [`Self::cached`].
@@ -281,7 +287,8 @@ impl Session {
         self.worker
             .scripts()
             .release_old_catalogs(self.worker.stream().head().state.catalog.version());
-        let (since, settings) = (self.worker.catalog_since(), self.visible_settings());
+        let (since, mut settings) = (self.worker.catalog_since(), self.visible_settings());
+        settings.literal_zone.clone_from(&source.literal_zone);
         let bind = || {
             fuel::foresee(source.parsed.text().len() as u64 * BYTE_FUEL)?;
             source.bind(catalog.clone(), since, &settings)

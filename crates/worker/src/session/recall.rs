@@ -47,6 +47,7 @@ impl Session {
         if let Some((role, statement)) = texts.statements.get(text)
             && *role == self.role
             && statement.source.declared == declared
+            && statement.zone_other_than(self.zone()).is_none()
             && statement.binding.lock().suits(catalog, self.zone())
         {
             return Some(statement.clone());
