@@ -147,7 +147,8 @@ impl Node {
 
     /// Whether it thinks that it leads the log.
     pub fn leads(&self) -> bool {
-        self.metrics().contains("weir_log_leading 1")
+        // The line of help starts with the same words.
+        self.metrics().lines().any(|line| line == "weir_log_leading 1")
     }
 
     /// What its `/metrics` would say.

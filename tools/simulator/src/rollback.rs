@@ -72,6 +72,7 @@ pub fn parted_worker(world: &mut World) -> Result<String> {
     world.run_for(FLUSHING);
     let stream = world.nodes[&parted].worker().context("it has started")?.stream().clone();
     let head = stream.head().position;
+    ensure!(stream.is_cut_off(), "workers of the new epoch still answer it");
     (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[2])))?;
     expect_refusal(world, 3, "SELECT * FROM quiet")?;
 

@@ -182,7 +182,7 @@ impl Cluster {
     /// A voter that thinks it leads, or else any.
     pub fn last_leader(&self) -> String {
         let voters = self.voters.borrow();
-        let leads = |host: &weir_net::Host| host.metrics_text().contains("weir_log_leading 1");
+        let leads = |host: &weir_net::Host| host.metrics_text().contains("\nweir_log_leading 1");
         voters
             .running
             .iter()

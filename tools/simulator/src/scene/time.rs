@@ -82,9 +82,7 @@ fn expect_stored(world: &mut World, expected: i64) -> Result<()> {
 }
 
 fn leader(world: &World) -> Result<Name> {
-    let leads =
-        |voter: &Name| world.nodes[voter].metrics().lines().any(|it| it == "weir_log_leading 1");
-    world.voters().into_iter().find(leads).context("there is a leader")
+    world.voters().into_iter().find(|voter| world.nodes[voter].leads()).context("there is a leader")
 }
 
 /// The worker that moves the windows.
